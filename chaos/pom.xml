@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.spatefs</groupId>
+    <artifactId>spate-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>spate-chaos</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-bench</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,64 @@
+package io.spatefs.namenode.lease;
+
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.RoutingTable;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A namenode's lease, and all its traffic with the coordinators.
+ *
+ * <p>A generation is valid, suspended or ended. It is suspended while its grants have expired, and
+ * resumes, caches intact, only if it can never have been proven gone nor omitted by {@link
+ * #listHolders}. Otherwise it ends and the next one starts. Callbacks run on the event loop, never
+ * inline, and requests are retried until they complete, across generations too.
+ */
+public interface Lease {
+  /** Starts renewing. */
+  void start(Listener listener);
+
+  /** Reads the clocks and returns whether a generation is valid now. Has no side effect. */
+  boolean isValid();
+
+  /**
+   * Returns the fastest wall clock in the fleet, this one's included: the largest value that
+   * renewals have carried, advanced by the monotonic time since.
+   */
+  long getFleetTimeMicros();
+
+  /**
+   * Runs {@code callback} once {@code target} is proven gone, or has returned from a call of {@link
+   * Listener#onDropPartition} that began after this call. Calls are batched per target.
+   */
+  void expel(Holder target, int partition, Runnable callback);
+
+  /**
+   * Returns at least every generation that started before this call and may be valid at any time
+   * after the callback. Concurrent calls are batched.
+   */
+  void listHolders(Consumer<List<Holder>> callback);
+
+  /** Strict mode: runs {@code callback} once a majority granted a renewal sent after this call. */
+  void confirm(Runnable callback);
+
+  /** The namenode's side. */
+  interface Listener {
+    /** {@code self} is valid for the first time. The previous generation, if any, has ended. */
+    void onGenerationStart(Holder self);
+
+    /** Called after every renewal at whose completion the generation had been suspended. */
+    void onResume();
+
+    void onGenerationEnd();
+
+    /** Must drop shared copies of {@code partition}, and its ownership, before returning. */
+    void onDropPartition(int partition);
+
+    /** A table with a greater version than all earlier ones. */
+    void onRoutingTable(RoutingTable table);
+
+    /** Called about twice a second. The lease adds the CPU fields. */
+    LoadReport.Builder collectLoadReport();
+  }
+}

@@ -1,0 +1,102 @@
+package io.spatefs.protocol;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.RenameId;
+import java.nio.ByteBuffer;
+
+/**
+ * The layout of the namespace in a partition. Numbers are big-endian.
+ *
+ * <pre>
+ * NAMESPACE  'c' directory id             last child change: 8 bytes, microseconds
+ *            'e' directory id, name       Attributes
+ *            'p' 'd' rename id            PendingRecord.decision
+ *            'p' 'i' rename id            PendingRecord.intent
+ *            'p' 'r' directory id         PendingRecord.reclamation
+ * OUTCOMES   timestamp, session, sequence ClientReply
+ * </pre>
+ */
+public final class RecordKeys {
+  /** The root is the entry with the empty name in this directory of the root partition. */
+  public static final long ROOT_PARENT_ID = 0;
+
+  public static final long ROOT_ID = 1;
+
+  /** The root's attributes until its entry is first written. */
+  public static final Attributes DEFAULT_ROOT =
+      Attributes.newBuilder()
+          .setId(ROOT_ID)
+          .setType(EntryType.DIRECTORY)
+          .setMode(01777)
+          .setOwner("root")
+          .setGroup("root")
+          .setChildPartition(Partitioning.ROOT_PARTITION)
+          .build();
+
+  public static final byte CHILD_CHANGE_TAG = 'c';
+  public static final byte ENTRY_TAG = 'e';
+  public static final byte PENDING_TAG = 'p';
+  public static final ByteString PENDING_START = ByteString.copyFrom(new byte[] {PENDING_TAG});
+  public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
+
+  private static final int NAME_OFFSET = 1 + Long.BYTES;
+
+  private RecordKeys() {}
+
+  /** Returns the id that raises {@code PartitionHeader.id_count} to {@code idCount}. */
+  public static long composeId(int partition, long idCount) {
+    return idCount * Partitioning.MAX_PARTITION_COUNT + partition;
+  }
+
+  public static ByteString encodeEntryKey(long directoryId, byte[] name) {
+    return wrap(
+        ByteBuffer.allocate(NAME_OFFSET + name.length).put(ENTRY_TAG).putLong(directoryId).put(name));
+  }
+
+  /** Returns the directory id of an entry key or a child change key. */
+  public static long decodeDirectoryId(ByteString key) {
+    return key.substring(1, NAME_OFFSET).asReadOnlyByteBuffer().getLong();
+  }
+
+  public static byte[] decodeName(ByteString entryKey) {
+    return entryKey.substring(NAME_OFFSET).toByteArray();
+  }
+
+  public static ByteString encodeChildChangeKey(long directoryId) {
+    return wrap(ByteBuffer.allocate(NAME_OFFSET).put(CHILD_CHANGE_TAG).putLong(directoryId));
+  }
+
+  public static ByteString encodePendingKey(PendingRecord record) {
+    return switch (record.getRecordCase()) {
+      case DECISION -> encodeRenameKey('d', record.getDecision().getRenameId());
+      case INTENT -> encodeRenameKey('i', record.getIntent().getRenameId());
+      case RECLAMATION ->
+          wrap(allocatePendingKey('r', Long.BYTES).putLong(record.getReclamation().getDirectoryId()));
+      case RECORD_NOT_SET -> throw new IllegalArgumentException("record is empty");
+    };
+  }
+
+  public static ByteString encodeOutcomeKey(long timestampMicros, long sessionId, long sequence) {
+    return wrap(
+        ByteBuffer.allocate(3 * Long.BYTES).putLong(timestampMicros).putLong(sessionId).putLong(sequence));
+  }
+
+  private static ByteString encodeRenameKey(char kind, RenameId id) {
+    return wrap(
+        allocatePendingKey(kind, Integer.BYTES + 2 * Long.BYTES)
+            .putInt(id.getSourcePartition())
+            .putLong(id.getSourceEpoch())
+            .putLong(id.getSequence()));
+  }
+
+  private static ByteBuffer allocatePendingKey(char kind, int suffixBytes) {
+    return ByteBuffer.allocate(2 + suffixBytes).put(PENDING_TAG).put((byte) kind);
+  }
+
+  private static ByteString wrap(ByteBuffer buffer) {
+    return ByteString.copyFrom(buffer.flip());
+  }
+}

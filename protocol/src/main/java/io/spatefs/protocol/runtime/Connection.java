@@ -1,0 +1,19 @@
+package io.spatefs.protocol.runtime;
+
+import io.spatefs.protocol.wire.Envelope;
+
+/** A stream of envelopes. Each is delivered at most once, in order; any may be lost. */
+public interface Connection {
+  /** Buffers {@code envelope} until the end of the loop iteration. Dropped after a close. */
+  void send(Envelope envelope);
+
+  /** Sends the reply to the request that had {@code callId}. */
+  default void reply(long callId, Envelope.Builder reply) {
+    send(reply.setReplyTo(callId).build());
+  }
+
+  /** Returns the authenticated identity of the remote side of an inbound connection. */
+  Principal getPrincipal();
+
+  void close();
+}

@@ -1,0 +1,39 @@
+package io.spatefs.protocol.runtime;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * The clock, randomness and scheduler of single-threaded protocol logic. Only {@link #execute} may
+ * be called from another thread.
+ */
+public interface EventLoop {
+  long getMonotonicNanos();
+
+  long getWallClockMicros();
+
+  RandomGenerator getRandom();
+
+  /**
+   * Runs {@code task} on the loop, never inline. Tasks run in order, after the messages that are
+   * being read and before buffered sends are flushed, so a task can end a batch.
+   */
+  void execute(Runnable task);
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /** Runs {@code task} with {@code interval} between runs, for the life of the loop. */
+  default void scheduleRepeating(Duration interval, Runnable task) {
+    schedule(
+        interval,
+        () -> {
+          scheduleRepeating(interval, task);
+          task.run();
+        });
+  }
+
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+}

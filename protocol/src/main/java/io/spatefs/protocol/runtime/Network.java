@@ -1,0 +1,30 @@
+package io.spatefs.protocol.runtime;
+
+import io.spatefs.protocol.wire.Envelope;
+
+/**
+ * Authenticated connections of one {@link EventLoop}. Handlers run on that loop and are never
+ * called inline from a method of this interface or of {@link Connection}.
+ */
+public interface Network {
+  /** Connects to {@code host:port}. Sends are queued meanwhile; a failure calls {@code onClose}. */
+  Connection connect(String address, Handler handler);
+
+  /**
+   * Accepts connections on {@code host:port}.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   */
+  void listen(String address, Handler handler);
+
+  /** Receives the events of connections. */
+  interface Handler {
+    /** An inbound connection has been authenticated. */
+    default void onAccept(Connection connection) {}
+
+    void onMessage(Connection connection, Envelope envelope);
+
+    /** Called once, whichever side closed the connection. */
+    default void onClose(Connection connection) {}
+  }
+}

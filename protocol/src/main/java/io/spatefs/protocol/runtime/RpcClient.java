@@ -1,0 +1,128 @@
+package io.spatefs.protocol.runtime;
+
+import io.spatefs.protocol.wire.Envelope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Request and reply over one lazily opened connection per address. Never resends. */
+public final class RpcClient {
+  /** Timeouts are checked at this interval, which is cheaper than a timer per call. */
+  private static final Duration TIMEOUT_RESOLUTION = Duration.ofMillis(10);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private long lastCallId;
+  private boolean timeoutCheckScheduled;
+
+  /** Receives the reply, or null after a timeout or a closed connection. Called once, not inline. */
+  public interface Callback {
+    void onReply(@Nullable Envelope reply);
+  }
+
+  private record Call(long id, long deadlineNanos, Callback callback) {}
+
+  public RpcClient(EventLoop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+  }
+
+  public void call(String address, Envelope.Builder request, Duration timeout, Callback callback) {
+    Link link = getLink(address);
+    Call call = new Call(++lastCallId, loop.getMonotonicNanos() + timeout.toNanos(), callback);
+    if (link.calls.isEmpty() || call.deadlineNanos - link.nextDeadlineNanos < 0) {
+      link.nextDeadlineNanos = call.deadlineNanos;
+    }
+    link.calls.put(call.id, call);
+    link.connection.send(request.setCallId(call.id).build());
+    scheduleTimeoutCheck();
+  }
+
+  /** Sends a message that has no reply, in order with the calls to {@code address}. */
+  public void send(String address, Envelope.Builder message) {
+    getLink(address).connection.send(message.build());
+  }
+
+  /** Closes the connection to {@code address}, if any, which fails its calls. */
+  public void disconnect(String address) {
+    Link link = links.remove(address);
+    if (link != null) {
+      link.connection.close();
+    }
+  }
+
+  private Link getLink(String address) {
+    return links.computeIfAbsent(address, Link::new);
+  }
+
+  private void scheduleTimeoutCheck() {
+    if (!timeoutCheckScheduled) {
+      timeoutCheckScheduled = true;
+      loop.schedule(TIMEOUT_RESOLUTION, this::expireCalls);
+    }
+  }
+
+  private void expireCalls() {
+    timeoutCheckScheduled = false;
+    long nowNanos = loop.getMonotonicNanos();
+    List<Call> expired = new ArrayList<>();
+    for (Link link : links.values()) {
+      if (!link.calls.isEmpty()) {
+        scheduleTimeoutCheck();
+        if (link.nextDeadlineNanos - nowNanos <= 0) {
+          link.removeExpiredCalls(nowNanos, expired);
+        }
+      }
+    }
+    expired.forEach(call -> call.callback.onReply(null));
+  }
+
+  private final class Link implements Network.Handler {
+    private final String address;
+    private final Connection connection;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+    /** No call expires earlier. */
+    private long nextDeadlineNanos;
+
+    Link(String address) {
+      this.address = address;
+      this.connection = network.connect(address, this);
+    }
+
+    void removeExpiredCalls(long nowNanos, List<Call> expired) {
+      long minRemainingNanos = Long.MAX_VALUE / 2;
+      for (Iterator<Call> iterator = calls.values().iterator(); iterator.hasNext(); ) {
+        Call call = iterator.next();
+        if (call.deadlineNanos - nowNanos <= 0) {
+          iterator.remove();
+          expired.add(call);
+        } else {
+          minRemainingNanos = Math.min(minRemainingNanos, call.deadlineNanos - nowNanos);
+        }
+      }
+      nextDeadlineNanos = nowNanos + minRemainingNanos;
+    }
+
+    @Override
+    public void onMessage(Connection source, Envelope envelope) {
+      Call call = calls.remove(envelope.getReplyTo());
+      if (call != null) {
+        call.callback.onReply(envelope);
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      links.remove(address, this);
+      List<Call> failed = List.copyOf(calls.values());
+      calls.clear();
+      failed.forEach(call -> call.callback.onReply(null));
+    }
+  }
+}
