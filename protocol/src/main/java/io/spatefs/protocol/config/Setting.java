@@ -1,0 +1,58 @@
+package io.spatefs.protocol.config;
+
+import org.jspecify.annotations.Nullable;
+
+/** Every key of a configuration file, with its default and meaning. */
+public enum Setting {
+  // Cluster layout.
+  PARTITION_COUNT("partition.count", "8192", "Number of partitions; fixed at format."),
+  COORDINATOR_ADDRESSES("coordinator.addresses", null, "host:port of each coordinator."),
+  INVOKER_ADDRESSES("invoker.addresses", null, "host:port of each invoker."),
+
+  // Store.
+  STORE_ADDRESSES("store.addresses", null, "host:port of each store node."),
+  SHARD_COUNT("store.shard.count", "8", "Number of shards; fixed at format."),
+
+  // Transport and security.
+  SECRET_FILE("secret.file", null, "File with the cluster secret; for servers."),
+  TOKEN_FILE("token.file", null, "File with a user token; for clients."),
+
+  // Coordinator and platform.
+  LEASE_DURATION("lease.duration", "250ms", "Length of a namenode's lease."),
+
+  // Client.
+
+  // Adapters.
+
+  // Observability.
+
+  // Namenode.
+  LEASE_STRICT("lease.strict", "false", "Confirm the lease before every reply."),
+  CACHE_MEBIBYTES("namenode.cache.mib", "256", "Bound of the cache and the sharer table."),
+  MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
+  MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
+  STORE_READ_BUDGET("namenode.store.reads.max", "200000", "Store reads per second, fleet-wide."),
+  OUTCOME_RETENTION("namenode.outcome.retention", "10m", "How long a mutation can be retried.");
+
+  private final String key;
+  private final @Nullable String defaultValue;
+  private final String description;
+
+  Setting(String key, @Nullable String defaultValue, String description) {
+    this.key = key;
+    this.defaultValue = defaultValue;
+    this.description = description;
+  }
+
+  public String getKey() {
+    return key;
+  }
+
+  public @Nullable String getDefaultValue() {
+    return defaultValue;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

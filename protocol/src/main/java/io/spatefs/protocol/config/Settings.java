@@ -1,0 +1,120 @@
+package io.spatefs.protocol.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Immutable values of {@link Setting}s. Getters throw {@link ConfigurationException}. */
+public final class Settings {
+  public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class), Path.of(""));
+
+  private static final Pattern DURATION = Pattern.compile("(\\d{1,9})\\s*(ms|s|m|h|d)");
+  private static final Map<String, ChronoUnit> UNITS =
+      Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS, "d", ChronoUnit.DAYS);
+
+  private final EnumMap<Setting, String> values;
+  private final Path baseDirectory;
+
+  private Settings(EnumMap<Setting, String> values, Path baseDirectory) {
+    this.values = values;
+    this.baseDirectory = baseDirectory;
+  }
+
+  /** Reads a UTF-8 properties file. Its relative paths are resolved against its directory. */
+  public static Settings load(Path file) {
+    Properties properties = new Properties();
+    try {
+      properties.load(new java.io.StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ConfigurationException("cannot read configuration file " + file + ": " + e);
+    }
+    EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
+    for (String key : properties.stringPropertyNames()) {
+      values.put(findSetting(key), properties.getProperty(key).strip());
+    }
+    return new Settings(values, file.toAbsolutePath().resolveSibling(""));
+  }
+
+  public static Setting findSetting(String key) {
+    return Arrays.stream(Setting.values())
+        .filter(setting -> setting.getKey().equals(key))
+        .findAny()
+        .orElseThrow(() -> new ConfigurationException("unknown setting '" + key + "'"));
+  }
+
+  /** Parses a duration such as {@code 250ms}, {@code 30s}, {@code 15m}, {@code 1h} or {@code 7d}. */
+  public static Duration parseDuration(String name, String text) {
+    Matcher matcher = DURATION.matcher(text);
+    if (!matcher.matches()) {
+      throw createError(name, text, "a duration such as 250ms, 30s, 15m, 1h or 7d");
+    }
+    return Duration.of(Long.parseLong(matcher.group(1)), UNITS.get(matcher.group(2)));
+  }
+
+  public Settings with(Setting setting, Object value) {
+    EnumMap<Setting, String> copy = new EnumMap<>(values);
+    copy.put(setting, value.toString());
+    return new Settings(copy, baseDirectory);
+  }
+
+  /** Returns whether {@code setting} was given a value explicitly. */
+  public boolean isSet(Setting setting) {
+    return values.containsKey(setting);
+  }
+
+  public String getString(Setting setting) {
+    String value = values.getOrDefault(setting, setting.getDefaultValue());
+    if (value == null || value.isEmpty()) {
+      throw new ConfigurationException("setting " + setting.getKey() + " needs a value");
+    }
+    return value;
+  }
+
+  public int getInt(Setting setting, int min, int max) {
+    String text = getString(setting);
+    if (text.matches("-?\\d{1,18}") && Long.parseLong(text) >= min && Long.parseLong(text) <= max) {
+      return Integer.parseInt(text);
+    }
+    throw createError(setting.getKey(), text, "an integer from " + min + " to " + max);
+  }
+
+  public boolean getBoolean(Setting setting) {
+    String text = getString(setting);
+    if (!text.matches("(?i)true|false")) {
+      throw createError(setting.getKey(), text, "true or false");
+    }
+    return Boolean.parseBoolean(text);
+  }
+
+  public Duration getDuration(Setting setting) {
+    return parseDuration(setting.getKey(), getString(setting));
+  }
+
+  public Path getPath(Setting setting) {
+    return baseDirectory.resolve(getString(setting));
+  }
+
+  /** Returns a comma-separated list of {@code host:port}. */
+  public List<String> getAddresses(Setting setting) {
+    List<String> addresses = List.of(getString(setting).split("\\s*,\\s*"));
+    for (String address : addresses) {
+      if (!address.matches("[^\\s;]+:\\d{1,5}")) {
+        throw createError(setting.getKey(), address, "host:port");
+      }
+    }
+    return addresses;
+  }
+
+  private static ConfigurationException createError(String name, String text, String expected) {
+    return new ConfigurationException(name + " is '" + text + "'; expected " + expected);
+  }
+}
