@@ -53,7 +53,10 @@ public final class RecordKeys {
 
   public static ByteString encodeEntryKey(long directoryId, byte[] name) {
     return wrap(
-        ByteBuffer.allocate(NAME_OFFSET + name.length).put(ENTRY_TAG).putLong(directoryId).put(name));
+        ByteBuffer.allocate(NAME_OFFSET + name.length)
+            .put(ENTRY_TAG)
+            .putLong(directoryId)
+            .put(name));
   }
 
   /** Returns the directory id of an entry key or a child change key. */
@@ -74,14 +77,19 @@ public final class RecordKeys {
       case DECISION -> encodeRenameKey('d', record.getDecision().getRenameId());
       case INTENT -> encodeRenameKey('i', record.getIntent().getRenameId());
       case RECLAMATION ->
-          wrap(allocatePendingKey('r', Long.BYTES).putLong(record.getReclamation().getDirectoryId()));
+          wrap(
+              allocatePendingKey('r', Long.BYTES)
+                  .putLong(record.getReclamation().getDirectoryId()));
       case RECORD_NOT_SET -> throw new IllegalArgumentException("record is empty");
     };
   }
 
   public static ByteString encodeOutcomeKey(long timestampMicros, long sessionId, long sequence) {
     return wrap(
-        ByteBuffer.allocate(3 * Long.BYTES).putLong(timestampMicros).putLong(sessionId).putLong(sequence));
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(timestampMicros)
+            .putLong(sessionId)
+            .putLong(sequence));
   }
 
   private static ByteString encodeRenameKey(char kind, RenameId id) {

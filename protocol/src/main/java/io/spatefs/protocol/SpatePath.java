@@ -17,7 +17,9 @@ public final class SpatePath {
   /** May extend past this path: ancestors share the arrays of their descendant. */
   private final byte[] bytes;
 
-  /** Name {@code i} lies between the indexes {@code separators[i]} and {@code separators[i + 1]}. */
+  /**
+   * Name {@code i} lies between the indexes {@code separators[i]} and {@code separators[i + 1]}.
+   */
   private final int[] separators;
 
   private final int depth;

@@ -19,7 +19,17 @@ public final class Settings {
 
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9})\\s*(ms|s|m|h|d)");
   private static final Map<String, ChronoUnit> UNITS =
-      Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS, "d", ChronoUnit.DAYS);
+      Map.of(
+          "ms",
+          ChronoUnit.MILLIS,
+          "s",
+          ChronoUnit.SECONDS,
+          "m",
+          ChronoUnit.MINUTES,
+          "h",
+          ChronoUnit.HOURS,
+          "d",
+          ChronoUnit.DAYS);
 
   private final EnumMap<Setting, String> values;
   private final Path baseDirectory;
@@ -51,7 +61,9 @@ public final class Settings {
         .orElseThrow(() -> new ConfigurationException("unknown setting '" + key + "'"));
   }
 
-  /** Parses a duration such as {@code 250ms}, {@code 30s}, {@code 15m}, {@code 1h} or {@code 7d}. */
+  /**
+   * Parses a duration such as {@code 250ms}, {@code 30s}, {@code 15m}, {@code 1h} or {@code 7d}.
+   */
   public static Duration parseDuration(String name, String text) {
     Matcher matcher = DURATION.matcher(text);
     if (!matcher.matches()) {

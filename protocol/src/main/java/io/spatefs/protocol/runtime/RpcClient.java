@@ -20,7 +20,9 @@ public final class RpcClient {
   private long lastCallId;
   private boolean timeoutCheckScheduled;
 
-  /** Receives the reply, or null after a timeout or a closed connection. Called once, not inline. */
+  /**
+   * Receives the reply, or null after a timeout or a closed connection. Called once, not inline.
+   */
   public interface Callback {
     void onReply(@Nullable Envelope reply);
   }

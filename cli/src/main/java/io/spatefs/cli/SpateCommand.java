@@ -1,0 +1,91 @@
+package io.spatefs.cli;
+
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Settings;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point of {@code bin/spate}. */
+@Command(name = "spate", description = "An elastic file system metadata service.")
+public final class SpateCommand {
+  @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+  boolean versionRequested;
+
+  private SpateCommand() {}
+
+  /** Returns the subcommands in the order of the help text. */
+  private static Map<String, Class<?>> listSubcommands() {
+    Map<String, Class<?>> subcommands = new LinkedHashMap<>();
+    // Clusters and the namespace.
+
+    // Adapters.
+
+    // Administration.
+
+    // Security.
+
+    // Load generation.
+
+    // Fault injection.
+
+    // Store role.
+
+    // Control roles.
+
+    return subcommands;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /**
+   * Returns a parser for {@code arguments}. Reflection on a subcommand is slow, so only the one
+   * that they name is registered.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    Map<String, Class<?>> subcommands = listSubcommands();
+    if (arguments.length > 0 && subcommands.containsKey(arguments[0])) {
+      subcommands.keySet().removeIf(name -> !name.equals(arguments[0]));
+    }
+    CommandLine commandLine = new CommandLine(new SpateCommand());
+    subcommands.forEach(commandLine::addSubcommand);
+    addHelpOptions(commandLine);
+    commandLine
+        .getCommandSpec()
+        .version("spate " + SpateCommand.class.getPackage().getImplementationVersion());
+    return commandLine
+        .registerConverter(Duration.class, SpateCommand::parseDuration)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+        .setExecutionExceptionHandler(
+            (error, command, _) -> ErrorReporter.reportFailure(error, command));
+  }
+
+  private static void addHelpOptions(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      command
+          .getCommandSpec()
+          .addOption(
+              CommandLine.Model.OptionSpec.builder("--help")
+                  .usageHelp(true)
+                  .description("Prints this help.")
+                  .build());
+    }
+    command.getSubcommands().values().forEach(SpateCommand::addHelpOptions);
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Settings.parseDuration("the value", text);
+    } catch (ConfigurationException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+}
