@@ -1,0 +1,28 @@
+package io.spatefs.platform;
+
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The platform that runs namenode instances. Methods are called on the coordinator's event loop and
+ * never block. Any request may be lost: the coordinator learns of an instance from its lease
+ * renewals, and repeats what had no effect.
+ */
+public interface FunctionPlatform {
+  /** Returns the most instances that can exist at once, the running ones included. */
+  int getCapacity();
+
+  /** Requests an instance with {@code instanceId}. Returns false if there is no free capacity. */
+  boolean startInstance(long instanceId);
+
+  /** Requests the end of an instance, frozen or not. Ignores an unknown {@code instanceId}. */
+  void stopInstance(long instanceId);
+
+  /** Injects a fault. {@code callback} receives whether {@code signal} was delivered. */
+  void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback);
+
+  /** Returns the instances that had not exited when the platform last reported. */
+  List<InstanceProcess> listInstances();
+}
