@@ -1,0 +1,47 @@
+package io.spatefs.bench.report;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** Combines the reports of generators that loaded one cluster from a common start time. */
+public final class ReportMerger {
+  private ReportMerger() {}
+
+  /** Adds the histograms, so percentiles equal those that a single generator would report. */
+  public static Report merge(List<Report> reports) {
+    Timeline timeline = new Timeline();
+    for (Report report : reports) {
+      for (Report.Second second : report.series()) {
+        Timeline.Interval interval = timeline.getInterval(second.second());
+        interval.reads.add(Latencies.decode(second.readHistogram()));
+        interval.writes.add(Latencies.decode(second.writeHistogram()));
+        interval.completedCount += second.completedCount();
+      }
+      for (OperationKind kind : OperationKind.values()) {
+        Report.Summary summary = report.operations().get(kind.getLabel());
+        if (summary != null) {
+          timeline.getLatencies(kind).add(Latencies.decode(summary.histogram()));
+        }
+      }
+      timeline.addWrongAnswers(report.wrongAnswerCount(), report.wrongAnswerExamples());
+    }
+    // Each generator observes the same servers, so their usage is taken once, not added.
+    Report observer = Collections.max(reports, Comparator.comparingDouble(ReportMerger::sumCpuSeconds));
+    ServerUsage usage =
+        new ServerUsage(
+            observer.serverCpuSecondsByRole(),
+            observer.series().stream().map(Report.Second::instanceCount).toList(),
+            observer.series().stream().map(Report.Second::storeReadCount).toList());
+    return Report.create(
+        timeline,
+        reports.stream().mapToDouble(Report::durationSeconds).max().orElseThrow(),
+        usage,
+        Map.of("shards", reports.stream().map(Report::conditions).toList()));
+  }
+
+  private static double sumCpuSeconds(Report report) {
+    return report.serverCpuSecondsByRole().values().stream().reduce(0.0, Double::sum);
+  }
+}

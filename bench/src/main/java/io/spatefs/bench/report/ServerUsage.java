@@ -1,0 +1,15 @@
+package io.spatefs.bench.report;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the servers consumed during a run.
+ *
+ * @param cpuSecondsByRole process CPU time; empty if it could not be measured
+ * @param instanceCounts the number of namenode instances in each second
+ * @param storeReadCounts the number of store reads by namenodes in each second
+ */
+public record ServerUsage(Map<String, Double> cpuSecondsByRole, List<Integer> instanceCounts, List<Long> storeReadCounts) {
+  public static final ServerUsage UNKNOWN = new ServerUsage(Map.of(), List.of(), List.of());
+}
