@@ -16,6 +16,8 @@ public enum Setting {
   // Transport and security.
   SECRET_FILE("secret.file", null, "File with the cluster secret; for servers."),
   TOKEN_FILE("token.file", null, "File with a user token; for clients."),
+  BIND_HOST(
+      "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 
   // Coordinator and platform.
   LEASE_DURATION("lease.duration", "250ms", "Length of a namenode's lease."),

@@ -1,6 +1,7 @@
 package io.spatefs.protocol.runtime;
 
 import io.spatefs.protocol.wire.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /** A stream of envelopes. Each is delivered at most once, in order; any may be lost. */
 public interface Connection {
@@ -14,6 +15,11 @@ public interface Connection {
 
   /** Returns the authenticated identity of the remote side of an inbound connection. */
   Principal getPrincipal();
+
+  /** Returns why the handshake failed, if that closed the connection. Retrying will not help. */
+  default @Nullable String getRefusal() {
+    return null;
+  }
 
   void close();
 }

@@ -1,0 +1,133 @@
+package io.spatefs.protocol.security;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.HandshakeFrame;
+import io.spatefs.protocol.wire.TokenClaims;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One side of the mutual challenge-response of handshake.proto. Both proofs cover both nonces, the
+ * claims and the channel binding, so neither can be replayed or relayed to another TLS session.
+ */
+public final class Handshake {
+  public static final int PROTOCOL_VERSION = 1;
+
+  private final ByteString nonce = ByteString.copyFrom(SigningKey.generateRandomBytes());
+  private final Credentials credentials;
+  private final ByteString channelBinding;
+  private byte @Nullable [] expectedProof;
+  private @Nullable TokenClaims claims;
+  private List<Long> sharedKeyIds = List.of();
+
+  /** {@code channelBinding} is the acceptor's TLS public key, or empty without TLS. */
+  public Handshake(Credentials credentials, ByteString channelBinding) {
+    this.credentials = credentials;
+    this.channelBinding = channelBinding;
+  }
+
+  /** Initiator: returns the first frame. */
+  public HandshakeFrame createHello() {
+    return createFrame()
+        .setNonce(nonce)
+        .addAllKeyIds(credentials.getKeys().keySet())
+        .setClaims(credentials.getEncodedClaims())
+        .build();
+  }
+
+  /** Acceptor: returns the second frame. */
+  public HandshakeFrame answerHello(HandshakeFrame hello) throws AuthenticationException {
+    checkVersion(hello);
+    sharedKeyIds = new ArrayList<>(hello.getKeyIdsList());
+    sharedKeyIds.retainAll(credentials.getKeys().keySet());
+    if (!hello.getClaims().isEmpty()) {
+      try {
+        claims = TokenClaims.parseFrom(hello.getClaims());
+      } catch (InvalidProtocolBufferException e) {
+        throw new AuthenticationException(
+            "the claims of the token are malformed: " + e.getMessage());
+      }
+      sharedKeyIds.retainAll(List.of(claims.getKeyId()));
+    }
+    checkValidity(credentials);
+    long keyId = sharedKeyIds.get(0);
+    SigningKey key = Objects.requireNonNull(credentials.getKeys().get(keyId));
+    if (claims != null) {
+      key = ClusterSecret.signClaims(key, hello.getClaims());
+    }
+    expectedProof = key.sign("initiator", hello.getNonce(), nonce, channelBinding);
+    byte[] proof = key.sign("acceptor", hello.getNonce(), nonce, channelBinding);
+    return createFrame()
+        .setNonce(nonce)
+        .addKeyIds(keyId)
+        .setProof(ByteString.copyFrom(proof))
+        .build();
+  }
+
+  /** Initiator: authenticates the acceptor and returns the third frame. */
+  public HandshakeFrame answerChallenge(HandshakeFrame challenge) throws AuthenticationException {
+    if (!challenge.getRefusal().isEmpty()) {
+      throw new AuthenticationException(challenge.getRefusal());
+    }
+    checkVersion(challenge);
+    SigningKey key =
+        challenge.getKeyIdsCount() == 1 ? credentials.getKeys().get(challenge.getKeyIds(0)) : null;
+    if (key == null
+        || !MessageDigest.isEqual(
+            key.sign("acceptor", nonce, challenge.getNonce(), channelBinding),
+            challenge.getProof().toByteArray())) {
+      throw new AuthenticationException(
+          "the server's proof is invalid: the token was altered, or the server does not hold the cluster secret");
+    }
+    byte[] proof = key.sign("initiator", nonce, challenge.getNonce(), channelBinding);
+    return createFrame().setProof(ByteString.copyFrom(proof)).build();
+  }
+
+  /** Acceptor: authenticates the initiator by the third frame. */
+  public Principal verifyProof(HandshakeFrame frame) throws AuthenticationException {
+    if (!MessageDigest.isEqual(expectedProof, frame.getProof().toByteArray())) {
+      throw new AuthenticationException("the client's proof is invalid");
+    }
+    return claims == null ? Principal.SERVER : Token.createPrincipal(claims);
+  }
+
+  /** Acceptor: checks that {@code current} still accepts the initiator's key and token. */
+  public void checkValidity(Credentials current) throws AuthenticationException {
+    if (!(current instanceof ClusterSecret secret)
+        || sharedKeyIds.isEmpty()
+        || !secret.getKeys().containsKey(sharedKeyIds.get(0))) {
+      throw new AuthenticationException(
+          (claims == null ? "the secret" : "the token")
+              + " belongs to another cluster, or its key has been retired");
+    }
+    if (claims != null && secret.isRevoked(claims.getId())) {
+      throw new AuthenticationException("token " + claims.getId() + " has been revoked");
+    }
+    if (claims != null && claims.getExpiryMillis() <= System.currentTimeMillis()) {
+      throw new AuthenticationException(
+          "the token expired at " + Instant.ofEpochMilli(claims.getExpiryMillis()));
+    }
+  }
+
+  /** Acceptor: returns the frame that replaces the second one. */
+  public static HandshakeFrame createRefusal(String reason) {
+    return createFrame().setRefusal(reason).build();
+  }
+
+  private static HandshakeFrame.Builder createFrame() {
+    return HandshakeFrame.newBuilder().setVersion(PROTOCOL_VERSION);
+  }
+
+  private static void checkVersion(HandshakeFrame frame) throws AuthenticationException {
+    if (frame.getVersion() != PROTOCOL_VERSION) {
+      throw new AuthenticationException(
+          "protocol version is " + frame.getVersion() + "; expected " + PROTOCOL_VERSION);
+    }
+  }
+}

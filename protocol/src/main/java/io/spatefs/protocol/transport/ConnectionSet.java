@@ -1,0 +1,76 @@
+package io.spatefs.protocol.transport;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** The open connections of one runtime, with their shared flush and outbound memory bound. */
+final class ConnectionSet {
+  /** Past this total, the connection with the most unsent bytes is closed. */
+  static final long MAX_UNSENT_BYTES = 96 << 20;
+
+  private static final int MAX_WARNINGS_PER_CHECK = 5;
+
+  private final Set<NettyConnection> connections = new LinkedHashSet<>();
+  private final ArrayDeque<NettyConnection> unflushed = new ArrayDeque<>();
+  private final Consumer<Runnable> afterIteration;
+  private final Runnable flushTask = this::flushAll;
+  private long unsentBytes;
+  private int warningCount;
+
+  ConnectionSet(Consumer<Runnable> afterIteration) {
+    this.afterIteration = afterIteration;
+  }
+
+  void add(NettyConnection connection) {
+    connections.add(connection);
+  }
+
+  void remove(NettyConnection connection) {
+    connections.remove(connection);
+  }
+
+  void scheduleFlush(NettyConnection connection) {
+    if (unflushed.isEmpty()) {
+      afterIteration.accept(flushTask);
+    }
+    unflushed.add(connection);
+  }
+
+  private void flushAll() {
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
+    }
+  }
+
+  void addUnsentBytes(long byteCount) {
+    unsentBytes += byteCount;
+    if (byteCount > 0 && unsentBytes > MAX_UNSENT_BYTES) {
+      NettyConnection slowest =
+          Collections.max(connections, Comparator.comparingLong(NettyConnection::getUnsentBytes));
+      slowest.abort("the peer is not reading; " + slowest.getUnsentBytes() + " bytes are unsent");
+    }
+  }
+
+  /** Closes the connections whose handshake timed out or whose credentials are no longer valid. */
+  void checkAll() {
+    warningCount = 0;
+    List.copyOf(connections).forEach(NettyConnection::checkAuthentication);
+  }
+
+  void closeAll() {
+    List.copyOf(connections).forEach(NettyConnection::close);
+  }
+
+  /** Logs at a bounded rate, because unauthenticated peers can cause warnings. */
+  void logWarning(String message) {
+    if (++warningCount <= MAX_WARNINGS_PER_CHECK) {
+      LoggerFactory.getLogger(NettyRuntime.class).warn(message.replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+}

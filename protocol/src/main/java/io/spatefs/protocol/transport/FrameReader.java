@@ -1,0 +1,144 @@
+package io.spatefs.protocol.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.Handshake;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.HandshakeFrame;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The inbound side of a connection: splits frames, runs the handshake and enforces limits. */
+final class FrameReader extends ByteToMessageDecoder {
+  private final NettyRuntime runtime;
+  private final NettyConnection connection;
+  private final boolean inbound;
+  private @Nullable Handshake handshake;
+  private boolean authenticated;
+  private boolean remoteIsUser;
+  private int maxFrameBytes = FrameCodec.MAX_HANDSHAKE_BYTES;
+
+  FrameReader(NettyRuntime runtime, NettyConnection connection, boolean inbound) {
+    this.runtime = runtime;
+    this.connection = connection;
+    this.inbound = inbound;
+  }
+
+  boolean isInbound() {
+    return inbound;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (!inbound) {
+      handshake = new Handshake(runtime.getCredentials(), ByteString.EMPTY);
+      connection.sendHandshake(handshake.createHello());
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    try {
+      while (!connection.isClosed() && input.readableBytes() >= FrameCodec.HEADER_BYTES) {
+        long size = input.getUnsignedInt(input.readerIndex());
+        if (size > maxFrameBytes) {
+          rejectFrame("frame has " + size + " bytes; the limit is " + maxFrameBytes);
+        } else if (input.readableBytes() < FrameCodec.HEADER_BYTES + size) {
+          return;
+        } else if (authenticated) {
+          readEnvelope(runtime.getCodec().decode(Envelope.parser(), input, (int) size));
+        } else {
+          readHandshake(runtime.getCodec().decode(HandshakeFrame.parser(), input, (int) size));
+        }
+      }
+    } catch (InvalidProtocolBufferException e) {
+      rejectFrame("frame is malformed: " + e.getMessage());
+    } catch (AuthenticationException e) {
+      rejectFrame(String.valueOf(e.getMessage()));
+    }
+    if (connection.isClosed()) {
+      input.skipBytes(input.readableBytes());
+    }
+  }
+
+  private void readEnvelope(Envelope envelope) {
+    if (remoteIsUser
+        && (envelope.getReplyTo() != 0
+            || !(envelope.hasClientRequest() || envelope.hasRoutingRequest()))) {
+      rejectFrame(
+          "a user may send only CLIENT_REQUEST and ROUTING_REQUEST calls, not "
+              + envelope.getBodyCase());
+    } else if (envelope.hasCloseReason()) {
+      connection.abort("the peer reports: " + envelope.getCloseReason());
+    } else {
+      connection.deliver(envelope);
+    }
+  }
+
+  private void readHandshake(HandshakeFrame frame) throws AuthenticationException {
+    if (handshake == null) {
+      Handshake accepted = new Handshake(runtime.getCredentials(), ByteString.EMPTY);
+      connection.sendHandshake(accepted.answerHello(frame));
+      handshake = accepted;
+      return;
+    }
+    Principal principal = Principal.SERVER;
+    if (inbound) {
+      principal = handshake.verifyProof(frame);
+    } else {
+      connection.sendHandshake(handshake.answerChallenge(frame));
+    }
+    authenticated = true;
+    remoteIsUser = !principal.server();
+    maxFrameBytes = remoteIsUser ? FrameCodec.MAX_USER_REQUEST_BYTES : FrameCodec.MAX_FRAME_BYTES;
+    connection.completeHandshake(principal, inbound);
+  }
+
+  /** Applies expiry, revocation and key retirement to an authenticated connection. */
+  void checkCredentials() {
+    if (inbound && handshake != null) {
+      try {
+        handshake.checkValidity(runtime.getCredentials());
+      } catch (AuthenticationException e) {
+        rejectFrame(String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /** Tells the peer the {@code reason}, in the frame type that it expects, and closes. */
+  private void rejectFrame(String reason) {
+    if (authenticated) {
+      connection.send(Envelope.newBuilder().setCloseReason(reason).build());
+      connection.flush();
+      connection.abort(reason);
+      return;
+    }
+    if (inbound && handshake == null) {
+      connection.sendHandshake(Handshake.createRefusal(reason));
+    }
+    connection.refuse(reason);
+  }
+
+  /** Stops reading the requests of a user who does not read the replies. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (remoteIsUser) {
+      context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof IOException) {
+      connection.discard();
+    } else {
+      connection.abort(cause.toString());
+    }
+  }
+}

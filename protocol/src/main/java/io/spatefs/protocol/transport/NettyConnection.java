@@ -1,0 +1,212 @@
+package io.spatefs.protocol.transport;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Envelope;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The lifecycle and the outbound side of a connection. {@link FrameReader} is the inbound side. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
+final class NettyConnection implements Connection {
+  /** A larger buffer is flushed early, because growing it would copy it. */
+  private static final int MAX_BUFFER_BYTES = 128 << 10;
+
+  private static final int MIN_BUFFER_BYTES = 256;
+  private static final int HANDSHAKE_TIMEOUT_CHECKS = 10;
+
+  private final NettyRuntime runtime;
+  private final ConnectionSet connections;
+  private final Network.Handler handler;
+  private final String remoteAddress;
+  private final FrameReader reader;
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf buffer;
+  private @Nullable Principal principal;
+  private @Nullable String refusal;
+  private int previousFlushBytes;
+  private long unsentBytes;
+  private int handshakeCheckCount;
+  private boolean closed;
+
+  NettyConnection(
+      NettyRuntime runtime, Network.Handler handler, String remoteAddress, boolean inbound) {
+    this.runtime = runtime;
+    this.connections = runtime.getConnections();
+    this.handler = handler;
+    this.remoteAddress = remoteAddress;
+    this.reader = new FrameReader(runtime, this, inbound);
+  }
+
+  void attachChannel(Channel socket) {
+    channel = socket;
+    Sockets.configureSocket(socket);
+    socket.pipeline().addLast(reader);
+    socket.closeFuture().addListener(future -> discard());
+  }
+
+  @Override
+  public void send(Envelope envelope) {
+    if (!runtime.isInEventLoop()) {
+      runtime.execute(() -> send(envelope));
+      return;
+    }
+    if (closed) {
+      return;
+    }
+    int size = envelope.getSerializedSize();
+    if (size > FrameCodec.MAX_FRAME_BYTES) {
+      abort(
+          "outbound "
+              + envelope.getBodyCase()
+              + " frame has "
+              + size
+              + " bytes; the limit is "
+              + FrameCodec.MAX_FRAME_BYTES);
+      return;
+    }
+    int frameBytes = FrameCodec.HEADER_BYTES + size;
+    if (buffer == null) {
+      buffer =
+          ByteBufAllocator.DEFAULT.directBuffer(
+              Math.max(frameBytes, previousFlushBytes) + MIN_BUFFER_BYTES);
+      connections.scheduleFlush(this);
+    }
+    runtime.getCodec().encode(envelope, buffer);
+    boolean full = buffer.readableBytes() >= MAX_BUFFER_BYTES;
+    addUnsentBytes(frameBytes);
+    if (full) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (buffer == null || principal == null || channel == null) {
+      return;
+    }
+    ByteBuf frames = buffer;
+    buffer = null;
+    int byteCount = frames.readableBytes();
+    previousFlushBytes = Math.min(byteCount, MAX_BUFFER_BYTES);
+    channel
+        .writeAndFlush(frames)
+        .addListener(
+            future -> {
+              if (future.isSuccess()) {
+                addUnsentBytes(-byteCount);
+              } else {
+                discard();
+              }
+            });
+  }
+
+  private void addUnsentBytes(long byteCount) {
+    if (!closed) {
+      unsentBytes += byteCount;
+      connections.addUnsentBytes(byteCount);
+    }
+  }
+
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Writes ahead of the envelopes that wait for authentication. */
+  void sendHandshake(MessageLite frame) {
+    ByteBuf output = ByteBufAllocator.DEFAULT.directBuffer();
+    runtime.getCodec().encode(frame, output);
+    Objects.requireNonNull(channel).writeAndFlush(output);
+  }
+
+  void completeHandshake(Principal remotePrincipal, boolean inbound) {
+    principal = remotePrincipal;
+    flush();
+    if (inbound) {
+      runtime.runGuarded(() -> handler.onAccept(this));
+    }
+  }
+
+  void deliver(Envelope envelope) {
+    try {
+      handler.onMessage(this, envelope);
+    } catch (RuntimeException | Error e) {
+      runtime.handleUncaught(e);
+    }
+  }
+
+  void checkAuthentication() {
+    if (principal != null) {
+      reader.checkCredentials();
+    } else if (++handshakeCheckCount > HANDSHAKE_TIMEOUT_CHECKS) {
+      discard();
+    }
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return Objects.requireNonNull(principal, "the connection is not authenticated yet");
+  }
+
+  @Override
+  public @Nullable String getRefusal() {
+    return refusal;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    if (runtime.isInEventLoop()) {
+      flush();
+      discard();
+    } else {
+      runtime.execute(this::close);
+    }
+  }
+
+  /** Closes the connection because authentication failed. */
+  void refuse(String reason) {
+    refusal = reason;
+    abort(reason);
+  }
+
+  /** Closes the connection for a {@code reason} that an operator should see. */
+  void abort(String reason) {
+    if (!closed) {
+      connections.logWarning("Closing the connection with " + remoteAddress + ": " + reason);
+      discard();
+    }
+  }
+
+  /** Closes the connection and drops unsent frames. */
+  void discard() {
+    if (closed) {
+      return;
+    }
+    addUnsentBytes(-unsentBytes);
+    closed = true;
+    connections.remove(this);
+    if (buffer != null) {
+      buffer.release();
+      buffer = null;
+    }
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+    if (principal != null || !reader.isInbound()) {
+      runtime.execute(() -> handler.onClose(this));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return remoteAddress;
+  }
+}

@@ -1,0 +1,340 @@
+package io.spatefs.protocol.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.security.Credentials;
+import io.spatefs.protocol.security.ReloadingCredentials;
+import io.spatefs.protocol.security.Token;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link EventLoop} and {@link Network}: one thread and its TCP connections. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
+public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
+  private static final Duration CREDENTIAL_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final int TASK_QUANTUM_MILLIS = 5;
+  private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+  private static final int UNCAUGHT_EXCEPTION_EXIT_STATUS = 70;
+
+  /** Runs what may block, name resolution and file reads, so that a loop never does. */
+  private static final ExecutorService BLOCKING_EXECUTOR =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("spate-blocking", true));
+
+  private final Settings settings;
+  private final ReloadingCredentials credentials;
+  private final boolean failStop;
+  private final SingleThreadIoEventLoop loop;
+  private final ConnectionSet connections;
+  private final FrameCodec codec = new FrameCodec();
+  private final List<Channel> listeners = new ArrayList<>();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private volatile boolean closed;
+
+  private NettyRuntime(
+      Settings settings, Supplier<Credentials> credentialReader, boolean failStop) {
+    this.settings = settings;
+    this.credentials = new ReloadingCredentials(credentialReader);
+    this.failStop = failStop;
+    loop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory("spate-loop", !failStop),
+            Sockets.createIoHandlerFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+    connections = new ConnectionSet(loop::executeAfterEventLoopIteration);
+    scheduleRepeating(CREDENTIAL_CHECK_INTERVAL, connections::checkAll);
+    scheduleCredentialReload();
+  }
+
+  /** Authenticates by {@code secret.file}. An uncaught exception on the loop halts the process. */
+  public static NettyRuntime createServer(Settings settings) {
+    return new NettyRuntime(settings, () -> readSecret(settings), true);
+  }
+
+  /** Authenticates by {@code secret.file}, on a daemon thread. For operator tools. */
+  public static NettyRuntime createOperator(Settings settings) {
+    return new NettyRuntime(settings, () -> readSecret(settings), false);
+  }
+
+  /**
+   * Authenticates by {@code token.file}, or without one by {@code secret.file}, on a daemon thread.
+   */
+  public static NettyRuntime createClient(Settings settings) {
+    if (!settings.isSet(Setting.TOKEN_FILE) && settings.isSet(Setting.SECRET_FILE)) {
+      return createOperator(settings);
+    }
+    return new NettyRuntime(
+        settings, () -> Token.read(settings.getPath(Setting.TOKEN_FILE)), false);
+  }
+
+  /** Authenticates by {@code credentials}, on a daemon thread. */
+  public static NettyRuntime createClient(Settings settings, Credentials credentials) {
+    return new NettyRuntime(settings, () -> credentials, false);
+  }
+
+  private static ClusterSecret readSecret(Settings settings) {
+    return ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
+  }
+
+  private void scheduleCredentialReload() {
+    schedule(
+        CREDENTIAL_CHECK_INTERVAL,
+        () ->
+            BLOCKING_EXECUTOR.execute(
+                () -> {
+                  credentials.reload();
+                  scheduleCredentialReload();
+                }));
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Drops {@code task} if the runtime is closed. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(() -> runGuarded(task));
+    } catch (RejectedExecutionException e) {
+      rethrowUnlessClosed(e);
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    try {
+      Future<?> future =
+          loop.schedule(() -> runGuarded(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> future.cancel(false);
+    } catch (RejectedExecutionException e) {
+      rethrowUnlessClosed(e);
+      return () -> {};
+    }
+  }
+
+  private void rethrowUnlessClosed(RejectedExecutionException exception) {
+    if (!closed) {
+      throw exception;
+    }
+  }
+
+  /** Runs {@code task} on the loop and waits. Its exception is thrown to the caller. */
+  public <T> T callAndWait(Supplier<T> task) {
+    return isInEventLoop() ? task.get() : loop.submit(task::get).syncUninterruptibly().getNow();
+  }
+
+  /** Like {@link #callAndWait}, for a task without a result, such as starting a server. */
+  public void runAndWait(Runnable task) {
+    callAndWait(
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  public boolean isInEventLoop() {
+    return loop.inEventLoop();
+  }
+
+  /** Returns what this runtime currently authenticates with. */
+  public Credentials getCredentials() {
+    return credentials.get();
+  }
+
+  @Override
+  public Connection connect(String address, Handler handler) {
+    NettyConnection connection = new NettyConnection(this, handler, address, false);
+    if (isInEventLoop()) {
+      resolveAndOpen(address, connection);
+    } else {
+      execute(() -> resolveAndOpen(address, connection));
+    }
+    return connection;
+  }
+
+  private void resolveAndOpen(String address, NettyConnection connection) {
+    connections.add(connection);
+    InetSocketAddress unresolved;
+    try {
+      unresolved = Sockets.parseAddress(address);
+    } catch (IllegalArgumentException e) {
+      connection.abort(e.toString());
+      return;
+    }
+    Runnable resolution =
+        () -> {
+          var resolved = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+          execute(() -> openSocket(resolved, connection));
+        };
+    if (NetUtil.isValidIpV4Address(unresolved.getHostString())) {
+      resolution.run();
+    } else {
+      BLOCKING_EXECUTOR.execute(resolution);
+    }
+  }
+
+  private void openSocket(InetSocketAddress address, NettyConnection connection) {
+    if (closed || connection.isClosed()) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      connection.abort("the host name cannot be resolved");
+      return;
+    }
+    try {
+      Channel socket = Sockets.createSocket();
+      connection.attachChannel(socket);
+      loop.register(socket);
+      socket
+          .connect(address)
+          .addListener(
+              future -> {
+                if (!future.isSuccess()) {
+                  connection.discard();
+                }
+              });
+    } catch (ChannelException e) {
+      connection.abort("cannot open a socket: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void listen(String address, Handler handler) {
+    InetSocketAddress advertised = Sockets.parseAddress(address);
+    String host =
+        settings.isSet(Setting.BIND_HOST)
+            ? settings.getString(Setting.BIND_HOST)
+            : advertised.getHostString();
+    InetSocketAddress local = new InetSocketAddress(host, advertised.getPort());
+    runAndWait(
+        () -> {
+          Channel listener = Sockets.createListener();
+          listener.pipeline().addLast(new Acceptor(handler));
+          // On the loop's thread, registering and binding complete before they return.
+          loop.register(listener);
+          Throwable failure = listener.bind(local).cause();
+          if (failure != null) {
+            listener.close();
+            String reason =
+                local.isUnresolved() ? "the host name cannot be resolved" : failure.getMessage();
+            throw new UncheckedIOException(
+                "cannot listen on " + host + ":" + local.getPort() + ": " + reason,
+                new IOException(failure));
+          }
+          listeners.add(listener);
+        });
+  }
+
+  /** Flushes and closes every connection and stops the thread. */
+  @Override
+  public void close() {
+    closed = true;
+    execute(
+        () -> {
+          listeners.forEach(Channel::close);
+          connections.closeAll();
+          loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        });
+    if (!isInEventLoop()) {
+      loop.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  ConnectionSet getConnections() {
+    return connections;
+  }
+
+  FrameCodec getCodec() {
+    return codec;
+  }
+
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      handleUncaught(e);
+    }
+  }
+
+  /** A server's state may be inconsistent after an exception, and a crash is always safe. */
+  void handleUncaught(Throwable failure) {
+    try {
+      LoggerFactory.getLogger(NettyRuntime.class)
+          .error("Uncaught exception on the event loop", failure);
+    } finally {
+      if (failStop && !closed) {
+        Runtime.getRuntime().halt(UNCAUGHT_EXCEPTION_EXIT_STATUS);
+      }
+    }
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final Handler handler;
+
+    Acceptor(Handler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Channel socket = (Channel) message;
+      var connection =
+          new NettyConnection(
+              NettyRuntime.this, handler, String.valueOf(socket.remoteAddress()), true);
+      connections.add(connection);
+      connection.attachChannel(socket);
+      loop.register(socket);
+    }
+
+    /** Pauses accepting, because a lack of file descriptors would otherwise spin the loop. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      connections.logWarning("Cannot accept a connection: " + cause);
+      context.channel().config().setAutoRead(false);
+      schedule(ACCEPT_RETRY_DELAY, () -> context.channel().config().setAutoRead(true));
+    }
+  }
+}

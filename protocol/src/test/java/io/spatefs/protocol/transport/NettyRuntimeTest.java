@@ -1,0 +1,98 @@
+package io.spatefs.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NettyRuntimeTest extends TransportFixture {
+  @BeforeEach
+  void startDefaultServer() throws IOException {
+    startServer(Settings.DEFAULTS);
+  }
+
+  static Envelope createEnvelope(int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    new SplittableRandom(payloadBytes).nextBytes(payload);
+    return Envelope.newBuilder()
+        .setClientRequest(ClientRequest.newBuilder().setPath(ByteString.copyFrom(payload)))
+        .build();
+  }
+
+  @Test
+  void deliversFramesInOrderWithoutAliasing() throws InterruptedException {
+    TestClient client = connect(secret);
+    List<Envelope> expected = new ArrayList<>();
+    for (int size = 1; size < 15 << 20; size *= 3) {
+      expected.add(createEnvelope(size));
+      expected.add(REQUEST);
+    }
+    expected.forEach(client.connection::send);
+    List<Envelope> actual = new ArrayList<>();
+    while (actual.size() < expected.size()) {
+      actual.add(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    }
+    assertThat(actual.equals(expected)).isTrue();
+  }
+
+  @Test
+  void reportsBusyPort() {
+    assertThatThrownBy(() -> server.listen("127.0.0.1:" + port, (connection, envelope) -> {}))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContainingAll("127.0.0.1:" + port, "in use");
+  }
+
+  @Test
+  void closesWithoutRefusalWhenNothingListens() throws InterruptedException {
+    server.close();
+    TestClient client = connect(secret);
+    client.assertCloses();
+    assertThat(client.connection.getRefusal()).isNull();
+  }
+
+  @Test
+  void closesOnOversizedUserRequest() throws InterruptedException {
+    TestClient client = connect(issueToken());
+    client.assertEchoes(createEnvelope(40_000));
+    client.connection.send(createEnvelope(FrameCodec.MAX_USER_REQUEST_BYTES));
+    client.assertCloses();
+    assertThat(client.received).isEmpty();
+  }
+
+  @Test
+  void closesOnlyTheConnectionOfAFrozenPeer() throws InterruptedException {
+    TestClient frozen = connect(secret);
+    frozen.assertEchoes(REQUEST);
+    NettyConnection toFrozen = (NettyConnection) accepted.remove();
+    TestClient live = connect(secret);
+    live.assertEchoes(REQUEST);
+    var resumed = new CompletableFuture<Boolean>();
+    frozen.runtime.execute(resumed::join);
+    Envelope mebibyte = createEnvelope(1 << 20);
+    boolean closed =
+        server.callAndWait(
+            () -> {
+              for (long sentBytes = 0;
+                  sentBytes < 2 * ConnectionSet.MAX_UNSENT_BYTES;
+                  sentBytes += 1 << 20) {
+                toFrozen.send(mebibyte);
+              }
+              return toFrozen.isClosed();
+            });
+    resumed.complete(true);
+    assertThat(closed).isTrue();
+    live.assertEchoes(REQUEST);
+  }
+}
