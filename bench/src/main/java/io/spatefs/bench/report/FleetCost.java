@@ -23,7 +23,8 @@ public record FleetCost(
 
   /** Returns null if no second of {@code series} has both load and an instance count. */
   static @Nullable FleetCost compute(List<Report.Second> series) {
-    List<Report.Second> seconds = series.stream().filter(second -> second.instanceCount() > 0).toList();
+    List<Report.Second> seconds =
+        series.stream().filter(second -> second.instanceCount() > 0).toList();
     long peakLoad = seconds.stream().mapToLong(Report.Second::scheduledCount).max().orElse(0);
     if (peakLoad == 0) {
       return null;
@@ -38,9 +39,17 @@ public record FleetCost(
     var actual = seconds.stream().mapToInt(Report.Second::instanceCount).summaryStatistics();
     var ideal =
         seconds.stream()
-            .mapToLong(second -> Math.max(actual.getMin(), Math.round(second.scheduledCount() / instanceRate)))
+            .mapToLong(
+                second ->
+                    Math.max(actual.getMin(), Math.round(second.scheduledCount() / instanceRate)))
             .summaryStatistics();
-    return new FleetCost(actual.getMin(), actual.getMax(), actual.getSum(), ideal.getSum(),
-        ideal.getMax() * seconds.size(), (double) actual.getSum() / ideal.getSum(), instanceRate);
+    return new FleetCost(
+        actual.getMin(),
+        actual.getMax(),
+        actual.getSum(),
+        ideal.getSum(),
+        ideal.getMax() * seconds.size(),
+        (double) actual.getSum() / ideal.getSum(),
+        instanceRate);
   }
 }

@@ -30,7 +30,9 @@ public final class Latencies {
   }
 
   public long getUnfinishedCount() {
-    return histogram.getMaxValue() < INFINITE_MICROS ? 0 : histogram.getCountAtValue(INFINITE_MICROS);
+    return histogram.getMaxValue() < INFINITE_MICROS
+        ? 0
+        : histogram.getCountAtValue(INFINITE_MICROS);
   }
 
   /** Returns the upper bound of the bucket at {@code percentile} (0 to 100), or 0 if empty. */
@@ -60,7 +62,8 @@ public final class Latencies {
     Latencies latencies = new Latencies();
     try {
       latencies.histogram.add(
-          Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(Base64.getDecoder().decode(encoded)), 0));
+          Histogram.decodeFromCompressedByteBuffer(
+              ByteBuffer.wrap(Base64.getDecoder().decode(encoded)), 0));
     } catch (DataFormatException e) {
       throw new IllegalArgumentException("report has a corrupt histogram", e);
     }

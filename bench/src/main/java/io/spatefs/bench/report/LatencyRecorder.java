@@ -49,7 +49,12 @@ public final class LatencyRecorder {
 
   /** Records an operation that got a final answer, right or wrong. */
   public void recordCompletion(OperationKind kind, long scheduledNanos, long endNanos) {
-    add(new Sample(kind, toSecond(scheduledNanos), toSecond(endNanos), Math.ceilDiv(endNanos - scheduledNanos, 1000)));
+    add(
+        new Sample(
+            kind,
+            toSecond(scheduledNanos),
+            toSecond(endNanos),
+            Math.ceilDiv(endNanos - scheduledNanos, 1000)));
   }
 
   /** Records an operation that never got a final answer. Its latency is infinite. */
@@ -95,7 +100,10 @@ public final class LatencyRecorder {
     for (Sample sample : samples) {
       boolean write = sample.kind.isWrite();
       if (sample.startSecond >= 0) {
-        timeline.getInterval(sample.startSecond).getLatencies(write).recordMicros(sample.latencyMicros);
+        timeline
+            .getInterval(sample.startSecond)
+            .getLatencies(write)
+            .recordMicros(sample.latencyMicros);
         timeline.getLatencies(sample.kind).recordMicros(sample.latencyMicros);
       }
       if (sample.endSecond >= 0) {

@@ -4,7 +4,14 @@ import java.util.Locale;
 
 /** The operations of the trace format. */
 public enum OperationKind {
-  STAT, LIST, CREATE, MKDIR, MKDIRS, RENAME, DELETE, SETATTR;
+  STAT,
+  LIST,
+  CREATE,
+  MKDIR,
+  MKDIRS,
+  RENAME,
+  DELETE,
+  SETATTR;
 
   private final String label = name().toLowerCase(Locale.ROOT);
 

@@ -37,7 +37,14 @@ public record Report(
     List<Second> series) {
 
   /** The latency of a class of operations, and its share of all operations. */
-  public record Summary(long count, double percent, double p50Ms, double p99Ms, double p999Ms, double maxMs, String histogram) {
+  public record Summary(
+      long count,
+      double percent,
+      double p50Ms,
+      double p99Ms,
+      double p999Ms,
+      double maxMs,
+      String histogram) {
     public static Summary create(Latencies latencies, long totalCount) {
       return new Summary(
           latencies.getCount(),
@@ -51,25 +58,47 @@ public record Report(
   }
 
   /** One second of a run. Latencies are those of the operations scheduled in it. */
-  public record Second(int second, long scheduledCount, long completedCount, int instanceCount, long storeReadCount,
-      double readP99Ms, double writeP99Ms, String readHistogram, String writeHistogram) {}
+  public record Second(
+      int second,
+      long scheduledCount,
+      long completedCount,
+      int instanceCount,
+      long storeReadCount,
+      double readP99Ms,
+      double writeP99Ms,
+      String readHistogram,
+      String writeHistogram) {}
 
   /**
    * Computes the report of a run.
    *
-   * @param conditions what a reader needs to interpret the figures; values must be JSON-serializable
+   * @param conditions what a reader needs to interpret the figures; values must be
+   *     JSON-serializable
    */
-  public static Report create(Timeline timeline, double durationSeconds, ServerUsage usage, Map<String, Object> conditions) {
+  public static Report create(
+      Timeline timeline,
+      double durationSeconds,
+      ServerUsage usage,
+      Map<String, Object> conditions) {
     Latencies reads = timeline.sumRange(false, 0, Integer.MAX_VALUE);
     Latencies writes = timeline.sumRange(true, 0, Integer.MAX_VALUE);
     long operationCount = reads.getCount() + writes.getCount();
     long unfinishedCount = reads.getUnfinishedCount() + writes.getUnfinishedCount();
     long finishedCount = operationCount - unfinishedCount;
     Map<String, Summary> operations = new LinkedHashMap<>();
-    timeline.latenciesByKind.forEach((kind, latencies) -> operations.put(kind.getLabel(), Summary.create(latencies, operationCount)));
+    timeline.latenciesByKind.forEach(
+        (kind, latencies) ->
+            operations.put(kind.getLabel(), Summary.create(latencies, operationCount)));
     Map<String, Double> cpuMicros = new TreeMap<>();
-    usage.cpuSecondsByRole().forEach((role, seconds) -> cpuMicros.put(role, finishedCount == 0 ? 0 : seconds * 1e6 / finishedCount));
-    List<Second> series = IntStream.range(0, timeline.intervals.size()).mapToObj(second -> createSecond(timeline, usage, second)).toList();
+    usage
+        .cpuSecondsByRole()
+        .forEach(
+            (role, seconds) ->
+                cpuMicros.put(role, finishedCount == 0 ? 0 : seconds * 1e6 / finishedCount));
+    List<Second> series =
+        IntStream.range(0, timeline.intervals.size())
+            .mapToObj(second -> createSecond(timeline, usage, second))
+            .toList();
     return new Report(
         operationCount,
         finishedCount == 0 ? 0 : finishedCount / durationSeconds,
@@ -114,25 +143,50 @@ public record Report(
   /** Returns the main figures as lines of text. */
   public String formatSummary() {
     List<String> lines = new ArrayList<>();
-    lines.add(String.format(Locale.ROOT, "%,d operations in %.1f s: %,.0f/s, %,d wrong, %,d unfinished",
-        operationCount, durationSeconds, operationsPerSecond, wrongAnswerCount, unfinishedCount));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%,d operations in %.1f s: %,.0f/s, %,d wrong, %,d unfinished",
+            operationCount,
+            durationSeconds,
+            operationsPerSecond,
+            wrongAnswerCount,
+            unfinishedCount));
     lines.add(formatLatency("reads: ", reads, worstWindowReadP99Ms));
     lines.add(formatLatency("writes:", writes, worstWindowWriteP99Ms));
     lines.add("mix (%): " + formatValues(Maps.transformValues(operations, Summary::percent)));
     if (serverCpuUsPerOperation != null) {
-      lines.add(String.format(Locale.ROOT, "server CPU per operation: %.1f us (%s)", serverCpuUsPerOperation, formatValues(serverCpuUsPerOperationByRole)));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "server CPU per operation: %.1f us (%s)",
+              serverCpuUsPerOperation,
+              formatValues(serverCpuUsPerOperationByRole)));
     }
     if (fleet != null) {
-      lines.add(String.format(Locale.ROOT, "instances: %d to %d, %,d instance-seconds, %.2f times the ideal fleet",
-          fleet.minInstanceCount(), fleet.maxInstanceCount(), fleet.instanceSeconds(), fleet.ratioToIdeal()));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "instances: %d to %d, %,d instance-seconds, %.2f times the ideal fleet",
+              fleet.minInstanceCount(),
+              fleet.maxInstanceCount(),
+              fleet.instanceSeconds(),
+              fleet.ratioToIdeal()));
     }
     wrongAnswerExamples.forEach(example -> lines.add("wrong answer: " + example));
     return String.join("\n", lines);
   }
 
   private static String formatLatency(String label, Summary summary, double worstWindowP99Ms) {
-    return String.format(Locale.ROOT, "%s p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms, worst-window p99 %.2f ms",
-        label, summary.p50Ms, summary.p99Ms, summary.p999Ms, summary.maxMs, worstWindowP99Ms);
+    return String.format(
+        Locale.ROOT,
+        "%s p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms, worst-window p99 %.2f ms",
+        label,
+        summary.p50Ms,
+        summary.p99Ms,
+        summary.p999Ms,
+        summary.maxMs,
+        worstWindowP99Ms);
   }
 
   private static String formatValues(Map<String, Double> values) {

@@ -22,14 +22,18 @@ public final class ReportFiles {
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .registerModule(new SimpleModule().addSerializer(Double.class, new DoubleSerializer()).addSerializer(double.class, new DoubleSerializer()));
+          .registerModule(
+              new SimpleModule()
+                  .addSerializer(Double.class, new DoubleSerializer())
+                  .addSerializer(double.class, new DoubleSerializer()));
 
   private static final class DoubleSerializer extends JsonSerializer<Double> {
     /** JSON has no infinity, but parsers round this valid number to it. */
     private static final BigDecimal INFINITY = new BigDecimal("1e999");
 
     @Override
-    public void serialize(Double value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+    public void serialize(Double value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
       if (value.isInfinite()) {
         generator.writeNumber(INFINITY);
       } else {
@@ -45,7 +49,8 @@ public final class ReportFiles {
   }
 
   /** Writes {@code extraFields} and then the fields of {@code report} as one object. */
-  public static void write(Path file, Report report, Map<String, ?> extraFields) throws IOException {
+  public static void write(Path file, Report report, Map<String, ?> extraFields)
+      throws IOException {
     ObjectNode root = MAPPER.valueToTree(extraFields);
     root.setAll(MAPPER.<ObjectNode>valueToTree(report));
     Files.writeString(file, root.toPrettyString() + "\n");

@@ -28,7 +28,8 @@ public final class ReportMerger {
       timeline.addWrongAnswers(report.wrongAnswerCount(), report.wrongAnswerExamples());
     }
     // Each generator observes the same servers, so their usage is taken once, not added.
-    Report observer = Collections.max(reports, Comparator.comparingDouble(ReportMerger::sumCpuSeconds));
+    Report observer =
+        Collections.max(reports, Comparator.comparingDouble(ReportMerger::sumCpuSeconds));
     ServerUsage usage =
         new ServerUsage(
             observer.serverCpuSecondsByRole(),

@@ -10,6 +10,9 @@ import java.util.Map;
  * @param instanceCounts the number of namenode instances in each second
  * @param storeReadCounts the number of store reads by namenodes in each second
  */
-public record ServerUsage(Map<String, Double> cpuSecondsByRole, List<Integer> instanceCounts, List<Long> storeReadCounts) {
+public record ServerUsage(
+    Map<String, Double> cpuSecondsByRole,
+    List<Integer> instanceCounts,
+    List<Long> storeReadCounts) {
   public static final ServerUsage UNKNOWN = new ServerUsage(Map.of(), List.of(), List.of());
 }

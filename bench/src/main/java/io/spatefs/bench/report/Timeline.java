@@ -46,7 +46,9 @@ public final class Timeline {
 
   void addWrongAnswers(long count, List<String> examples) {
     wrongAnswerCount += count;
-    examples.stream().limit(MAX_WRONG_ANSWER_EXAMPLES - wrongAnswerExamples.size()).forEach(wrongAnswerExamples::add);
+    examples.stream()
+        .limit(MAX_WRONG_ANSWER_EXAMPLES - wrongAnswerExamples.size())
+        .forEach(wrongAnswerExamples::add);
   }
 
   /** Returns the writes, or the reads, scheduled in the seconds [startSecond, endSecond). */
@@ -66,7 +68,8 @@ public final class Timeline {
       endSecond--;
     }
     return IntStream.rangeClosed(0, Math.max(0, endSecond - WINDOW_SECONDS))
-        .mapToDouble(start -> sumRange(write, start, start + WINDOW_SECONDS).getPercentileMillis(99))
+        .mapToDouble(
+            start -> sumRange(write, start, start + WINDOW_SECONDS).getPercentileMillis(99))
         .max()
         .orElseThrow();
   }

@@ -1,5 +1,8 @@
 package io.spatefs.bench.report;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -7,8 +10,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 class ReportTest {
   private static final long MILLISECOND = 1_000_000;
@@ -31,7 +32,8 @@ class ReportTest {
     LatencyRecorder recorder = new LatencyRecorder(0);
     for (long start = 0; start < 300 * SECOND; start += MILLISECOND) {
       boolean stalled = Math.abs(start - 20 * SECOND) < 70 * MILLISECOND;
-      recorder.recordCompletion(OperationKind.CREATE, start, start + (stalled ? 500 : 2) * MILLISECOND);
+      recorder.recordCompletion(
+          OperationKind.CREATE, start, start + (stalled ? 500 : 2) * MILLISECOND);
       recorder.recordCompletion(OperationKind.STAT, start, start + MILLISECOND);
     }
     Report report = createReport(recorder);
@@ -50,8 +52,12 @@ class ReportTest {
     assertThat(report.unfinishedCount()).isEqualTo(1);
     assertThat(report.worstWindowWriteP99Ms()).isInfinite();
     assertThat(report.hasPassed()).isFalse();
-    assertThat(directory.resolve("report.json")).content()
-        .contains("\"max_write_latency_ms\" : 1E+999", "\"worst_window_read_p99_ms\"", "\"server_cpu_us_per_operation\"");
+    assertThat(directory.resolve("report.json"))
+        .content()
+        .contains(
+            "\"max_write_latency_ms\" : 1E+999",
+            "\"worst_window_read_p99_ms\"",
+            "\"server_cpu_us_per_operation\"");
   }
 
   @Test
@@ -66,8 +72,15 @@ class ReportTest {
       whole.recordCompletion(kind, start, end);
       shards.get(index % 2).recordCompletion(kind, start, end);
     }
-    Report merged = ReportMerger.merge(List.of(writeAndRead(createReport(shards.get(0))), writeAndRead(createReport(shards.get(1)))));
-    assertThat(merged).usingRecursiveComparison().ignoringFields("conditions").isEqualTo(createReport(whole));
+    Report merged =
+        ReportMerger.merge(
+            List.of(
+                writeAndRead(createReport(shards.get(0))),
+                writeAndRead(createReport(shards.get(1)))));
+    assertThat(merged)
+        .usingRecursiveComparison()
+        .ignoringFields("conditions")
+        .isEqualTo(createReport(whole));
   }
 
   @Test

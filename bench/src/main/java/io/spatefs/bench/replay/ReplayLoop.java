@@ -1,0 +1,147 @@
+package io.spatefs.bench.replay;
+
+import io.spatefs.bench.load.ClientPlan;
+import io.spatefs.bench.report.LatencyRecorder;
+import io.spatefs.bench.target.ClientLoop;
+import io.spatefs.bench.target.Result;
+import io.spatefs.bench.target.Session;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Runs the timed lines of the workers of one thread: each worker's in order, none before its time.
+ */
+final class ReplayLoop {
+  /**
+   * What the threads of a replay share.
+   *
+   * @param lastAnswerNanos when any operation last got a final answer
+   * @param abandoned set once no operation was answered for a whole timeout
+   */
+  record Context(
+      boolean closedLoop,
+      ClientPlan clientPlan,
+      LatencyRecorder recorder,
+      ResultChecker checker,
+      ReadAheadBuffer buffer,
+      AtomicLong lastAnswerNanos,
+      AtomicBoolean abandoned) {}
+
+  /** Replies are read after this many lines have been dispatched. */
+  private static final int MAX_DISPATCH_COUNT = 1024;
+
+  private final ClientLoop clientLoop;
+  private final Context context;
+  private final Queue<TraceLine> futureLines = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
+
+  /** For each busy worker, the line in flight and then the lines that are due. */
+  private final Long2ObjectOpenHashMap<Queue<TraceLine>> linesByWorker =
+      new Long2ObjectOpenHashMap<>();
+
+  private final Map<Long, Session> dedicatedSessions = new HashMap<>();
+
+  ReplayLoop(ClientLoop clientLoop, Context context) {
+    this.clientLoop = clientLoop;
+    this.context = context;
+  }
+
+  /** Adds the next line in file order. Called by the reader's thread. */
+  void addLine(TraceLine line) {
+    futureLines.add(line);
+    scheduleDispatch();
+  }
+
+  private void scheduleDispatch() {
+    if (!dispatchScheduled.get()
+        && !futureLines.isEmpty()
+        && dispatchScheduled.compareAndSet(false, true)) {
+      clientLoop.loop().execute(this::dispatchDueLines);
+    }
+  }
+
+  private void dispatchDueLines() {
+    long nowNanos = System.nanoTime();
+    int dispatchCount = 0;
+    for (TraceLine line = futureLines.peek(); line != null; line = futureLines.peek()) {
+      long scheduledNanos = getScheduledNanos(line, context.recorder.getStartNanos());
+      if (scheduledNanos - nowNanos > 0 || ++dispatchCount > MAX_DISPATCH_COUNT) {
+        clientLoop
+            .loop()
+            .schedule(
+                Duration.ofNanos(Math.max(0, scheduledNanos - System.nanoTime())),
+                this::dispatchDueLines);
+        return;
+      }
+      Queue<TraceLine> lines =
+          linesByWorker.computeIfAbsent(line.worker(), _ -> new ArrayDeque<>(2));
+      lines.add(futureLines.remove());
+      if (lines.size() == 1) {
+        runNextLine(line.worker(), lines);
+      }
+    }
+    dispatchScheduled.set(false);
+    scheduleDispatch();
+  }
+
+  private void runNextLine(long worker, Queue<TraceLine> lines) {
+    while (context.abandoned.get() && !lines.isEmpty()) {
+      TraceLine skipped = lines.remove();
+      context.recorder.recordUnfinished(
+          skipped.operation().kind(), getScheduledNanos(skipped, System.nanoTime()));
+      context.buffer.releaseLine(skipped);
+    }
+    TraceLine line = lines.peek();
+    if (line == null) {
+      linesByWorker.remove(worker);
+      return;
+    }
+    long startNanos = System.nanoTime();
+    Session session =
+        context.clientPlan.dedicatedSessions()
+            ? dedicatedSessions.computeIfAbsent(worker, _ -> clientLoop.dedicatedSessions().get())
+            : clientLoop.sharedSession();
+    session.execute(
+        context.checker.prepareOperation(line),
+        result -> {
+          try {
+            recordResult(lines.remove(), result, startNanos);
+            runNextLine(worker, lines);
+          } catch (RuntimeException e) {
+            context.buffer.abort(e);
+          }
+        });
+  }
+
+  private void recordResult(TraceLine line, Result result, long startNanos) {
+    long endNanos = System.nanoTime();
+    if (result.isFinal()) {
+      context.recorder.recordCompletion(
+          line.operation().kind(), getScheduledNanos(line, startNanos), endNanos);
+      context.lastAnswerNanos.lazySet(endNanos);
+    } else {
+      context.recorder.recordUnfinished(
+          line.operation().kind(), getScheduledNanos(line, startNanos));
+      // Against a stopped cluster, each remaining line of a worker would wait for its own timeout.
+      if (context.lastAnswerNanos.get() - startNanos < 0
+          && endNanos - startNanos > context.clientPlan.timeout().toNanos() / 2) {
+        context.abandoned.set(true);
+      }
+    }
+    context.checker.checkResult(line, result, startNanos, endNanos);
+    context.buffer.releaseLine(line);
+  }
+
+  private long getScheduledNanos(TraceLine line, long closedLoopNanos) {
+    return context.closedLoop
+        ? closedLoopNanos
+        : context.recorder.getStartNanos() + line.timeMicros() * 1000;
+  }
+}
