@@ -29,6 +29,7 @@ public enum Setting {
   // Observability.
 
   // Namenode.
+  AUDIT_DIRECTORY("audit.directory", null, "If set, namenodes log every mutation there."),
   LEASE_STRICT("lease.strict", "false", "Confirm the lease before every reply."),
   CACHE_MEBIBYTES("namenode.cache.mib", "256", "Bound of the cache and the sharer table."),
   MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),

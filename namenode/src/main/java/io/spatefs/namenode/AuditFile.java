@@ -1,0 +1,87 @@
+package io.spatefs.namenode;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Writes one instance's audit log as JSON Lines. Lines reach the operating system in the loop
+ * iteration that decides them, before any acknowledgement, so a killed instance loses none.
+ */
+final class AuditFile implements AuditLog {
+  private final EventLoop loop;
+  private final Writer writer;
+  private final StringBuilder lines = new StringBuilder();
+
+  AuditFile(EventLoop loop, Path directory, long instanceId) throws IOException {
+    this.loop = loop;
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    this.writer =
+        Files.newBufferedWriter(
+            directory.resolve("audit-%016x.jsonl".formatted(instanceId)),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.APPEND);
+  }
+
+  @Override
+  public void record(long timeMicros, Principal principal, ClientRequest request, Status status) {
+    ObjectNode line =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("time", Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString())
+            .put("user", principal.user())
+            .put("operation", request.getType().name())
+            .put("path", request.getPath().toStringUtf8())
+            .put("status", status.name())
+            .put(
+                "request_id",
+                Long.toHexString(request.getSessionId()) + "-" + request.getSequence());
+    if (!request.getDestination().isEmpty()) {
+      line.put("destination", request.getDestination().toStringUtf8());
+    }
+    if (request.getRecursive()) {
+      line.put("recursive", true);
+    }
+    if (request.hasMode()) {
+      line.put("mode", "%04o".formatted(request.getMode()));
+    }
+    if (request.hasOwner()) {
+      line.put("owner", request.getOwner());
+    }
+    if (request.hasGroup()) {
+      line.put("group", request.getGroup());
+    }
+    if (request.hasSize()) {
+      line.put("size", request.getSize());
+    }
+    if (lines.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    lines.append(line).append('\n');
+  }
+
+  /** A failure stops the instance, which must not acknowledge what it cannot log. */
+  private void flush() {
+    try {
+      writer.append(lines).flush();
+      lines.setLength(0);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the audit log", e);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.spatefs.namenode;
+
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.frontend.Admission;
+import io.spatefs.namenode.frontend.ClientConnections;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.namenode.operation.Driver;
+import io.spatefs.namenode.ownership.HandoffSender;
+import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.Invalidation;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.RelayedRequest;
+import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.store.MetadataStore;
+import java.util.function.Consumer;
+
+/**
+ * One function instance: connects the network and the lease to the operation driver. All of its
+ * logic runs on {@code loop} and is deterministic.
+ */
+public final class Namenode implements Network.Handler, Lease.Listener {
+  private final Network network;
+  private final Instance instance;
+  private final Driver driver;
+  private final Ownership ownership;
+  private final HandoffSender handoffs;
+  private final Admission admission;
+  private final ClientConnections clients;
+
+  public Namenode(
+      EventLoop loop,
+      Network network,
+      MetadataStore store,
+      Lease lease,
+      NamenodeOptions options,
+      long instanceId,
+      String address) {
+    this(
+        new Instance(loop, network, store, lease, options, instanceId, address),
+        network,
+        AuditLog.DISABLED);
+  }
+
+  Namenode(Instance instance, Network network, AuditLog auditLog) {
+    this.network = network;
+    this.instance = instance;
+    this.driver = new Driver(instance, auditLog);
+    this.ownership = driver.getOwnership();
+    this.handoffs = new HandoffSender(instance, ownership);
+    this.admission = new Admission(instance, driver);
+    this.clients = new ClientConnections(instance);
+  }
+
+  public void start() {
+    network.listen(instance.address, this);
+    driver.start();
+    instance.lease.start(this);
+  }
+
+  @Override
+  public void onAccept(Connection connection) {
+    clients.add(connection);
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    clients.remove(connection);
+  }
+
+  @Override
+  public void onMessage(Connection connection, Envelope envelope) {
+    long callId = envelope.getCallId();
+    switch (envelope.getBodyCase()) {
+      case CLIENT_REQUEST ->
+          admission.admit(
+              connection,
+              envelope.getClientRequest(),
+              connection.getPrincipal(),
+              reply -> {
+                clients.addReconnectAddress(connection, reply);
+                connection.reply(callId, Envelope.newBuilder().setClientReply(reply));
+              });
+      case ROUTING_REQUEST ->
+          connection.reply(
+              callId,
+              Envelope.newBuilder().setRoutingReply(clients.answer(envelope.getRoutingRequest())));
+      case PEER ->
+          onPeerMessage(
+              connection,
+              envelope.getPeer(),
+              reply -> connection.reply(callId, Envelope.newBuilder().setPeer(reply)));
+      default -> connection.close();
+    }
+  }
+
+  private void onPeerMessage(
+      Connection connection, PeerMessage message, Consumer<PeerMessage.Builder> responder) {
+    driver.drain();
+    PeerMessage.Builder reply = PeerMessage.newBuilder();
+    if (message.getRequest().getKindCase() != PartitionRequest.KindCase.KIND_NOT_SET) {
+      onPartitionRequest(
+          connection,
+          message.getRequest(),
+          result ->
+              responder.accept(
+                  reply.setReply(result.setTimestampMicros(instance.clock.readMicros()))));
+    } else if (message.hasInvalidation()) {
+      dropSharedCopies(message.getInvalidation());
+      responder.accept(reply.setAcknowledgedBy(instance.id));
+    } else if (message.hasHandoffRequest()
+        && message.getHandoffRequest().getOwnerInstanceId() == instance.id) {
+      handoffs.handle(
+          message.getHandoffRequest(), result -> responder.accept(reply.setHandoffReply(result)));
+    } else {
+      // From a later version, or for an earlier process on this address. The caller sees a failure.
+      responder.accept(reply);
+    }
+  }
+
+  private void onPartitionRequest(
+      Connection connection, PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
+    if (!request.hasRelayed()) {
+      driver.submit(request, responder);
+      return;
+    }
+    RelayedRequest relayed = request.getRelayed();
+    admission.admit(
+        connection,
+        relayed.getRequest().toBuilder().setHopCount(request.getHopCount()).build(),
+        new Principal(relayed.getUser(), relayed.getGroupsList(), relayed.getSuperuser(), false),
+        reply -> responder.accept(PartitionReply.newBuilder().setClientReply(reply)));
+  }
+
+  /** A delayed invalidation may name a partition that is now owned; its cache holds no copies. */
+  private void dropSharedCopies(Invalidation invalidation) {
+    for (int index = 0; index < invalidation.getPartitionsCount(); index++) {
+      int partition = invalidation.getPartitions(index);
+      if (ownership.getOwned(partition) == null) {
+        instance
+            .cache
+            .getPartition(partition)
+            .invalidate(
+                new EntryKey(
+                    invalidation.getDirectoryIds(index),
+                    Name.decode(invalidation.getNames(index))));
+      }
+    }
+    for (int partition : invalidation.getWholePartitionsList()) {
+      if (ownership.getOwned(partition) == null) {
+        instance.cache.dropPartition(partition);
+      }
+    }
+  }
+
+  @Override
+  public void onGenerationStart(Holder self) {
+    instance.setGeneration(self);
+    ownership.reconcile();
+    driver.onLeaseValid();
+  }
+
+  @Override
+  public void onResume() {
+    driver.onLeaseValid();
+  }
+
+  @Override
+  public void onGenerationEnd() {
+    instance.setGeneration(null);
+    for (int partition = 0; partition < instance.options.partitionCount(); partition++) {
+      ownership.abandon(partition);
+    }
+  }
+
+  @Override
+  public void onDropPartition(int partition) {
+    ownership.abandon(partition);
+  }
+
+  @Override
+  public void onRoutingTable(RoutingTable table) {
+    instance.setRouting(table);
+    clients.onRoutingTable(table);
+    ownership.reconcile();
+  }
+
+  @Override
+  public LoadReport.Builder collectLoadReport() {
+    return instance
+        .meter
+        .collectReport()
+        .setConnectionCount(clients.getCount())
+        .setPendingOperationCount(driver.getPendingCount() + admission.getQueuedCount())
+        .setOwnedPartitionCount(ownership.getOwnedCount())
+        .setCacheBytes(instance.cache.getByteCount() + instance.sharers.getByteCount())
+        .setCacheEntryCount(instance.cache.getEntryCount());
+  }
+}

@@ -1,0 +1,33 @@
+package io.spatefs.namenode;
+
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.time.Duration;
+
+/**
+ * The bounds and modes of a namenode.
+ *
+ * @param cacheBytes bound of the cache and the sharer tables together
+ * @param storeReadsPerSecond fleet-wide budget, divided by the number of owned partitions
+ */
+public record NamenodeOptions(
+    int partitionCount,
+    long cacheBytes,
+    int maxPendingOperations,
+    int maxClientConnections,
+    int storeReadsPerSecond,
+    Duration outcomeRetention,
+    boolean strictLease) {
+
+  public static NamenodeOptions from(Settings settings) {
+    return new NamenodeOptions(
+        settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT),
+        (long) settings.getInt(Setting.CACHE_MEBIBYTES, 0, 1 << 20) << 20,
+        settings.getInt(Setting.MAX_PENDING_OPERATIONS, 4, 10_000_000),
+        settings.getInt(Setting.MAX_CLIENT_CONNECTIONS, 1, 10_000_000),
+        settings.getInt(Setting.STORE_READ_BUDGET, 1, Integer.MAX_VALUE),
+        settings.getDuration(Setting.OUTCOME_RETENTION),
+        settings.getBoolean(Setting.LEASE_STRICT));
+  }
+}

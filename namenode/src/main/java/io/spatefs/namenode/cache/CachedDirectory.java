@@ -1,0 +1,311 @@
+package io.spatefs.namenode.cache;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.wire.DirectorySnapshot;
+import io.spatefs.protocol.wire.ListingPage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What an instance knows of one directory's children, as their owner or as a sharer. */
+public final class CachedDirectory {
+  public static final long UNKNOWN_TIME = -1;
+
+  /** Heap bytes besides names and attributes, with compact object headers. */
+  private static final int ENTRY_OVERHEAD_BYTES = 104;
+
+  /** Includes the parsed attributes of the directory's own entry. */
+  private static final int DIRECTORY_OVERHEAD_BYTES = 480;
+
+  private final PartitionCache partition;
+  private final long id;
+  private final NavigableMap<Name, CachedEntry> entries = new TreeMap<>();
+  private final Coverage coverage = new Coverage();
+
+  /** Oldest first. Null while empty, as it is for most directories. */
+  private @Nullable Map<Fetch.Key, Fetch> fetches;
+
+  /** The encoded page of the whole directory, if it has been listed since its last change. */
+  private ByteString encodedListing = ByteString.EMPTY;
+
+  private int encodedEntryCount;
+  private Name trimCursor = Name.MIN;
+  private long birthMicros;
+  private long childChangeMicros = UNKNOWN_TIME;
+  private long requiredSequence;
+  private long storedSequence;
+  private long byteCount;
+  private int reportedEntryCount;
+  private int pinCount;
+  private int missCount;
+  private boolean referenced;
+
+  CachedDirectory(PartitionCache partition, long id, boolean empty) {
+    this.partition = partition;
+    this.id = id;
+    if (empty) {
+      coverage.add(Name.MIN, Name.MAX);
+    }
+    addBytes(DIRECTORY_OVERHEAD_BYTES);
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public long getBirthMicros() {
+    return birthMicros;
+  }
+
+  /** Returns the commit that must be durable before a listing is revealed. */
+  public long getRequiredSequence() {
+    return requiredSequence;
+  }
+
+  /** Returns {@link #UNKNOWN_TIME} if it has been neither read nor written. */
+  public long getChildChangeMicros() {
+    return childChangeMicros;
+  }
+
+  public void setChildChangeMicros(long micros) {
+    childChangeMicros = micros;
+  }
+
+  /** Returns the entry, which may be an absent one, or null on a cache miss. */
+  public @Nullable CachedEntry get(Name name) {
+    CachedEntry entry = entries.get(name);
+    return entry == null && coverage.isAbsent(name) ? CachedEntry.ABSENT : entry;
+  }
+
+  /** Returns the cached part of the page of {@code limit} entries from {@code start}. */
+  public Page readPage(Name start, int limit) {
+    Name end = coverage.findEnd(start);
+    List<Name> pageNames = new ArrayList<>();
+    List<CachedEntry> pageEntries = new ArrayList<>();
+    for (var entry : entries.subMap(start, end).entrySet()) {
+      if (entry.getValue().exists()) {
+        if (pageNames.size() == limit) {
+          end = pageNames.getLast().getSuccessor();
+          break;
+        }
+        pageNames.add(entry.getKey());
+        pageEntries.add(entry.getValue());
+      }
+    }
+    return new Page(id, pageNames, pageEntries, end);
+  }
+
+  /** Returns the encoded whole listing if it is cached and fits {@code limit}; else no bytes. */
+  public ByteString getEncodedListing(int limit) {
+    return encodedEntryCount <= limit ? encodedListing : ByteString.EMPTY;
+  }
+
+  public void setEncodedListing(ByteString encoded, int entryCount) {
+    addBytes(encoded.size() - encodedListing.size());
+    encodedListing = encoded;
+    encodedEntryCount = entryCount;
+  }
+
+  /** Applies the owner's write. */
+  public void write(Name name, CachedEntry entry) {
+    CachedEntry previous = entries.put(name, entry);
+    addBytes(measureEntry(name, entry) - (previous == null ? 0 : measureEntry(name, previous)));
+    requiredSequence = Math.max(requiredSequence, entry.getRequiredSequence());
+    storedSequence = entry.getStoredSequence();
+    setEncodedListing(ByteString.EMPTY, 0);
+  }
+
+  /** Removes the marker of a deleted name if it is redundant, so that listings need not skip it. */
+  public void purgeTombstone(Name name) {
+    CachedEntry entry = entries.get(name);
+    if (entry != null
+        && !entry.exists()
+        && isEvictable(entry)
+        && name.isBefore(coverage.findEnd(name))) {
+      remove(name);
+    }
+  }
+
+  /** Adds a fetched entry. A cached version is at least as new, so it wins (C3). */
+  public void fill(Name name, ByteString encoded) {
+    CachedEntry entry = encoded.isEmpty() ? CachedEntry.ABSENT : CachedEntry.createDurable(encoded);
+    if (entries.putIfAbsent(name, entry) == null) {
+      addBytes(measureEntry(name, entry));
+    }
+  }
+
+  /** Adds the entries of {@code page}, which has every existing name of {@code [start, end)}. */
+  public void fill(ListingPage page, Name start, Name end) {
+    for (int index = 0; index < page.getNamesCount(); index++) {
+      fill(Name.decode(page.getNames(index)), page.getAttributes(index));
+    }
+    cover(start, end);
+  }
+
+  /** Records that every existing name of {@code [start, end)} has been filled. */
+  public void cover(Name start, Name end) {
+    if (start.isBefore(end)) {
+      coverage.add(start, end);
+    }
+  }
+
+  /** Drops the shared copy of {@code name} and voids its fetch (C3). */
+  void invalidate(Name name) {
+    remove(name);
+    coverage.clear();
+    setEncodedListing(ByteString.EMPTY, 0);
+    Fetch fetch = fetches == null ? null : fetches.get(new Fetch.Key(name, 0));
+    if (fetch != null) {
+      endFetch(fetch, () -> {});
+    }
+  }
+
+  /** Returns the number of earlier calls. */
+  public int countMiss() {
+    return missCount++;
+  }
+
+  /**
+   * Adds {@code waiter} to the fetch of {@code key}. Returns the fetch if the caller must send it.
+   */
+  public @Nullable Fetch joinFetch(Fetch.Key key, Waiter waiter) {
+    if (fetches == null) {
+      fetches = new LinkedHashMap<>(2);
+    }
+    Fetch created = new Fetch(key, partition.getDurableSequence());
+    Fetch existing = fetches.putIfAbsent(key, created);
+    (existing == null ? created : existing).getWaiters().add(waiter);
+    return existing == null ? created : null;
+  }
+
+  /** Unless {@code fetch} has been voided, runs {@code applyResult} and wakes its waiters. */
+  public void endFetch(Fetch fetch, Runnable applyResult) {
+    if (fetches != null && fetches.remove(fetch.getKey(), fetch)) {
+      if (fetches.isEmpty()) {
+        fetches = null;
+      }
+      applyResult.run();
+      fetch.getWaiters().wakeAll();
+    }
+  }
+
+  /**
+   * Keeps a suspended operation's path cached, so that it progresses however small the cache is.
+   */
+  public void pin() {
+    pinCount++;
+  }
+
+  public void unpin() {
+    pinCount--;
+  }
+
+  void touch(long knownBirthMicros) {
+    referenced = true;
+    birthMicros = Math.max(birthMicros, knownBirthMicros);
+  }
+
+  /** Returns whether the directory was used since the previous call. */
+  boolean clearReferenced() {
+    boolean wasReferenced = referenced;
+    referenced = false;
+    return wasReferenced;
+  }
+
+  boolean isReferenced() {
+    return referenced;
+  }
+
+  boolean isEvictable() {
+    return pinCount == 0 && fetches == null && storedSequence <= partition.getDurableSequence();
+  }
+
+  private boolean isEvictable(CachedEntry entry) {
+    long readSequence =
+        fetches == null
+            ? partition.getDurableSequence()
+            : fetches.values().iterator().next().getMinSequence();
+    return entry.getStoredSequence() <= readSequence;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  int getEntryCount() {
+    return entries.size();
+  }
+
+  /** Returns the change of the entry count since the previous call. */
+  int takeEntryCountDelta() {
+    int delta = entries.size() - reportedEntryCount;
+    reportedEntryCount = entries.size();
+    return delta;
+  }
+
+  /** Evicts among the next {@code entryCount} entries of a cursor that cycles over the names. */
+  void trim(int entryCount) {
+    List<Name> evicted = new ArrayList<>();
+    var iterator = entries.tailMap(trimCursor).entrySet().iterator();
+    for (int count = 0; count < entryCount && iterator.hasNext(); count++) {
+      var next = iterator.next();
+      Name name = next.getKey();
+      CachedEntry entry = next.getValue();
+      if (isEvictable(entry)) {
+        iterator.remove();
+        addBytes(-measureEntry(name, entry));
+        if (entry.exists()) {
+          evicted.add(name);
+        }
+      }
+    }
+    trimCursor = iterator.hasNext() ? iterator.next().getKey() : Name.MIN;
+    long coverageBytes = coverage.getByteCount();
+    coverage.evict(evicted);
+    addBytes(coverage.getByteCount() - coverageBytes);
+  }
+
+  /** Removes the directory from the cache and voids its fetches. */
+  void drop() {
+    partition.remove(this);
+    entries.clear();
+    addBytes(-byteCount);
+    if (fetches != null) {
+      List.copyOf(fetches.values()).forEach(fetch -> endFetch(fetch, () -> {}));
+    }
+  }
+
+  /** Returns up to {@code maxEntryCount} entries, all of which must be durable. */
+  DirectorySnapshot takeSnapshot(int maxEntryCount) {
+    var page = ListingPage.newBuilder().setDirectoryId(id);
+    page.setHasMore(!coverage.isComplete() || entries.size() > maxEntryCount);
+    for (var entry : entries.entrySet()) {
+      if (page.getNamesCount() == maxEntryCount) {
+        break;
+      }
+      page.addNames(entry.getKey().encode()).addAttributes(entry.getValue().getEncoded());
+    }
+    return DirectorySnapshot.newBuilder().setEntries(page).setBirthMicros(birthMicros).build();
+  }
+
+  private void remove(Name name) {
+    CachedEntry removed = entries.remove(name);
+    if (removed != null) {
+      addBytes(-measureEntry(name, removed));
+    }
+  }
+
+  private void addBytes(long delta) {
+    byteCount += delta;
+    partition.onResize(this, delta);
+  }
+
+  private static long measureEntry(Name name, CachedEntry entry) {
+    return (long) ENTRY_OVERHEAD_BYTES + name.bytes().length + entry.getByteCount();
+  }
+}

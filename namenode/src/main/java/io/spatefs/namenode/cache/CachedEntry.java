@@ -1,0 +1,74 @@
+package io.spatefs.namenode.cache;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of an entry, or the knowledge that a name is absent. */
+public final class CachedEntry {
+  static final CachedEntry ABSENT = createDurable(ByteString.EMPTY);
+
+  /** Kept encoded: it is the smaller form, and replies and commits need no other. */
+  private final byte[] encoded;
+
+  /** The commit that stores this version; negated if readers need not wait for it. */
+  private final long sequence;
+
+  private @Nullable Attributes directoryAttributes;
+
+  private CachedEntry(ByteString encoded, long sequence) {
+    this.encoded = encoded.toByteArray();
+    this.sequence = sequence;
+  }
+
+  /** Empty {@code encoded} attributes mean that the name is absent. */
+  public static CachedEntry createDurable(ByteString encoded) {
+    return new CachedEntry(encoded, 0);
+  }
+
+  /** Creates a version that is lost unless commit {@code sequence} becomes durable. */
+  public static CachedEntry createDecided(ByteString encoded, long sequence) {
+    return new CachedEntry(encoded, sequence);
+  }
+
+  /** Creates a version that commit {@code sequence} stores, but that recovery would also derive. */
+  public static CachedEntry createRecoverable(ByteString encoded, long sequence) {
+    return new CachedEntry(encoded, -sequence);
+  }
+
+  public boolean exists() {
+    return encoded.length != 0;
+  }
+
+  public ByteString getEncoded() {
+    return UnsafeByteOperations.unsafeWrap(encoded);
+  }
+
+  public Attributes getAttributes() {
+    if (directoryAttributes != null) {
+      return directoryAttributes;
+    }
+    Attributes attributes = Messages.parse(Attributes.parser(), getEncoded());
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      directoryAttributes = attributes;
+    }
+    return attributes;
+  }
+
+  /** Returns the commit that must be durable before this version is revealed (C2). */
+  public long getRequiredSequence() {
+    return Math.max(0, sequence);
+  }
+
+  /** Returns the first commit after which a store read returns this version (C3). */
+  long getStoredSequence() {
+    return Math.abs(sequence);
+  }
+
+  int getByteCount() {
+    return encoded.length;
+  }
+}

@@ -1,0 +1,132 @@
+package io.spatefs.namenode.cache;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The byte-bounded cache of one instance. It evicts whole directories by the CLOCK policy, because
+ * a complete directory answers "absent" and listings from memory, and trims large ones gradually.
+ */
+public final class MetadataCache {
+  private static final Duration EVICTION_DELAY = Duration.ofMillis(2);
+
+  /** Bounds the time of one eviction pass, in entries trimmed and directories visited. */
+  private static final int MAX_WORK_PER_PASS = 4096;
+
+  private static final int TRIM_ENTRY_COUNT = 1024;
+  private static final int LARGE_DIRECTORY_ENTRY_COUNT = 4 * Page.MAX_ENTRY_COUNT;
+
+  private final EventLoop loop;
+  private final long maxBytes;
+  private final @Nullable PartitionCache[] partitions;
+  private final SequencedSet<CachedDirectory> clock = new LinkedHashSet<>();
+
+  /** Directories above a third of the bound: one long listing must not evict all others. */
+  private final Set<CachedDirectory> oversized = new LinkedHashSet<>();
+
+  private long byteCount;
+  private long entryCount;
+  private boolean evictionScheduled;
+
+  public MetadataCache(EventLoop loop, int partitionCount, long maxBytes) {
+    this.loop = loop;
+    this.maxBytes = maxBytes;
+    this.partitions = new PartitionCache[partitionCount];
+  }
+
+  public PartitionCache getPartition(int partition) {
+    PartitionCache existing = partitions[partition];
+    return existing != null ? existing : resetPartition(partition, () -> 0);
+  }
+
+  /** Replaces all that is cached of {@code partition} with an empty cache. */
+  public PartitionCache resetPartition(int partition, LongSupplier durableSequence) {
+    dropPartition(partition);
+    PartitionCache created = new PartitionCache(this, durableSequence);
+    partitions[partition] = created;
+    return created;
+  }
+
+  /** Drops the entries of {@code partition} and voids its fetches. */
+  public void dropPartition(int partition) {
+    PartitionCache dropped = partitions[partition];
+    partitions[partition] = null;
+    if (dropped != null) {
+      dropped.dropAll();
+    }
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  void onAdd(CachedDirectory directory) {
+    clock.add(directory);
+  }
+
+  void onRemove(CachedDirectory directory) {
+    clock.remove(directory);
+  }
+
+  void onResize(CachedDirectory directory, long deltaBytes) {
+    byteCount += deltaBytes;
+    entryCount += directory.takeEntryCountDelta();
+    if (deltaBytes > 0) {
+      if (isOversized(directory)) {
+        oversized.add(directory);
+      }
+      scheduleEviction();
+    }
+  }
+
+  private boolean isOversized(CachedDirectory directory) {
+    return directory.getByteCount() > maxBytes / 3 && isLarge(directory);
+  }
+
+  private static boolean isLarge(CachedDirectory directory) {
+    return directory.getEntryCount() > LARGE_DIRECTORY_ENTRY_COUNT;
+  }
+
+  private void scheduleEviction() {
+    if (!evictionScheduled && (byteCount > maxBytes || !oversized.isEmpty())) {
+      evictionScheduled = true;
+      loop.schedule(EVICTION_DELAY, this::evict);
+    }
+  }
+
+  private void evict() {
+    int work = 0;
+    for (CachedDirectory directory : List.copyOf(oversized)) {
+      for (; isOversized(directory) && work < MAX_WORK_PER_PASS; work += TRIM_ENTRY_COUNT) {
+        directory.trim(TRIM_ENTRY_COUNT);
+      }
+    }
+    oversized.removeIf(directory -> !isOversized(directory));
+    work = 0;
+    int maxVisitCount = clock.size();
+    for (int visit = 0;
+        visit < maxVisitCount && byteCount > maxBytes && work++ < MAX_WORK_PER_PASS;
+        visit++) {
+      CachedDirectory directory = clock.getFirst();
+      clock.addLast(directory);
+      if (!directory.clearReferenced() && directory.isEvictable()) {
+        directory.drop();
+      } else if (isLarge(directory)) {
+        directory.trim(TRIM_ENTRY_COUNT);
+        work += TRIM_ENTRY_COUNT;
+      }
+    }
+    evictionScheduled = false;
+    scheduleEviction();
+  }
+}

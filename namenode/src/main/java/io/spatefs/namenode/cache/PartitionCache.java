@@ -1,0 +1,105 @@
+package io.spatefs.namenode.cache;
+
+import io.spatefs.protocol.wire.DirectorySnapshot;
+import io.spatefs.protocol.wire.ListingPage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** The cached directories of one partition: either all owned, or all shared copies. */
+public final class PartitionCache {
+  private final MetadataCache cache;
+  private final LongSupplier durableSequence;
+
+  /** Oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<CachedDirectory> directories =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+
+  PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
+    this.cache = cache;
+    this.durableSequence = durableSequence;
+  }
+
+  /**
+   * Returns the cache of a directory, creating it if necessary.
+   *
+   * @param neverWritten whether the directory is known to have no stored child
+   */
+  public CachedDirectory openDirectory(long id, long birthMicros, boolean neverWritten) {
+    CachedDirectory directory = directories.get(id);
+    if (directory == null) {
+      directory = new CachedDirectory(this, id, neverWritten);
+      directories.put(id, directory);
+      cache.onAdd(directory);
+    }
+    directory.touch(birthMicros);
+    return directory;
+  }
+
+  /** Drops the shared copy of an entry, or of the whole directory for {@link Name#LISTING}. */
+  public void invalidate(EntryKey key) {
+    CachedDirectory directory = directories.get(key.directoryId());
+    if (directory == null) {
+      return;
+    }
+    if (key.name().equals(Name.LISTING)) {
+      directory.drop();
+    } else {
+      directory.invalidate(key.name());
+    }
+  }
+
+  /** Returns the number of cached entries and directories. */
+  public int countEntries() {
+    return directories.values().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum();
+  }
+
+  /**
+   * Returns about {@code maxEntryCount} entries for a successor; recently used directories first.
+   */
+  public List<DirectorySnapshot> takeSnapshot(int maxEntryCount) {
+    List<CachedDirectory> candidates = new ArrayList<>(directories.values());
+    Collections.reverse(candidates);
+    candidates.sort(
+        Comparator.comparing((CachedDirectory directory) -> !directory.isReferenced())
+            .thenComparing(directory -> directory.getEntryCount() > maxEntryCount / 2));
+    List<DirectorySnapshot> snapshots = new ArrayList<>();
+    int remaining = maxEntryCount;
+    for (CachedDirectory directory : candidates) {
+      if (remaining <= 0) {
+        break;
+      }
+      snapshots.add(directory.takeSnapshot(remaining));
+      remaining -= 1 + directory.getEntryCount();
+    }
+    return snapshots.reversed();
+  }
+
+  public void restoreSnapshot(List<DirectorySnapshot> snapshots) {
+    for (DirectorySnapshot snapshot : snapshots) {
+      ListingPage page = snapshot.getEntries();
+      openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false)
+          .fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
+    }
+  }
+
+  long getDurableSequence() {
+    return durableSequence.getAsLong();
+  }
+
+  void dropAll() {
+    List.copyOf(directories.values()).forEach(CachedDirectory::drop);
+  }
+
+  void remove(CachedDirectory directory) {
+    directories.remove(directory.getId());
+    cache.onRemove(directory);
+  }
+
+  void onResize(CachedDirectory directory, long deltaBytes) {
+    cache.onResize(directory, deltaBytes);
+  }
+}

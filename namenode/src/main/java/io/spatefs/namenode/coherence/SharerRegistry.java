@@ -1,0 +1,81 @@
+package io.spatefs.namenode.coherence;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Holder;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** Creates the sharer tables of one instance and bounds their total size. */
+public final class SharerRegistry {
+  private static final Duration EVICTION_DELAY = Duration.ofMillis(20);
+  private static final int MAX_VISITS_PER_PASS = 4096;
+
+  private final EventLoop loop;
+  private final Invalidator invalidator;
+  private final LoadMeter meter;
+  private final long maxBytes;
+  private final Interner<Holder> holders = Interners.newWeakInterner();
+  private final SequencedSet<SharerTable> tables = new LinkedHashSet<>();
+  private long byteCount;
+  private boolean evictionScheduled;
+
+  public SharerRegistry(EventLoop loop, Invalidator invalidator, LoadMeter meter, long maxBytes) {
+    this.loop = loop;
+    this.invalidator = invalidator;
+    this.meter = meter;
+    this.maxBytes = maxBytes;
+  }
+
+  public SharerTable createTable(int partition) {
+    return new SharerTable(this, partition);
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  Invalidator getInvalidator() {
+    return invalidator;
+  }
+
+  LoadMeter getMeter() {
+    return meter;
+  }
+
+  long getNanos() {
+    return loop.getMonotonicNanos();
+  }
+
+  Holder intern(Holder holder) {
+    return holders.intern(holder);
+  }
+
+  void remove(SharerTable table) {
+    tables.remove(table);
+  }
+
+  void onResize(SharerTable table, long deltaBytes) {
+    byteCount += deltaBytes;
+    if (deltaBytes > 0) {
+      tables.add(table);
+      if (byteCount > maxBytes && !evictionScheduled) {
+        evictionScheduled = true;
+        loop.schedule(EVICTION_DELAY, this::evict);
+      }
+    }
+  }
+
+  private void evict() {
+    evictionScheduled = false;
+    for (int visit = 0; visit < MAX_VISITS_PER_PASS && byteCount > maxBytes; visit++) {
+      SharerTable table = tables.removeFirst();
+      if (table.evictOldest(loop.getRandom())) {
+        tables.add(table);
+      }
+    }
+  }
+}

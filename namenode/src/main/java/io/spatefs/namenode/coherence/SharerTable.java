@@ -1,0 +1,210 @@
+package io.spatefs.namenode.coherence;
+
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionHandoff;
+import io.spatefs.protocol.wire.SharedKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Which instances may have copies of the entries and listings of one owned partition. */
+public final class SharerTable {
+  /** An entry with more sharers is an ancestor of much traffic, so they are pinged first (C4). */
+  private static final int PING_THRESHOLD = 3;
+
+  private static final long PING_VALIDITY_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final SharerRegistry registry;
+  private final int partition;
+
+  /** In eviction order. */
+  private final SequencedMap<EntryKey, Registration> registrations = new LinkedHashMap<>();
+
+  /** Not null while copies from an earlier epoch may exist anywhere. */
+  private @Nullable WaitList takeoverWaiters;
+
+  /**
+   * The sharers of one key. None is added while it is being invalidated, so that an ACK can only
+   * end the registration for which it was requested (C3).
+   */
+  private static final class Registration {
+    final List<Holder> sharers = new ArrayList<>(1);
+    @Nullable Round invalidation;
+    @Nullable WaitList pingWaiters;
+    boolean pinged;
+    long pingNanos;
+  }
+
+  /** Writers are woken first, or else the key would be shared again before they decide. */
+  private record Round(WaitList writers, WaitList fetchers) {}
+
+  SharerTable(SharerRegistry registry, int partition) {
+    this.registry = registry;
+    this.partition = partition;
+  }
+
+  /** Returns the list in which to wait until {@code key} may be shared, or null if it may now. */
+  public @Nullable WaitList findFetchQueue(EntryKey key) {
+    Registration registration = registrations.get(key);
+    return registration == null || registration.invalidation == null
+        ? null
+        : registration.invalidation.fetchers;
+  }
+
+  /** Requires that {@link #findFetchQueue} returned null. */
+  public void register(EntryKey key, Holder sharer) {
+    Registration registration = registrations.get(key);
+    if (registration == null) {
+      registration = new Registration();
+      registrations.put(key, registration);
+    }
+    Holder interned = registry.intern(sharer);
+    for (Holder existing : registration.sharers) {
+      if (existing == interned) {
+        return;
+      }
+    }
+    long previousBytes = measure(key, registration);
+    registration.sharers.add(interned);
+    registry.onResize(this, measure(key, registration) - previousBytes);
+  }
+
+  /** Returns the list in which every write waits while a takeover is unfinished, or null. */
+  public @Nullable WaitList findTakeoverQueue() {
+    return takeoverWaiters;
+  }
+
+  /** Pings the sharers of a widely shared key. Returns the list in which to wait, or null. */
+  public @Nullable WaitList ping(EntryKey key) {
+    Registration registration = registrations.get(key);
+    if (registration == null
+        || registration.sharers.size() <= PING_THRESHOLD
+        || registration.invalidation != null
+        || (registration.pinged
+            && registry.getNanos() - registration.pingNanos < PING_VALIDITY_NANOS)) {
+      return null;
+    }
+    if (registration.pingWaiters == null) {
+      WaitList waiters = new WaitList();
+      registration.pingWaiters = waiters;
+      registry
+          .getInvalidator()
+          .ping(
+              registration.sharers,
+              partition,
+              () -> {
+                registration.pingWaiters = null;
+                registration.pinged = true;
+                registration.pingNanos = registry.getNanos();
+                waiters.wakeAll();
+              });
+    }
+    return registration.pingWaiters;
+  }
+
+  /** Invalidates the copies of {@code key}. Returns the list in which to wait, or null if none. */
+  public @Nullable WaitList invalidate(EntryKey key) {
+    Registration registration = registrations.get(key);
+    if (registration == null) {
+      return null;
+    }
+    if (registration.invalidation != null) {
+      return registration.invalidation.writers;
+    }
+    Round round = new Round(new WaitList(), new WaitList());
+    registry.onResize(this, -measure(key, registration));
+    registration.invalidation = round;
+    registry.getMeter().recordInvalidation(registration.sharers.size());
+    registry
+        .getInvalidator()
+        .invalidate(
+            registration.sharers,
+            partition,
+            key,
+            () -> {
+              registrations.remove(key);
+              round.writers.wakeAll();
+              round.fetchers.wakeAll();
+            });
+    return round.writers;
+  }
+
+  /** Takes over the sharers of the previous epoch (C6), or invalidates all if they are unknown. */
+  public void restore(PartitionHandoff handoff, long ownInstanceId) {
+    if (!handoff.getSharersKnown()) {
+      WaitList waiters = new WaitList();
+      takeoverWaiters = waiters;
+      registry
+          .getInvalidator()
+          .invalidateEverywhere(
+              partition,
+              () -> {
+                takeoverWaiters = null;
+                waiters.wakeAll();
+              });
+    }
+    for (SharedKey shared : handoff.getSharedKeysList()) {
+      EntryKey key = new EntryKey(shared.getDirectoryId(), Name.decode(shared.getName()));
+      for (int index : shared.getHolderIndexesList()) {
+        if (handoff.getHolders(index).getInstanceId() != ownInstanceId) {
+          register(key, handoff.getHolders(index));
+        }
+      }
+    }
+  }
+
+  /** Adds the sharers to {@code handoff}, unless they are unknown or exceed {@code maxKeyCount}. */
+  public void export(PartitionHandoff.Builder handoff, int maxKeyCount) {
+    if (takeoverWaiters != null || registrations.size() > maxKeyCount) {
+      return;
+    }
+    Map<Holder, Integer> indexes = new LinkedHashMap<>();
+    registrations.forEach(
+        (key, registration) -> {
+          var shared =
+              SharedKey.newBuilder().setDirectoryId(key.directoryId()).setName(key.name().encode());
+          for (Holder sharer : registration.sharers) {
+            shared.addHolderIndexes(indexes.computeIfAbsent(sharer, _ -> indexes.size()));
+          }
+          handoff.addSharedKeys(shared);
+        });
+    handoff.addAllHolders(indexes.keySet()).setSharersKnown(true);
+  }
+
+  /** Frees the table when the partition is no longer owned. */
+  public void close() {
+    registrations.forEach(
+        (key, registration) -> registry.onResize(this, -measure(key, registration)));
+    registrations.clear();
+    registry.remove(this);
+  }
+
+  /** Considers the oldest key for eviction. Returns false if the table is empty. */
+  boolean evictOldest(RandomGenerator random) {
+    var oldest = registrations.firstEntry();
+    if (oldest == null) {
+      return false;
+    }
+    registrations.putLast(oldest.getKey(), oldest.getValue());
+    // The owner does not see its sharers' hits, so their number stands in for popularity.
+    if (random.nextInt(oldest.getValue().sharers.size()) == 0) {
+      invalidate(oldest.getKey());
+    }
+    return true;
+  }
+
+  /** Returns heap bytes. A key that is being invalidated counts as freed. */
+  private static long measure(EntryKey key, Registration registration) {
+    return registration.sharers.isEmpty() || registration.invalidation != null
+        ? 0
+        : 176 + key.name().bytes().length + 6L * registration.sharers.size();
+  }
+}

@@ -1,0 +1,238 @@
+package io.spatefs.namenode.commit;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.store.MetadataStore;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Group commit for one epoch of one partition. One commit is in flight; later writes share the
+ * next.
+ *
+ * <p>A write that no client waits for is not sent at once: it joins the next commit, or is sent by
+ * {@link #flushDeferred}. That halves the commits of a cross-partition rename.
+ */
+public final class CommitLog {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final EventLoop loop;
+  private final MetadataStore store;
+  private final LoadMeter meter;
+  private final int partition;
+  private final long epoch;
+  private final PartitionHeader.Builder header;
+  private final Runnable onFenced;
+
+  /** Batches that are not durable, in sequence order. Only the last may be unsealed. */
+  private final Deque<Batch> batches = new ArrayDeque<>(2);
+
+  private long durableSequence;
+  private long flushSequence;
+  private long deferredSequence;
+  private boolean sending;
+  private boolean closed;
+
+  /** Learns whether a commit became durable. If it did not, its outcome is unknown. */
+  public interface Completion {
+    void onComplete(boolean durable);
+  }
+
+  private static final class Batch {
+    final Commit.Builder commit = Commit.newBuilder();
+    final Long2LongMap childChangeMicros = new Long2LongArrayMap(1);
+    final List<Completion> completions = new ArrayList<>(2);
+    int byteCount;
+    boolean sealed;
+  }
+
+  public CommitLog(
+      EventLoop loop,
+      MetadataStore store,
+      LoadMeter meter,
+      int partition,
+      PartitionState claimed,
+      Runnable onFenced) {
+    this.loop = loop;
+    this.store = store;
+    this.meter = meter;
+    this.partition = partition;
+    this.epoch = claimed.getEpoch();
+    this.header = Messages.parse(PartitionHeader.parser(), claimed.getHeader()).toBuilder();
+    this.onFenced = onFenced;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the mutable header. A change is stored with the writes appended in the same run. */
+  public PartitionHeader.Builder getHeader() {
+    return header;
+  }
+
+  public long getDurableSequence() {
+    return durableSequence;
+  }
+
+  /** Returns the commit of the latest write. */
+  public long getLastSequence() {
+    return durableSequence + batches.size();
+  }
+
+  /** Returns a read that includes all durable commits. */
+  public Read.Builder createRead(ByteString key) {
+    return Read.newBuilder()
+        .setPartition(partition)
+        .setEpoch(epoch)
+        .setMinSequence(durableSequence)
+        .setKey(key);
+  }
+
+  public long allocateId() {
+    header.setIdCount(header.getIdCount() + 1);
+    return RecordKeys.composeId(partition, header.getIdCount());
+  }
+
+  /** Returns the sequence of the commit that will store {@code mutation}. */
+  public long append(Mutation.Builder mutation) {
+    Batch batch = getOpenBatch();
+    batch.commit.addMutations(mutation);
+    batch.byteCount += mutation.getKey().size() + mutation.getValue().size();
+    return batch.commit.getSequence();
+  }
+
+  /** Appends a write to the namespace table. An empty {@code value} deletes {@code key}. */
+  public long append(ByteString key, ByteString value) {
+    Mutation.Builder mutation = Mutation.newBuilder().setKey(key);
+    return append(value.isEmpty() ? mutation : mutation.setValue(value));
+  }
+
+  /** Appends a directory's child change time, which is stored once per commit. */
+  public void appendChildChange(long directoryId, long micros) {
+    getOpenBatch().childChangeMicros.put(directoryId, micros);
+  }
+
+  public long appendRecord(PendingRecord record) {
+    header.setPendingRecordCount(header.getPendingRecordCount() + 1);
+    return append(RecordKeys.encodePendingKey(record), record.toByteString());
+  }
+
+  public void appendRecordRemoval(PendingRecord record) {
+    header.setPendingRecordCount(header.getPendingRecordCount() - 1);
+    append(RecordKeys.encodePendingKey(record), ByteString.EMPTY);
+  }
+
+  /** Marks a boundary between operations: only there may a full batch end. */
+  public void endOperation() {
+    Batch last = batches.peekLast();
+    if (last != null && last.byteCount >= MAX_BATCH_BYTES) {
+      seal(last);
+      flush(last.commit.getSequence());
+    }
+  }
+
+  /** Calls {@code completion} when commit {@code sequence} is durable, inline if it already is. */
+  public void awaitDurable(long sequence, Completion completion) {
+    if (sequence > durableSequence) {
+      for (Batch batch : batches) {
+        if (batch.commit.getSequence() == sequence) {
+          batch.completions.add(completion);
+          return;
+        }
+      }
+    }
+    completion.onComplete(sequence <= durableSequence);
+  }
+
+  /** Sends the commits up to {@code sequence} as soon as the current loop iteration ends. */
+  public void flush(long sequence) {
+    flushSequence = Math.max(flushSequence, sequence);
+    if (!sending && flushSequence > durableSequence) {
+      sending = true;
+      loop.execute(this::sendFirstBatch);
+    }
+  }
+
+  /** Called periodically: flushes the commits that already existed at the previous call. */
+  public void flushDeferred() {
+    flush(deferredSequence);
+    deferredSequence = getLastSequence();
+  }
+
+  /** Fails all completions. The commit in flight may still land. */
+  public void close() {
+    closed = true;
+    List<Batch> failed = List.copyOf(batches);
+    batches.clear();
+    failed.forEach(batch -> batch.completions.forEach(completion -> completion.onComplete(false)));
+  }
+
+  private Batch getOpenBatch() {
+    Batch batch = batches.peekLast();
+    if (batch == null || batch.sealed) {
+      batch = new Batch();
+      batch.commit.setPartition(partition).setEpoch(epoch).setSequence(getLastSequence() + 1);
+      batches.add(batch);
+    }
+    return batch;
+  }
+
+  private void seal(Batch batch) {
+    if (batch.sealed) {
+      return;
+    }
+    batch.sealed = true;
+    batch.commit.setHeader(header.build().toByteString());
+    for (Long2LongMap.Entry change : batch.childChangeMicros.long2LongEntrySet()) {
+      batch.commit.addMutations(
+          Mutation.newBuilder()
+              .setKey(RecordKeys.encodeChildChangeKey(change.getLongKey()))
+              .setValue(UnsafeByteOperations.unsafeWrap(Longs.toByteArray(change.getLongValue()))));
+    }
+  }
+
+  private void sendFirstBatch() {
+    if (closed) {
+      return;
+    }
+    Batch batch = batches.getFirst();
+    seal(batch);
+    long startNanos = loop.getMonotonicNanos();
+    store.commit(
+        batch.commit.build(),
+        result -> {
+          meter.recordCommit(loop.getMonotonicNanos() - startNanos);
+          if (!closed) {
+            onCommitResult(result);
+          }
+        });
+  }
+
+  private void onCommitResult(MetadataStore.CommitResult result) {
+    if (result == MetadataStore.CommitResult.FENCED) {
+      onFenced.run();
+      return;
+    }
+    Batch batch = batches.removeFirst();
+    durableSequence++;
+    sending = false;
+    flush(flushSequence);
+    batch.completions.forEach(completion -> completion.onComplete(true));
+  }
+}

@@ -1,0 +1,58 @@
+package io.spatefs.namenode.frontend;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** A queue that serves connections in turn, and within each connection its sessions in turn. */
+final class FairQueue<T> {
+  private final SequencedMap<Object, Flow<T>> flows = new LinkedHashMap<>();
+  private int size;
+
+  private static final class Flow<T> {
+    final SequencedMap<Long, Deque<T>> sessions = new LinkedHashMap<>();
+    int size;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /**
+   * Adds {@code item} unless the queue has {@code capacity} items. A connection below its equal
+   * share may add one item per session up to twice that, so heavy senders are refused first.
+   */
+  boolean offer(Object connection, long sessionId, T item, int capacity) {
+    Flow<T> flow = flows.get(connection);
+    boolean heavy =
+        flow != null && (flow.size >= size / flows.size() || flow.sessions.containsKey(sessionId));
+    if (size >= (heavy ? capacity : 2 * capacity)) {
+      return false;
+    }
+    if (flow == null) {
+      flow = new Flow<>();
+      flows.put(connection, flow);
+    }
+    flow.sessions.computeIfAbsent(sessionId, _ -> new ArrayDeque<>(1)).add(item);
+    flow.size++;
+    size++;
+    return true;
+  }
+
+  /** Requires that the queue is not empty. */
+  T remove() {
+    var flowEntry = flows.pollFirstEntry();
+    Flow<T> flow = flowEntry.getValue();
+    var session = flow.sessions.pollFirstEntry();
+    T item = session.getValue().removeFirst();
+    if (!session.getValue().isEmpty()) {
+      flow.sessions.put(session.getKey(), session.getValue());
+    }
+    if (--flow.size > 0) {
+      flows.put(flowEntry.getKey(), flow);
+    }
+    size--;
+    return item;
+  }
+}

@@ -1,0 +1,122 @@
+package io.spatefs.namenode.load;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.HotDirectory;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.PartitionLoad;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** Measures this instance's load for the autoscaler and for operators. */
+public final class LoadMeter {
+  private static final int SAMPLE_INTERVAL = 16;
+  private static final int FULL_SAMPLE_COUNT = 100;
+  private static final int MAX_SAMPLED_DIRECTORY_COUNT = 256;
+  private static final int HOT_DIRECTORY_COUNT = 3;
+
+  private final LoadReport.Builder totals = LoadReport.newBuilder();
+  private final int[] readCounts;
+  private final int[] writeCounts;
+  private final Histogram readLatencyMicros = new Histogram(2);
+  private final Histogram writeLatencyMicros = new Histogram(2);
+  private final Map<SpatePath, Integer> sampledDirectories = new LinkedHashMap<>();
+  private int requestCount;
+  private int operationCount;
+
+  public LoadMeter(int partitionCount) {
+    readCounts = new int[partitionCount];
+    writeCounts = new int[partitionCount];
+  }
+
+  /** Returns whether to time the next request: all at low load, and a sample at high load. */
+  public boolean shouldTimeRequest() {
+    return ++requestCount <= FULL_SAMPLE_COUNT || requestCount % SAMPLE_INTERVAL == 0;
+  }
+
+  public void recordLatency(boolean write, long nanos) {
+    (write ? writeLatencyMicros : readLatencyMicros).recordValue(Math.max(0, nanos / 1000));
+  }
+
+  /** Counts an operation on the directory of the first {@code depth} names of {@code path}. */
+  public void recordOperation(int partition, boolean write, SpatePath path, int depth) {
+    if (write) {
+      writeCounts[partition]++;
+      totals.setWriteCount(totals.getWriteCount() + 1);
+    } else {
+      readCounts[partition]++;
+      totals.setReadCount(totals.getReadCount() + 1);
+    }
+    if (++operationCount % SAMPLE_INTERVAL == 0) {
+      SpatePath directory = path.getPrefix(depth);
+      if (sampledDirectories.size() < MAX_SAMPLED_DIRECTORY_COUNT
+          || sampledDirectories.containsKey(directory)) {
+        sampledDirectories.merge(directory, SAMPLE_INTERVAL, Integer::sum);
+      }
+    }
+  }
+
+  public void recordRelay() {
+    totals.setRelayedCount(totals.getRelayedCount() + 1);
+  }
+
+  public void recordRefusal() {
+    totals.setRefusedCount(totals.getRefusedCount() + 1);
+  }
+
+  public void recordCacheMiss() {
+    totals.setCacheMissCount(totals.getCacheMissCount() + 1);
+  }
+
+  public void recordStoreRead() {
+    totals.setStoreReadCount(totals.getStoreReadCount() + 1);
+  }
+
+  public void recordPeerFetch() {
+    totals.setPeerFetchCount(totals.getPeerFetchCount() + 1);
+  }
+
+  public void recordInvalidation(int sharerCount) {
+    totals.setInvalidationCount(totals.getInvalidationCount() + sharerCount);
+    totals.setMaxSharerCount(Math.max(totals.getMaxSharerCount(), sharerCount));
+  }
+
+  public void recordCommit(long nanos) {
+    totals.setCommitCount(totals.getCommitCount() + 1);
+    totals.setCommitMicros(totals.getCommitMicros() + nanos / 1000);
+  }
+
+  /** Returns the counters and starts the next interval. The caller adds the gauges. */
+  public LoadReport.Builder collectReport() {
+    LoadReport.Builder report = totals.build().toBuilder();
+    report.setReadP99Micros((int) readLatencyMicros.getValueAtPercentile(99));
+    report.setWriteP99Micros((int) writeLatencyMicros.getValueAtPercentile(99));
+    for (int partition = 0; partition < readCounts.length; partition++) {
+      if (readCounts[partition] != 0 || writeCounts[partition] != 0) {
+        report.addPartitions(
+            PartitionLoad.newBuilder()
+                .setPartition(partition)
+                .setReadCount(readCounts[partition])
+                .setWriteCount(writeCounts[partition]));
+      }
+    }
+    sampledDirectories.entrySet().stream()
+        .sorted(Map.Entry.<SpatePath, Integer>comparingByValue().reversed())
+        .limit(HOT_DIRECTORY_COUNT)
+        .forEach(
+            entry ->
+                report.addHotDirectories(
+                    HotDirectory.newBuilder()
+                        .setPath(entry.getKey().toString())
+                        .setOperationCount(entry.getValue())));
+    Arrays.fill(readCounts, 0);
+    Arrays.fill(writeCounts, 0);
+    readLatencyMicros.reset();
+    writeLatencyMicros.reset();
+    sampledDirectories.clear();
+    totals.clearMaxSharerCount();
+    requestCount = 0;
+    return report;
+  }
+}

@@ -1,0 +1,170 @@
+package io.spatefs.namenode.operation;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.Fetch;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.LockHolder;
+import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Fills cache misses, one fetch per key: from the store if owned, and otherwise from the owner. */
+final class CacheLoader {
+  /** The fetch of a directory's child change time. */
+  static final Fetch.Key CHILD_CHANGE_TIME = new Fetch.Key(Name.LISTING, 0);
+
+  private static final Duration PEER_TIMEOUT = Duration.ofMillis(120);
+  private static final Duration PEER_RETRY_DELAY = Duration.ofMillis(10);
+
+  /** Most directories are smaller, so one scan answers all their later lookups. */
+  private static final int SPECULATIVE_SCAN_LIMIT = 64;
+
+  private final Driver driver;
+  private final Instance instance;
+  private final Ownership ownership;
+  private final StoreReadLimiter limiter;
+
+  CacheLoader(Driver driver, Instance instance, Ownership ownership) {
+    this.driver = driver;
+    this.instance = instance;
+    this.ownership = ownership;
+    this.limiter = new StoreReadLimiter(instance, ownership);
+  }
+
+  /** Suspends {@code task} until the fetch of {@code key} ends, with or without a result. */
+  Suspension load(Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key) {
+    if (!task.missedCache && task instanceof ClientTask) {
+      task.missedCache = true;
+      instance.meter.recordCacheMiss();
+    }
+    OwnedPartition owner = ownership.getOwned(directory.getChildPartition());
+    if (owner == null) {
+      loadFromOwner(task, directory, cached, key);
+    } else {
+      limiter.requireCapacity();
+      Fetch fetch = cached.joinFetch(widen(key, directory, cached), task.createWaiter());
+      if (fetch != null) {
+        loadFromStore(owner, cached, fetch, task instanceof MutationTask);
+      }
+    }
+    return new Suspension();
+  }
+
+  /** Reads within the budget, and abandons the partition if it has a later epoch. */
+  void readStore(
+      OwnedPartition owner, Read.Builder read, boolean forWrite, Consumer<ReadResult> callback) {
+    limiter.read(
+        read.build(),
+        forWrite,
+        result -> {
+          if (result.getFenced() && ownership.getOwned(owner.getIndex()) == owner) {
+            ownership.abandon(owner.getIndex());
+          }
+          callback.accept(result);
+        });
+  }
+
+  /** Throws a retryable error if too many store reads are pending. */
+  void requireStoreCapacity() {
+    limiter.requireCapacity();
+  }
+
+  /** An imported directory's first miss is often its only one, and a get is cheaper than a scan. */
+  private static Fetch.Key widen(Fetch.Key key, Attributes directory, CachedDirectory cached) {
+    boolean scan =
+        key.limit() == 0
+            && !key.equals(CHILD_CHANGE_TIME)
+            && directory.getId() != RecordKeys.ROOT_PARENT_ID
+            && cached.countMiss() == (directory.getBirthMicros() == 0 ? 1 : 0);
+    return scan ? new Fetch.Key(Name.MIN, SPECULATIVE_SCAN_LIMIT) : key;
+  }
+
+  private void loadFromStore(
+      OwnedPartition owner, CachedDirectory cached, Fetch fetch, boolean forWrite) {
+    Fetch.Key key = fetch.getKey();
+    Read.Builder read =
+        owner
+            .getLog()
+            .createRead(
+                key.equals(CHILD_CHANGE_TIME)
+                    ? RecordKeys.encodeChildChangeKey(cached.getId())
+                    : RecordKeys.encodeEntryKey(cached.getId(), key.name().bytes()));
+    if (key.limit() > 0) {
+      read.setLimit(key.limit())
+          .setEndKey(RecordKeys.encodeEntryKey(cached.getId(), Name.MAX.bytes()));
+    }
+    readStore(
+        owner,
+        read,
+        forWrite,
+        result -> cached.endFetch(fetch, () -> applyRows(cached, key, result)));
+  }
+
+  private static void applyRows(CachedDirectory cached, Fetch.Key key, ReadResult rows) {
+    ByteString value = rows.getValuesCount() == 0 ? ByteString.EMPTY : rows.getValues(0);
+    if (key.equals(CHILD_CHANGE_TIME)) {
+      if (cached.getChildChangeMicros() == CachedDirectory.UNKNOWN_TIME) {
+        cached.setChildChangeMicros(value.isEmpty() ? 0 : Longs.fromByteArray(value.toByteArray()));
+      }
+    } else if (key.limit() == 0) {
+      boolean defaultRoot = value.isEmpty() && cached.getId() == RecordKeys.ROOT_PARENT_ID;
+      cached.fill(key.name(), defaultRoot ? RecordKeys.DEFAULT_ROOT.toByteString() : value);
+    } else {
+      Name last = key.name();
+      for (int index = 0; index < rows.getKeysCount(); index++) {
+        last = new Name(RecordKeys.decodeName(rows.getKeys(index)));
+        cached.fill(last, rows.getValues(index));
+      }
+      cached.cover(key.name(), rows.getKeysCount() < key.limit() ? Name.MAX : last.getSuccessor());
+    }
+  }
+
+  private void loadFromOwner(
+      Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key) {
+    Fetch fetch = cached.joinFetch(key, task.createWaiter());
+    if (fetch != null) {
+      Holder self = Objects.requireNonNull(instance.getGeneration());
+      PartitionRequest.Builder request =
+          PeerTask.createRequest(directory, key.name()).setLimit(key.limit());
+      instance.meter.recordPeerFetch();
+      driver.call(
+          key.limit() == 0 ? request.setShareEntryWith(self) : request.setSharePageWith(self),
+          PEER_TIMEOUT,
+          reply -> onOwnerReply(cached, fetch, reply));
+    }
+    if (task.getWaitPriority() != LockHolder.NO_PRIORITY) {
+      // The fetch may wait for a lock whose holder waits for one of this task's.
+      driver.call(
+          PeerTask.createRequest(directory, key.name())
+              .setPriority(task.getWaitPriority())
+              .setWound(true),
+          PEER_TIMEOUT,
+          _ -> {});
+    }
+  }
+
+  private void onOwnerReply(CachedDirectory cached, Fetch fetch, PartitionReply.Builder reply) {
+    Name name = fetch.getKey().name();
+    if (reply.getStatus() != Status.OK) {
+      instance.loop.schedule(PEER_RETRY_DELAY, () -> cached.endFetch(fetch, () -> {}));
+    } else if (fetch.getKey().limit() == 0) {
+      cached.endFetch(fetch, () -> cached.fill(name, reply.getAttributes()));
+    } else {
+      cached.endFetch(
+          fetch, () -> cached.fill(reply.getPage(), name, Name.decode(reply.getEndName())));
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.spatefs.namenode.operation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.RelayedRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+
+/** A client's operation on a path. */
+abstract class ClientTask extends Task<ClientReply.Builder> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  final Principal principal;
+  final SpatePath path;
+  ClientRequest request;
+  private int redirectPartition;
+  private boolean executed;
+
+  /** Throws {@link OperationException} if the request is malformed. */
+  ClientTask(ClientCall call) {
+    super(call.driver(), call.request().getPartition(), call.responder());
+    this.request = call.request();
+    this.principal = call.principal();
+    this.path = decodePath(request.getPath());
+    requireArgument(
+        partitionIndex >= 0 && partitionIndex < instance.options.partitionCount(),
+        "partition is out of range");
+    requireArgument((request.getMode() & ~07777) == 0, "mode must be from 0 to 07777");
+  }
+
+  static ClientTask create(ClientCall call) {
+    return switch (call.request().getType()) {
+      case STAT -> new Stat(call);
+      case LIST -> new ListDirectory(call);
+      case GET_CHILD_CHANGE_TIME -> new GetChildChangeTime(call);
+      case CREATE -> new Create(call, EntryType.FILE, 0644);
+      case MKDIR -> new Create(call, EntryType.DIRECTORY, 0755);
+      case CREATE_SYMLINK -> new Create(call, EntryType.SYMLINK, 0777);
+      case RENAME -> new Rename(call);
+      case DELETE -> new Delete(call);
+      case SET_ATTRIBUTES -> new SetAttributes(call);
+      default ->
+          throw new OperationException(
+              Status.INVALID_ARGUMENT, "unknown operation type " + call.request().getTypeValue());
+    };
+  }
+
+  static SpatePath decodePath(ByteString encoded) {
+    try {
+      return SpatePath.decode(encoded);
+    } catch (IllegalArgumentException e) {
+      throw new OperationException(Status.INVALID_PATH, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static void requireArgument(boolean condition, String message) {
+    if (!condition) {
+      throw new OperationException(Status.INVALID_ARGUMENT, message);
+    }
+  }
+
+  /** Returns the name of the entry at {@code entryPath} in its parent. */
+  static Name getEntryName(SpatePath entryPath) {
+    return entryPath.isRoot()
+        ? Name.MIN
+        : new Name(entryPath.getNameBytes(entryPath.getDepth() - 1));
+  }
+
+  /** Resolves the searchable directory that holds the entry at {@link #path}. */
+  final Attributes resolveParent() {
+    return requirePartition(
+        driver.reader.resolveParent(this, principal, path), path.getDepth() - 1);
+  }
+
+  /** Resolves the directory at {@link #path}. */
+  final Attributes resolveDirectory() {
+    return requirePartition(
+        driver.reader.resolveDirectory(this, principal, path, path.getDepth()), path.getDepth());
+  }
+
+  final void requireExpectedId(Attributes attributes) {
+    if (request.getExpectedId() != 0 && request.getExpectedId() != attributes.getId()) {
+      throw new OperationException(Status.ID_MISMATCH);
+    }
+  }
+
+  private Attributes requirePartition(Attributes directory, int depth) {
+    redirectPartition = directory.getChildPartition();
+    if (redirectPartition != partitionIndex) {
+      throw new OperationException(Status.REDIRECT);
+    }
+    if (!executed) {
+      executed = true;
+      instance.meter.recordOperation(
+          partitionIndex, this instanceof MutationTask, path, Math.max(0, depth));
+    }
+    return directory;
+  }
+
+  @Override
+  public final long getPriority() {
+    return request.getTimestampMicros() << 10
+        | ((request.getSessionId() + request.getSequence()) & 1023);
+  }
+
+  @Override
+  final Duration getTimeout() {
+    return TIMEOUT;
+  }
+
+  @Override
+  final ClientReply.Builder createError(Status status, String message) {
+    var reply = ClientReply.newBuilder().setStatus(status).setMessage(message);
+    return status == Status.REDIRECT ? reply.setRedirectPartition(redirectPartition) : reply;
+  }
+
+  @Override
+  final PartitionRequest.Builder encodeRequest() {
+    return PartitionRequest.newBuilder()
+        .setHopCount(Math.max(0, request.getHopCount()))
+        .setRelayed(
+            RelayedRequest.newBuilder()
+                .setRequest(request)
+                .setUser(principal.user())
+                .addAllGroups(principal.groups())
+                .setSuperuser(principal.superuser()));
+  }
+
+  @Override
+  final ClientReply.Builder decodeReply(PartitionReply reply) {
+    return reply.getClientReply().toBuilder().setRoutingVersion(instance.getRouting().getVersion());
+  }
+}

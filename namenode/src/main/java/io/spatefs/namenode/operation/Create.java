@@ -1,0 +1,84 @@
+package io.spatefs.namenode.operation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+
+/** Creates a file, a directory or a symbolic link. */
+final class Create extends MutationTask {
+  private static final int MAX_TARGET_BYTES = 4095;
+
+  private final EntryType type;
+  private final int mode;
+
+  Create(ClientCall call, EntryType type, int defaultMode) {
+    super(call);
+    this.type = type;
+    this.mode = request.hasMode() ? request.getMode() : defaultMode;
+    requireArgument(request.getSize() >= 0, "size must not be negative");
+    if (type == EntryType.SYMLINK) {
+      ByteString target = request.getDestination();
+      requireArgument(
+          !target.isEmpty()
+              && target.size() <= MAX_TARGET_BYTES
+              && target.isValidUtf8()
+              && target.toStringUtf8().indexOf(0) < 0,
+          "a link target must be 1 to " + MAX_TARGET_BYTES + " bytes of UTF-8 without NUL");
+    }
+  }
+
+  @Override
+  ByteString apply() {
+    Attributes parent = resolveParent();
+    Name name = getEntryName(path);
+    CachedEntry existing = driver.reader.lookUp(this, parent, name);
+    Attributes replaced = existing.exists() ? existing.getAttributes() : null;
+    if (replaced == null) {
+      Permissions.requireAccess(principal, parent, Permissions.WRITE);
+    } else {
+      Replacement.requireCompatible(type, replaced, request.getReplace() && type == EntryType.FILE);
+      Permissions.requireRemovable(principal, parent, replaced);
+    }
+    driver.writer.prepare(this, parent, name);
+
+    long nowMicros = instance.clock.issueMicros();
+    if (replaced != null) {
+      driver.writer.dispose(getPartition(), replaced);
+    }
+    driver.writer.recordChildChange(getPartition(), parent, nowMicros);
+    return driver.writer.put(this, parent, name, createAttributes(parent, nowMicros));
+  }
+
+  private Attributes createAttributes(Attributes parent, long nowMicros) {
+    int inheritedBits = parent.getMode() & Permissions.SET_GROUP_ID;
+    Attributes.Builder attributes =
+        Attributes.newBuilder()
+            .setId(getPartition().getLog().allocateId())
+            .setType(type)
+            .setMode(mode)
+            .setOwner(principal.user())
+            .setGroup(
+                inheritedBits != 0 || principal.groups().isEmpty()
+                    ? parent.getGroup()
+                    : principal.groups().getFirst())
+            .setMtimeMicros(nowMicros)
+            .setCtimeMicros(nowMicros);
+    switch (type) {
+      case DIRECTORY ->
+          attributes
+              .setMode(mode | inheritedBits)
+              .setBirthMicros(nowMicros)
+              .setChildPartition(
+                  Partitioning.hashDirectory(path, instance.options.partitionCount()));
+      case SYMLINK ->
+          attributes
+              .setSymlinkTargetBytes(request.getDestination())
+              .setSize(request.getDestination().size());
+      default -> attributes.setSize(request.getSize());
+    }
+    return attributes.build();
+  }
+}

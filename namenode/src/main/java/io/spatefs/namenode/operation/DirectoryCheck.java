@@ -1,0 +1,144 @@
+package io.spatefs.namenode.operation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the contents of a directory at their owners. The task holds a barrier on the directory's
+ * entry, and its sharers are invalidated, so nothing below it changes until the lock is released.
+ */
+final class DirectoryCheck {
+  private static final Duration TIMEOUT = Duration.ofMillis(150);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+  private static final int MAX_CALL_COUNT = 64;
+
+  private final Task<?> task;
+  private @Nullable Traversal traversal;
+
+  private record Range(Attributes directory, Name start, int failureCount) {}
+
+  DirectoryCheck(Task<?> task) {
+    this.task = task;
+  }
+
+  void requireEmpty(Attributes directory) {
+    await(directory, null);
+  }
+
+  /**
+   * Requires full access to each non-empty directory of the subtree, and the sticky bit's consent.
+   */
+  void requireRemovableSubtree(Attributes directory, Principal principal) {
+    await(directory, principal);
+  }
+
+  void reset() {
+    traversal = null;
+  }
+
+  private void await(Attributes directory, @Nullable Principal remover) {
+    Traversal current = traversal;
+    if (current == null || current.rootId != directory.getId()) {
+      current = new Traversal(directory, remover);
+      traversal = current;
+      current.sendCalls();
+    }
+    if (current.result == null) {
+      throw task.suspendOn(current.waiters);
+    }
+    if (current.result != Status.OK) {
+      throw new OperationException(current.result);
+    }
+  }
+
+  private final class Traversal {
+    final long rootId;
+    final WaitList waiters = new WaitList();
+    @Nullable Status result;
+
+    /** Null if the directory has to be empty. */
+    private final @Nullable Principal remover;
+
+    /** A stack, so that its size follows the depth of the tree and not its width. */
+    private final Deque<Range> unvisited = new ArrayDeque<>();
+
+    private int callCount;
+
+    Traversal(Attributes root, @Nullable Principal remover) {
+      this.rootId = root.getId();
+      this.remover = remover;
+      unvisited.push(new Range(root, Name.MIN, 0));
+    }
+
+    void sendCalls() {
+      while (callCount < MAX_CALL_COUNT && !unvisited.isEmpty()) {
+        callCount++;
+        sendCall(unvisited.pop());
+      }
+      if (callCount == 0) {
+        complete(Status.OK);
+      }
+    }
+
+    private void sendCall(Range range) {
+      PartitionRequest.Builder request =
+          PeerTask.createRequest(range.directory, range.start)
+              .setInspectDirectory(true)
+              .setPriority(task.getPriority())
+              .setLimit(1);
+      if (remover != null) {
+        request
+            .setLimit(Page.MAX_ENTRY_COUNT)
+            .setRequiredOwner(Permissions.getRequiredOwner(remover, range.directory));
+      }
+      task.driver.call(
+          request,
+          PeerTask.extendTimeout(TIMEOUT, range.failureCount),
+          reply -> onReply(range, reply));
+    }
+
+    private void onReply(Range range, PartitionReply.Builder reply) {
+      if (traversal != this || result != null) {
+        return;
+      }
+      int fullAccess = Permissions.READ | Permissions.WRITE | Permissions.EXECUTE;
+      if (PeerTask.isRetryable(reply.getStatus())) {
+        task.instance.loop.schedule(
+            RETRY_DELAY,
+            () -> sendCall(new Range(range.directory, range.start, range.failureCount + 1)));
+      } else if (reply.getStatus() != Status.OK) {
+        complete(reply.getStatus());
+      } else if (reply.getEntryCount() > 0
+          && (remover == null || !Permissions.hasAccess(remover, range.directory, fullAccess))) {
+        complete(remover == null ? Status.NOT_EMPTY : Status.PERMISSION_DENIED);
+      } else {
+        if (reply.getPage().getHasMore()) {
+          unvisited.push(new Range(range.directory, Name.decode(reply.getEndName()), 0));
+        }
+        for (ByteString subdirectory : reply.getPage().getAttributesList()) {
+          unvisited.push(new Range(Messages.parse(Attributes.parser(), subdirectory), Name.MIN, 0));
+        }
+        task.extendDeadline();
+        callCount--;
+        sendCalls();
+      }
+    }
+
+    private void complete(Status status) {
+      result = status;
+      waiters.wakeAll();
+    }
+  }
+}

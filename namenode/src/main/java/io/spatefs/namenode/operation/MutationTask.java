@@ -1,0 +1,50 @@
+package io.spatefs.namenode.operation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
+
+/** A client's operation that changes the namespace, exactly once. */
+abstract class MutationTask extends ClientTask {
+  /** This task's progress through {@link Outcomes#find}; null until it is registered there. */
+  Outcomes.@Nullable Lookup outcomeLookup;
+
+  MutationTask(ClientCall call) {
+    super(call);
+  }
+
+  /** Validates the operation and, if it is valid and nothing has to be awaited, writes it. */
+  abstract ByteString apply();
+
+  @Override
+  final ClientReply.Builder execute() {
+    if (suspensionCount == 0
+        && driver.getPendingCount() >= instance.options.maxPendingOperations()) {
+      return createError(Status.OVERLOADED, "too many operations are pending");
+    }
+    ClientReply.Builder earlier = driver.outcomes.find(this);
+    if (earlier != null) {
+      return earlier;
+    }
+    ClientReply.Builder reply;
+    try {
+      reply = ClientReply.newBuilder().setAttributes(apply());
+    } catch (OperationException e) {
+      reply = createError(e.status, e.detail);
+    }
+    // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
+    if (reply.getStatus() == Status.OK || request.getAttempt() != 1) {
+      driver.outcomes.store(this, reply.build());
+    }
+    if (driver.auditLog != AuditLog.DISABLED && reply.getStatus() != Status.REDIRECT) {
+      driver.auditLog.record(instance.clock.readMicros(), principal, request, reply.getStatus());
+    }
+    return reply;
+  }
+
+  @Override
+  final void onUnbind() {
+    driver.outcomes.unregister(this);
+  }
+}

@@ -1,0 +1,199 @@
+package io.spatefs.namenode.operation;
+
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Fetch;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.coherence.LockHolder;
+import io.spatefs.namenode.coherence.LockTable;
+import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads entries, paths and pages from cache for a task, and suspends it for what is not valid. */
+final class NamespaceReader {
+  private static final Attributes ROOT_PARENT =
+      Attributes.newBuilder()
+          .setId(RecordKeys.ROOT_PARENT_ID)
+          .setChildPartition(Partitioning.ROOT_PARTITION)
+          .build();
+
+  /** Holds an entry's lock until its last write is durable. It waits for no lock itself. */
+  private static final LockHolder COMMIT_HOLDER =
+      new LockHolder() {
+        @Override
+        public long getPriority() {
+          return Long.MIN_VALUE;
+        }
+
+        @Override
+        public void wound() {}
+      };
+
+  private final Instance instance;
+  private final Ownership ownership;
+  private final CacheLoader loader;
+  private final List<CachedDirectory> usedDirectories = new ArrayList<>();
+  private final List<CachedEntry> usedEntries = new ArrayList<>();
+
+  NamespaceReader(Instance instance, Ownership ownership, CacheLoader loader) {
+    this.instance = instance;
+    this.ownership = ownership;
+    this.loader = loader;
+  }
+
+  void beginRun() {
+    usedDirectories.clear();
+    usedEntries.clear();
+  }
+
+  List<CachedDirectory> getUsedDirectories() {
+    return usedDirectories;
+  }
+
+  /**
+   * Returns the versions read in this run. An identical one in a later run was valid throughout.
+   */
+  List<CachedEntry> getUsedEntries() {
+    return usedEntries;
+  }
+
+  CacheLoader getLoader() {
+    return loader;
+  }
+
+  /** Returns the directory that holds the entry at {@code path}, which the user may search. */
+  Attributes resolveParent(Task<?> task, Principal principal, SpatePath path) {
+    if (path.isRoot()) {
+      return ROOT_PARENT;
+    }
+    Attributes parent = resolveDirectory(task, principal, path, path.getDepth() - 1);
+    Permissions.requireAccess(principal, parent, Permissions.EXECUTE);
+    return parent;
+  }
+
+  /** Returns the directory at the first {@code depth} names of {@code path}. */
+  Attributes resolveDirectory(Task<?> task, Principal principal, SpatePath path, int depth) {
+    Attributes directory = getExisting(task, ROOT_PARENT, Name.MIN);
+    for (int index = 0; index < depth; index++) {
+      Permissions.requireAccess(principal, directory, Permissions.EXECUTE);
+      directory = getExisting(task, directory, new Name(path.getNameBytes(index)));
+      if (directory.getType() != EntryType.DIRECTORY) {
+        throw new OperationException(Status.NOT_DIRECTORY);
+      }
+    }
+    return directory;
+  }
+
+  Attributes getExisting(Task<?> task, Attributes directory, Name name) {
+    CachedEntry entry = lookUp(task, directory, name);
+    if (!entry.exists()) {
+      throw new OperationException(Status.NOT_FOUND);
+    }
+    return entry.getAttributes();
+  }
+
+  /** Returns the entry, which may be an absent one. */
+  CachedEntry lookUp(Task<?> task, Attributes directory, Name name) {
+    OwnedPartition owner = ownership.getOwned(directory.getChildPartition());
+    CachedDirectory cached = open(directory, owner);
+    Lock lock = owner == null ? null : owner.getLocks().find(directory.getId(), name);
+    if (lock != null && lock.blocks(task, Lock.Mode.BARRIER)) {
+      throw task.suspendOn(lock);
+    }
+    CachedEntry entry = cached.get(name);
+    if (entry == null) {
+      throw loader.load(task, directory, cached, new Fetch.Key(name, 0));
+    }
+    if (owner != null && entry.getRequiredSequence() > owner.getLog().getDurableSequence()) {
+      if (owner == task.boundPartition) {
+        task.requireDurable(entry.getRequiredSequence());
+      } else {
+        awaitDurable(task, owner, new EntryKey(directory.getId(), name), entry);
+      }
+    }
+    usedEntries.add(entry);
+    return entry;
+  }
+
+  /** Suspends until {@code entry} may leave its partition (C2), ahead of later writes to it. */
+  void awaitDurable(Task<?> task, OwnedPartition owner, EntryKey key, CachedEntry entry) {
+    long sequence = entry.getRequiredSequence();
+    if (sequence <= owner.getLog().getDurableSequence()) {
+      return;
+    }
+    LockTable locks = owner.getLocks();
+    Waiter waiter = task.createWaiter();
+    if (locks.find(key.directoryId(), key.name()) == null) {
+      locks.assign(key, COMMIT_HOLDER, Lock.Mode.WRITE);
+    }
+    owner
+        .getLog()
+        .awaitDurable(
+            sequence,
+            _ -> {
+              waiter.wake();
+              locks.release(key, COMMIT_HOLDER);
+            });
+    throw new Suspension();
+  }
+
+  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
+  Page readPage(Task<?> task, Attributes directory, Name start, int limit) {
+    CachedDirectory cached = open(directory);
+    Page page = cached.readPage(start, limit);
+    if (page.hasMore() && page.names().size() < limit) {
+      // One more than is missing, to learn whether the listing ends there.
+      throw loader.load(
+          task, directory, cached, new Fetch.Key(page.end(), limit - page.names().size() + 1));
+    }
+    requireListable(task, directory, cached, start, page.end());
+    return page;
+  }
+
+  /** Suspends while an entry of {@code [start, end)} is in doubt. */
+  void requireListable(
+      Task<?> task, Attributes directory, CachedDirectory cached, Name start, Name end) {
+    if (task.boundPartition == null) {
+      return;
+    }
+    LockTable locks = task.boundPartition.getLocks();
+    Lock lock = locks.findInRange(directory.getId(), start, end, Lock.Mode.IN_DOUBT);
+    if (lock != null) {
+      locks.awaitListable(directory.getId(), task.createWaiter());
+      lock.contest(task.getWaitPriority());
+      throw new Suspension();
+    }
+    task.requireDurable(cached.getRequiredSequence());
+  }
+
+  CachedDirectory open(Attributes directory) {
+    return open(directory, ownership.getOwned(directory.getChildPartition()));
+  }
+
+  private CachedDirectory open(Attributes directory, @Nullable OwnedPartition owner) {
+    CachedDirectory cached =
+        owner != null
+            ? owner.openDirectory(directory)
+            : instance
+                .cache
+                .getPartition(directory.getChildPartition())
+                .openDirectory(directory.getId(), 0, false);
+    usedDirectories.add(cached);
+    return cached;
+  }
+}

@@ -1,0 +1,46 @@
+package io.spatefs.namenode.operation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.PartitionReply;
+
+/**
+ * Removes one page of the children of an unreachable directory. No path leads to their shared
+ * copies and ids are never reused, so nothing is invalidated.
+ */
+final class ReclaimDirectory extends PeerTask {
+  private boolean hasMore;
+
+  ReclaimDirectory(Call call) {
+    super(call);
+  }
+
+  @Override
+  boolean isDeferrable() {
+    return !hasMore;
+  }
+
+  @Override
+  PartitionReply.Builder execute() {
+    Attributes directory = request.getDirectory();
+    Reclaimer reclaimer = driver.records.getReclaimer();
+    Page page = driver.reader.readPage(this, directory, Name.MIN, reclaimer.getPageLimit());
+    reclaimer.recordRemovals(page.names().size());
+    for (int index = 0; index < page.names().size(); index++) {
+      driver.writer.remove(this, directory, page.names().get(index));
+      driver.writer.dispose(getPartition(), page.entries().get(index).getAttributes());
+    }
+    hasMore = page.hasMore();
+    if (!hasMore) {
+      requireDurable(
+          getPartition()
+              .getLog()
+              .append(RecordKeys.encodeChildChangeKey(directory.getId()), ByteString.EMPTY));
+    }
+    return PartitionReply.newBuilder().setPage(ListingPage.newBuilder().setHasMore(hasMore));
+  }
+}

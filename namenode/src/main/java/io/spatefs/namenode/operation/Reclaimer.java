@@ -1,0 +1,91 @@
+package io.spatefs.namenode.operation;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.namenode.wait.TokenBucket;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Reclamation;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Drives and paces the removal of the children of deleted directories. */
+final class Reclaimer {
+  private static final int MAX_CALL_COUNT = 1024;
+  private static final int PAGE_LIMIT = 128;
+  private static final int ENTRIES_PER_SECOND = 10_000;
+
+  /** Past this backlog, pages shrink, so that a wide tree does not turn into records at once. */
+  private static final int MAX_BACKLOG = 16_384;
+
+  private final Driver driver;
+  private final EventLoop loop;
+  private final TokenBucket entryBudget;
+  private final Deque<Item> backlog = new ArrayDeque<>();
+  private int callCount;
+
+  private record Item(OwnedPartition partition, PendingRecord record) {}
+
+  Reclaimer(Driver driver, EventLoop loop) {
+    this.driver = driver;
+    this.loop = loop;
+    this.entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
+  }
+
+  void enqueue(OwnedPartition partition, PendingRecord record) {
+    backlog.add(new Item(partition, record));
+    sendCalls();
+  }
+
+  /** Returns how many entries this instance may remove now, or throws a retryable error. */
+  int getPageLimit() {
+    if (!entryBudget.hasTokens()) {
+      throw new OperationException(Status.OVERLOADED);
+    }
+    return backlog.size() < MAX_BACKLOG ? PAGE_LIMIT : 1;
+  }
+
+  void recordRemovals(int entryCount) {
+    entryBudget.consume(entryCount);
+  }
+
+  private void sendCalls() {
+    while (callCount < MAX_CALL_COUNT && !backlog.isEmpty()) {
+      Item item = backlog.removeFirst();
+      if (item.partition.isServing()) {
+        Reclamation reclamation = item.record.getReclamation();
+        Attributes directory =
+            Attributes.newBuilder()
+                .setId(reclamation.getDirectoryId())
+                .setChildPartition(reclamation.getChildPartition())
+                .build();
+        callCount++;
+        driver.call(
+            PeerTask.createRequest(directory, Name.MIN).setReclaimDirectory(true),
+            PendingRecords.CALL_TIMEOUT,
+            reply -> onReply(item, reply));
+      }
+    }
+  }
+
+  private void onReply(Item item, PartitionReply.Builder reply) {
+    if (reply.getStatus() != Status.OK) {
+      loop.schedule(PendingRecords.RETRY_DELAY, () -> endCall(item, false));
+    } else {
+      endCall(item, !reply.getPage().getHasMore());
+    }
+  }
+
+  private void endCall(Item item, boolean reclaimed) {
+    if (!reclaimed) {
+      backlog.add(item);
+    } else if (item.partition.isServing()) {
+      item.partition.getLog().appendRecordRemoval(item.record);
+    }
+    callCount--;
+    sendCalls();
+  }
+}

@@ -1,0 +1,26 @@
+package io.spatefs.namenode.operation;
+
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Status;
+
+/** Returns the attributes of an entry. */
+final class Stat extends ClientTask {
+  Stat(ClientCall call) {
+    super(call);
+  }
+
+  @Override
+  boolean isReplicaRead() {
+    return true;
+  }
+
+  @Override
+  ClientReply.Builder execute() {
+    CachedEntry entry = driver.reader.lookUp(this, resolveParent(), getEntryName(path));
+    // Polling for a missing file is common, so it avoids the cost of an exception.
+    return entry.exists()
+        ? ClientReply.newBuilder().setAttributes(entry.getEncoded())
+        : createError(Status.NOT_FOUND, "");
+  }
+}

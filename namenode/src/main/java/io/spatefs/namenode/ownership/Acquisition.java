@@ -1,0 +1,203 @@
+package io.spatefs.namenode.ownership;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionHandoff;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Read;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes this instance the owner of one partition: reads the recorded owner, obtains its release by
+ * handoff (C6) or by expelling it (C5), claims the next epoch, and loads the pending records.
+ */
+final class Acquisition {
+  private static final int RECORDS_PER_READ = 1000;
+  private static final Duration CONFLICT_DELAY = Duration.ofMillis(10);
+
+  private final Instance instance;
+  private final Ownership ownership;
+  private final HandoffReceiver handoffs;
+  private final int partition;
+  private final Holder generation;
+  private PartitionState recorded = PartitionState.getDefaultInstance();
+  private Phase phase = Phase.READING;
+
+  private enum Phase {
+    READING,
+    /** The recorded owner still serves; its handoff has not been requested yet. */
+    QUEUED,
+    TRANSFERRING,
+    CANCELLED
+  }
+
+  Acquisition(
+      Instance instance,
+      Ownership ownership,
+      HandoffReceiver handoffs,
+      int partition,
+      Holder generation) {
+    this.instance = instance;
+    this.ownership = ownership;
+    this.handoffs = handoffs;
+    this.partition = partition;
+    this.generation = generation;
+  }
+
+  void start() {
+    phase = Phase.READING;
+    instance.store.readState(partition, unlessCancelled(this::onRecordedState));
+  }
+
+  int getPartition() {
+    return partition;
+  }
+
+  long getRecordedEpoch() {
+    return recorded.getEpoch();
+  }
+
+  /** Returns the previous owner's address while that is expected to keep serving. */
+  @Nullable String getServingOwnerAddress() {
+    return phase == Phase.QUEUED ? recorded.getOwner().getAddress() : null;
+  }
+
+  /** Returns whether cancelling would lose no handed-over state. */
+  boolean isFreeToCancel() {
+    return phase != Phase.TRANSFERRING;
+  }
+
+  boolean isCancelled() {
+    return phase == Phase.CANCELLED;
+  }
+
+  void cancel() {
+    phase = Phase.CANCELLED;
+  }
+
+  void markQueued() {
+    phase = Phase.QUEUED;
+    ownership.wakeRouteWaiters(partition);
+  }
+
+  void markTransferring() {
+    phase = Phase.TRANSFERRING;
+  }
+
+  /** Claims the partition without the recorded owner's help. */
+  void takeOver() {
+    markTransferring();
+    Consumer<PartitionHandoff> onRelease = unlessCancelled(this::claim);
+    instance.lease.expel(
+        recorded.getOwner(),
+        partition,
+        () -> onRelease.accept(PartitionHandoff.getDefaultInstance()));
+  }
+
+  /** Claims the epoch after the recorded one, whose owner no longer serves it. */
+  void claim(PartitionHandoff handoff) {
+    markTransferring();
+    long epoch = recorded.getEpoch() + 1;
+    boolean firstAttempt = ownership.recordClaimAttempt(partition, epoch);
+    instance.store.claim(
+        partition,
+        epoch - 1,
+        generation,
+        unlessCancelled(
+            state -> {
+              if (firstAttempt
+                  && state.getEpoch() == epoch
+                  && state.getOwner().equals(generation)) {
+                loadRecords(state, handoff, RecordKeys.PENDING_START, new ArrayList<>());
+              } else {
+                recorded = state;
+                restart();
+              }
+            }));
+  }
+
+  /** Starts again after a conflict with another claimant, if the partition is still assigned. */
+  void restart() {
+    phase = Phase.READING;
+    instance.loop.schedule(
+        CONFLICT_DELAY,
+        () -> {
+          if (isCancelled()) {
+            return;
+          }
+          if (instance.isAssigned(partition)) {
+            start();
+          } else {
+            ownership.abandon(partition);
+          }
+        });
+  }
+
+  private void onRecordedState(PartitionState state) {
+    if (state.getEpoch() > recorded.getEpoch()) {
+      recorded = state;
+    }
+    if (recorded.getEpoch() == 0) {
+      claim(PartitionHandoff.newBuilder().setSharersKnown(true).build());
+    } else if (recorded.getOwner().getInstanceId() == instance.id) {
+      claim(PartitionHandoff.getDefaultInstance());
+    } else {
+      handoffs.request(recorded.getOwner(), this);
+    }
+  }
+
+  private void loadRecords(
+      PartitionState claimed,
+      PartitionHandoff handoff,
+      ByteString startKey,
+      List<PendingRecord> records) {
+    if (Messages.parse(PartitionHeader.parser(), claimed.getHeader()).getPendingRecordCount()
+        == 0) {
+      ownership.completeAcquisition(partition, claimed, handoff, records);
+      return;
+    }
+    Read read =
+        Read.newBuilder()
+            .setPartition(partition)
+            .setEpoch(claimed.getEpoch())
+            .setKey(startKey)
+            .setEndKey(RecordKeys.PENDING_END)
+            .setLimit(RECORDS_PER_READ)
+            .build();
+    instance.meter.recordStoreRead();
+    instance.store.read(
+        read,
+        unlessCancelled(
+            result -> {
+              result
+                  .getValuesList()
+                  .forEach(value -> records.add(Messages.parse(PendingRecord.parser(), value)));
+              if (result.getFenced()) {
+                restart();
+              } else if (result.getKeysCount() < RECORDS_PER_READ) {
+                ownership.completeAcquisition(partition, claimed, handoff, records);
+              } else {
+                ByteString nextKey =
+                    Name.decode(result.getKeysList().getLast()).getSuccessor().encode();
+                loadRecords(claimed, handoff, nextKey, records);
+              }
+            }));
+  }
+
+  private <T> Consumer<T> unlessCancelled(Consumer<T> callback) {
+    return value -> {
+      if (!isCancelled()) {
+        callback.accept(value);
+      }
+    };
+  }
+}

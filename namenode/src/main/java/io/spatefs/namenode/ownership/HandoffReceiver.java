@@ -1,0 +1,121 @@
+package io.spatefs.namenode.ownership;
+
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.HandoffReply;
+import io.spatefs.protocol.wire.HandoffRequest;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionHandoff;
+import io.spatefs.protocol.wire.PeerMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Requests partitions from their recorded owners, a few at a time, so that only those few stall. An
+ * owner that does not answer loses its partitions by takeover.
+ */
+final class HandoffReceiver {
+  private static final int MAX_PARTITIONS_PER_REQUEST = 32;
+  private static final Duration LIVE_OWNER_TIMEOUT = Duration.ofMillis(300);
+
+  /** For an owner that the routing table omits, which has most likely lost its lease. */
+  private static final Duration UNLISTED_OWNER_TIMEOUT = Duration.ofMillis(40);
+
+  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
+
+  private final Instance instance;
+  private final Map<Holder, Deque<Acquisition>> queues = new HashMap<>();
+
+  HandoffReceiver(Instance instance) {
+    this.instance = instance;
+  }
+
+  void request(Holder owner, Acquisition acquisition) {
+    if (owner.getAddress().isEmpty() || owner.getAddress().equals(instance.address)) {
+      acquisition.takeOver();
+      return;
+    }
+    Deque<Acquisition> queue = queues.get(owner);
+    if (queue == null) {
+      Deque<Acquisition> created = new ArrayDeque<>();
+      queues.put(owner, created);
+      boolean listed =
+          instance.getRouting().getTable().getInstancesList().stream()
+              .anyMatch(routed -> routed.getInstanceId() == owner.getInstanceId());
+      Duration timeout = listed ? LIVE_OWNER_TIMEOUT : UNLISTED_OWNER_TIMEOUT;
+      // The first request names no partition: none stalls while the connection opens.
+      instance.loop.execute(() -> sendRequest(owner, created, 0, timeout));
+      queue = created;
+    }
+    queue.add(acquisition);
+    acquisition.markQueued();
+  }
+
+  private void sendRequest(
+      Holder owner, Deque<Acquisition> queue, int maxPartitionCount, Duration timeout) {
+    queue.removeIf(Acquisition::isCancelled);
+    if (queue.isEmpty()) {
+      queues.remove(owner);
+      return;
+    }
+    var request =
+        HandoffRequest.newBuilder()
+            .setOwnerInstanceId(owner.getInstanceId())
+            .setSuccessorAddress(instance.address)
+            .setRoutingVersion(instance.getRouting().getVersion());
+    Map<Integer, Acquisition> requested = new LinkedHashMap<>();
+    while (requested.size() < maxPartitionCount && !queue.isEmpty()) {
+      Acquisition acquisition = queue.removeFirst();
+      acquisition.markTransferring();
+      requested.put(acquisition.getPartition(), acquisition);
+      request.addPartitions(acquisition.getPartition()).addEpochs(acquisition.getRecordedEpoch());
+    }
+    instance.rpc.call(
+        owner.getAddress(),
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
+        timeout,
+        reply -> {
+          requested.values().removeIf(Acquisition::isCancelled);
+          if (reply != null && reply.getPeer().hasHandoffReply()) {
+            onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
+          } else {
+            queues.remove(owner);
+            queue.removeIf(Acquisition::isCancelled);
+            requested.values().forEach(Acquisition::takeOver);
+            queue.forEach(Acquisition::takeOver);
+          }
+        });
+  }
+
+  private void onReply(
+      Holder owner,
+      Deque<Acquisition> queue,
+      Map<Integer, Acquisition> requested,
+      HandoffReply reply) {
+    instance.clock.observePeer(reply.getTimestampMicros());
+    for (PartitionHandoff handoff : reply.getReleasedList()) {
+      Acquisition acquisition = requested.remove(handoff.getPartition());
+      if (acquisition != null) {
+        acquisition.claim(handoff);
+      }
+    }
+    for (Acquisition acquisition : requested.values()) {
+      int partition = acquisition.getPartition();
+      if (reply.getStalePartitionsList().contains(partition) || !instance.isAssigned(partition)) {
+        acquisition.restart();
+      } else {
+        queue.add(acquisition);
+        acquisition.markQueued();
+      }
+    }
+    // Follow the rate at which the owner releases: a requested partition's requests wait here.
+    int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, reply.getReleasedCount() + 1);
+    int intervalCount = reply.getReleasedCount() > 0 ? 1 : 1 + instance.loop.getRandom().nextInt(8);
+    instance.loop.schedule(
+        REQUEST_INTERVAL.multipliedBy(intervalCount),
+        () -> sendRequest(owner, queue, nextCount, LIVE_OWNER_TIMEOUT));
+  }
+}

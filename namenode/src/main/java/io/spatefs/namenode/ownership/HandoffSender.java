@@ -1,0 +1,102 @@
+package io.spatefs.namenode.ownership;
+
+import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.wait.TokenBucket;
+import io.spatefs.protocol.wire.HandoffReply;
+import io.spatefs.protocol.wire.HandoffRequest;
+import io.spatefs.protocol.wire.PartitionHandoff;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Drains partitions and passes their sharers and cached entries to a successor (C6). */
+public final class HandoffSender {
+  private static final int MAX_SHARED_KEY_COUNT = 16_384;
+  private static final int MAX_SNAPSHOT_ENTRY_COUNT = 8192;
+
+  /** A reply takes no further partition once it has this many cached entries. */
+  private static final int TARGET_REPLY_ENTRY_COUNT = 2048;
+
+  /** Leaves room in the 16 MiB frame, which long link targets could otherwise exceed. */
+  private static final int MAX_REPLY_BYTES = 8 << 20;
+
+  /** Paces handoffs, so that hundreds of new instances cannot occupy this one's loop. */
+  private static final int ENTRIES_PER_SECOND = 400_000;
+
+  private final Instance instance;
+  private final Ownership ownership;
+  private final TokenBucket entryBudget;
+
+  public HandoffSender(Instance instance, Ownership ownership) {
+    this.instance = instance;
+    this.ownership = ownership;
+    this.entryBudget = new TokenBucket(instance.loop, () -> ENTRIES_PER_SECOND);
+  }
+
+  /** Handles a request for this instance, and responds once the released partitions are drained. */
+  public void handle(HandoffRequest request, Consumer<HandoffReply> responder) {
+    HandoffReply.Builder reply = HandoffReply.newBuilder();
+    List<OwnedPartition> draining = new ArrayList<>();
+    int entryCount = 0;
+    for (int index = 0; index < request.getPartitionsCount(); index++) {
+      int partition = request.getPartitions(index);
+      OwnedPartition owned = ownership.getOwned(partition);
+      if (instance.isAssigned(partition)
+          && request.getRoutingVersion() < instance.getRouting().getVersion()) {
+        continue;
+      }
+      if (owned == null) {
+        ownership.releaseTo(partition, request);
+        reply.addReleased(PartitionHandoff.newBuilder().setPartition(partition));
+      } else if (owned.getLog().getEpoch() != request.getEpochs(index)) {
+        reply.addStalePartitions(partition);
+      } else if (owned.isServing()
+          && entryCount < TARGET_REPLY_ENTRY_COUNT
+          && entryBudget.hasTokens()) {
+        int snapshotEntryCount =
+            Math.min(MAX_SNAPSHOT_ENTRY_COUNT, owned.getCache().countEntries());
+        entryCount += snapshotEntryCount;
+        entryBudget.consume(snapshotEntryCount);
+        ownership.beginDrain(owned);
+        owned.getLog().flush(owned.getLog().getLastSequence());
+        draining.add(owned);
+      }
+    }
+    awaitDrained(
+        draining.iterator(),
+        () -> {
+          releaseAll(draining, request, reply);
+          responder.accept(reply.setTimestampMicros(instance.clock.readMicros()).build());
+        });
+  }
+
+  private void awaitDrained(Iterator<OwnedPartition> partitions, Runnable callback) {
+    if (partitions.hasNext()) {
+      CommitLog log = partitions.next().getLog();
+      log.awaitDurable(log.getLastSequence(), _ -> awaitDrained(partitions, callback));
+    } else {
+      instance.loop.execute(callback);
+    }
+  }
+
+  private void releaseAll(
+      List<OwnedPartition> drained, HandoffRequest request, HandoffReply.Builder reply) {
+    int byteCount = 0;
+    for (OwnedPartition partition : drained) {
+      if (ownership.getOwned(partition.getIndex()) != partition) {
+        continue;
+      }
+      var handoff = PartitionHandoff.newBuilder().setPartition(partition.getIndex());
+      PartitionHandoff withoutState = handoff.build();
+      partition.getSharers().export(handoff, MAX_SHARED_KEY_COUNT);
+      PartitionHandoff withState =
+          handoff
+              .addAllDirectories(partition.getCache().takeSnapshot(MAX_SNAPSHOT_ENTRY_COUNT))
+              .build();
+      byteCount += withState.getSerializedSize();
+      reply.addReleased(byteCount <= MAX_REPLY_BYTES ? withState : withoutState);
+      ownership.releaseTo(partition.getIndex(), request);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.spatefs.namenode.ownership;
+
+import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.namenode.cache.MetadataCache;
+import io.spatefs.namenode.coherence.Invalidator;
+import io.spatefs.namenode.coherence.SharerRegistry;
+import io.spatefs.namenode.commit.HybridClock;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.ReadReplicas;
+import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.store.MetadataStore;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** What every component of a namenode shares: identity, environment and current routing table. */
+public final class Instance {
+  public final EventLoop loop;
+  public final RpcClient rpc;
+  public final MetadataStore store;
+  public final Lease lease;
+  public final NamenodeOptions options;
+  public final long id;
+  public final String address;
+  public final HybridClock clock;
+  public final LoadMeter meter;
+  public final MetadataCache cache;
+  public final SharerRegistry sharers;
+
+  private RoutingView routing = new RoutingView(RoutingTable.getDefaultInstance());
+  private final BitSet replicatedPartitions = new BitSet();
+  private @Nullable Holder generation;
+
+  public Instance(
+      EventLoop loop,
+      Network network,
+      MetadataStore store,
+      Lease lease,
+      NamenodeOptions options,
+      long id,
+      String address) {
+    this.loop = loop;
+    this.rpc = new RpcClient(loop, network);
+    this.store = store;
+    this.lease = lease;
+    this.options = options;
+    this.id = id;
+    this.address = address;
+    this.clock = new HybridClock(lease::getFleetTimeMicros);
+    this.meter = new LoadMeter(options.partitionCount());
+    long sharerBytes = options.cacheBytes() / 8;
+    this.cache =
+        new MetadataCache(loop, options.partitionCount(), options.cacheBytes() - sharerBytes);
+    this.sharers =
+        new SharerRegistry(loop, new Invalidator(loop, rpc, lease, id), meter, sharerBytes);
+  }
+
+  /** Returns the current lease generation, which may be suspended, or null between two. */
+  public @Nullable Holder getGeneration() {
+    return generation;
+  }
+
+  public void setGeneration(@Nullable Holder generation) {
+    this.generation = generation;
+  }
+
+  public boolean hasValidLease() {
+    return generation != null && lease.isValid();
+  }
+
+  public RoutingView getRouting() {
+    return routing;
+  }
+
+  public void setRouting(RoutingTable table) {
+    routing = new RoutingView(table);
+    replicatedPartitions.clear();
+    for (ReadReplicas replicas : table.getReadReplicasList()) {
+      int partition = replicas.getPartition();
+      replicatedPartitions.set(
+          partition, routing.getReadReplicas(partition).stream().anyMatch(this::isSelf));
+    }
+  }
+
+  public boolean isAssigned(int partition) {
+    return isSelf(routing.getOwner(partition));
+  }
+
+  public boolean isReadReplica(int partition) {
+    return replicatedPartitions.get(partition);
+  }
+
+  private boolean isSelf(@Nullable RoutedInstance routed) {
+    return routed != null && routed.getInstanceId() == id;
+  }
+}
