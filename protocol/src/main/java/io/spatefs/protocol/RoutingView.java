@@ -4,7 +4,6 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +18,7 @@ public final class RoutingView {
 
   public RoutingView(RoutingTable table) {
     this.table = table;
-    owners = new char[table.getRunLengthsList().stream().mapToInt(Integer::intValue).sum()];
-    int runStart = 0;
-    for (int run = 0; run < table.getRunLengthsCount(); run++) {
-      int runEnd = runStart + table.getRunLengths(run);
-      Arrays.fill(owners, runStart, runEnd, (char) table.getRunOwners(run));
-      runStart = runEnd;
-    }
+    owners = RoutingTables.decodeRuns(table.getRunLengthsList(), table.getRunOwnersList());
     for (ReadReplicas replicas : table.getReadReplicasList()) {
       readReplicas.put(
           replicas.getPartition(),

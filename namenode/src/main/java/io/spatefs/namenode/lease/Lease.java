@@ -29,7 +29,8 @@ public interface Lease {
 
   /**
    * Runs {@code callback} once {@code target} is proven gone, or has returned from a call of {@link
-   * Listener#onDropPartition} that began after this call. Calls are batched per target.
+   * Listener#onDropPartition} that began after this call, or is suspended and will make such a call
+   * before it is valid again. Calls are batched per target.
    */
   void expel(Holder target, int partition, Runnable callback);
 

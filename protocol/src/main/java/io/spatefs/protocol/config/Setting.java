@@ -21,6 +21,18 @@ public enum Setting {
 
   // Coordinator and platform.
   LEASE_DURATION("lease.duration", "250ms", "Length of a namenode's lease."),
+  DEPLOYMENT_COUNT("deployment.count", "10", "Number of deployments."),
+  MIN_INSTANCES("autoscaler.instances.min", "10", "Smallest number of namenodes."),
+  MAX_INSTANCES("autoscaler.instances.max", "600", "Largest number of namenodes."),
+  TARGET_RATE("autoscaler.target.rate", "20000", "Operations per second of one namenode."),
+  TARGET_CPU_PERCENT("autoscaler.target.cpu.percent", "50", "Utilization of a namenode's core."),
+  TARGET_CONNECTIONS("autoscaler.target.connections", "8000", "Connections of one namenode."),
+  SCALE_IN_DELAY("autoscaler.scale-in.delay", "20s", "Duration of low demand before scale-in."),
+  MAX_COMMIT_LATENCY("autoscaler.commit.latency.max", "100ms", "A slower store stops scale-out."),
+  INSTANCE_LIFETIME("instance.lifetime", "15m", "Longest time until a namenode is replaced."),
+  INSTANCE_JVM_OPTIONS("instance.jvm.options", null, "Additional JVM options of a namenode."),
+  INVOKER_PORT_RANGE("invoker.port.range", null, "FIRST-LAST; default: 1,000 after the invoker's."),
+  INVOKER_CAPACITY("invoker.capacity", null, "Namenodes per invoker; default: by memory."),
 
   // Client.
 

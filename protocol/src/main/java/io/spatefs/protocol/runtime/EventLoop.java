@@ -14,6 +14,11 @@ public interface EventLoop {
 
   RandomGenerator getRandom();
 
+  /** Returns zeros on a loop that has no process of its own, such as a simulated one. */
+  default ProcessUsage getProcessUsage() {
+    return new ProcessUsage(0, 0, 0);
+  }
+
   /**
    * Runs {@code task} on the loop, never inline. Tasks run in order, after the messages that are
    * being read and before buffered sends are flushed, so a task can end a batch.

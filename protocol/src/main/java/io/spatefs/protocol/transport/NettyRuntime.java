@@ -14,6 +14,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.ProcessUsage;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.security.ReloadingCredentials;
@@ -131,6 +132,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public ProcessUsage getProcessUsage() {
+    return ProcessUsage.measure();
   }
 
   /** Drops {@code task} if the runtime is closed. */

@@ -1,0 +1,222 @@
+package io.spatefs.namenode.lease;
+
+import io.spatefs.protocol.RoutingTables;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.ProcessUsage;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Grant;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.Renewal;
+import io.spatefs.protocol.wire.RoutingTable;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Lease} that a majority of the coordinators grant. */
+public final class CoordinatorLease implements Lease {
+  private static final long REPORT_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Applies until the first grant names an interval. */
+  private static final Duration INITIAL_RENEWAL_INTERVAL = Duration.ofMillis(50);
+
+  private record Confirmation(long minSequence, Runnable callback) {}
+
+  private final EventLoop loop;
+  private final FleetClock fleetClock;
+  private final List<CoordinatorLink> links = new ArrayList<>();
+  private final QuorumQueries queries;
+  private final Queue<Confirmation> confirmations = new ArrayDeque<>();
+
+  /** The indexes of the coordinators whose last grant said that they assign. */
+  private final BitSet assigners = new BitSet();
+
+  private @Nullable Listener listener;
+  private Generation generation;
+  private RoutingTable table = RoutingTable.getDefaultInstance();
+  private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
+  private long lastSequence;
+  private long nextReportNanos;
+  private boolean extraRenewalScheduled;
+
+  public CoordinatorLease(
+      EventLoop loop, Network network, Settings settings, long instanceId, String address) {
+    this.loop = loop;
+    fleetClock = new FleetClock(loop);
+    for (String coordinator : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
+      links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
+    }
+    queries = new QuorumQueries(loop, links);
+    Holder holder =
+        Holder.newBuilder().setInstanceId(instanceId).setGeneration(1).setAddress(address).build();
+    generation = new Generation(loop, holder, links.size());
+  }
+
+  @Override
+  public void start(Listener listener) {
+    this.listener = listener;
+    nextReportNanos = loop.getMonotonicNanos();
+    loop.execute(this::renewPeriodically);
+  }
+
+  @Override
+  public boolean isValid() {
+    return generation.isValid();
+  }
+
+  @Override
+  public long getFleetTimeMicros() {
+    return fleetClock.getMicros();
+  }
+
+  @Override
+  public void expel(Holder target, int partition, Runnable callback) {
+    queries.expel(target, partition, callback);
+  }
+
+  @Override
+  public void listHolders(Consumer<List<Holder>> callback) {
+    queries.listHolders(callback);
+  }
+
+  @Override
+  public void confirm(Runnable callback) {
+    // Later confirmations share the renewal that follows the one in flight.
+    if (confirmations.isEmpty()) {
+      scheduleExtraRenewal();
+    }
+    confirmations.add(new Confirmation(lastSequence + 1, callback));
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener, "the lease has not been started");
+  }
+
+  private void renewPeriodically() {
+    loop.schedule(renewalInterval, this::renewPeriodically);
+    links.forEach(link -> link.checkTimeouts(renewalInterval.toNanos()));
+    Renewal.Builder renewal = Renewal.newBuilder();
+    if (loop.getMonotonicNanos() - nextReportNanos >= 0) {
+      nextReportNanos = loop.getMonotonicNanos() + REPORT_INTERVAL_NANOS;
+      ProcessUsage usage = loop.getProcessUsage();
+      renewal
+          .setPid(usage.pid())
+          .setReport(
+              getListener()
+                  .collectLoadReport()
+                  .setProcessCpuMicros(usage.processCpuMicros())
+                  .setEventLoopCpuMicros(usage.eventLoopCpuMicros()));
+    }
+    sendRenewal(renewal);
+    queries.repeatQueries();
+  }
+
+  private void scheduleExtraRenewal() {
+    if (!extraRenewalScheduled) {
+      extraRenewalScheduled = true;
+      loop.execute(
+          () -> {
+            extraRenewalScheduled = false;
+            sendRenewal(Renewal.newBuilder());
+          });
+    }
+  }
+
+  private void sendRenewal(Renewal.Builder common) {
+    Generation sender = generation;
+    SentRenewal sent =
+        new SentRenewal(++lastSequence, loop.getMonotonicNanos(), loop.getWallClockMicros());
+    common
+        .setHolder(sender.getHolder())
+        .setFleetTimeMicros(fleetClock.getMicros())
+        .setTableVersion(table.getVersion());
+    for (int index = 0; index < links.size(); index++) {
+      if (!links.get(index).acceptsRenewal()) {
+        continue;
+      }
+      Renewal.Builder renewal = common.clone().setAcknowledged(sender.getPosition(index));
+      if (renewal.hasReport() && !assigners.get(index)) {
+        renewal.getReportBuilder().clearPartitions().clearHotDirectories();
+      }
+      int coordinatorIndex = index;
+      links
+          .get(index)
+          .call(
+              CoordinatorMessage.newBuilder().setRenewal(renewal),
+              reply -> {
+                if (sender.equals(generation)) {
+                  handleGrant(coordinatorIndex, sent, reply.getGrant());
+                }
+              });
+    }
+  }
+
+  private void handleGrant(int coordinatorIndex, SentRenewal renewal, Grant grant) {
+    fleetClock.advanceTo(grant.getFleetTimeMicros());
+    renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
+    assigners.set(coordinatorIndex, grant.getFromAssigner());
+    if (grant.getTableRequested()) {
+      links
+          .get(coordinatorIndex)
+          .send(
+              Envelope.newBuilder()
+                  .setCoordinator(CoordinatorMessage.newBuilder().setTable(table)));
+    }
+    if (grant.getDropPartitionsCount() > 0
+        && !grant.getPosition().equals(generation.getPosition(coordinatorIndex))) {
+      grant.getDropPartitionsList().forEach(getListener()::onDropPartition);
+      scheduleExtraRenewal();
+    }
+    boolean wasStarted = generation.isStarted();
+    boolean wasValid = generation.isValid();
+    generation.addGrant(coordinatorIndex, renewal, grant, lastSequence);
+    if (!wasStarted && generation.isStarted()) {
+      getListener().onGenerationStart(generation.getHolder());
+    } else if (!wasValid && generation.isValid()) {
+      getListener().onResume();
+    } else if (generation.mustEnd(renewal, grant)) {
+      Holder ended = generation.getHolder();
+      generation =
+          new Generation(
+              loop,
+              ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(),
+              links.size());
+      getListener().onGenerationEnd();
+      scheduleExtraRenewal();
+    }
+    completeConfirmations();
+  }
+
+  private void completeConfirmations() {
+    boolean progressed = false;
+    while (!confirmations.isEmpty()
+        && confirmations.element().minSequence <= generation.getConfirmedSequence()) {
+      progressed = true;
+      confirmations.remove().callback.run();
+    }
+    if (progressed && !confirmations.isEmpty()) {
+      scheduleExtraRenewal();
+    }
+  }
+
+  private void handleTableUpdate(CoordinatorMessage message) {
+    RoutingTable received =
+        message.hasTableDelta() && message.getTableDelta().getBaseVersion() == table.getVersion()
+            ? RoutingTables.applyDelta(table, message.getTableDelta())
+            : message.getTable();
+    if (received.getVersion() > table.getVersion()) {
+      table = received;
+      getListener().onRoutingTable(received);
+    }
+  }
+}
