@@ -1,0 +1,33 @@
+package io.spatefs.namenode.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+  private final FairQueue<String> queue = new FairQueue<>();
+
+  @Test
+  void servesConnectionsAndTheirSessionsInTurn() {
+    queue.offer("shared", 1, "heavy 1", 10);
+    queue.offer("shared", 1, "heavy 2", 10);
+    queue.offer("shared", 2, "light session", 10);
+    queue.offer("own", 3, "light connection", 10);
+
+    assertThat(List.of(queue.remove(), queue.remove(), queue.remove(), queue.remove()))
+        .containsExactly("heavy 1", "light connection", "light session", "heavy 2");
+    assertThat(queue.size()).isZero();
+  }
+
+  @Test
+  void refusesHeavySendersFirstAndStaysBounded() {
+    assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
+    assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
+
+    assertThat(queue.offer("heavy", 1, "", 2)).isFalse();
+    assertThat(queue.offer("light 1", 2, "", 2)).isTrue();
+    assertThat(queue.offer("light 2", 3, "", 2)).isTrue();
+    assertThat(queue.offer("light 3", 4, "", 2)).isFalse();
+  }
+}

@@ -1,0 +1,48 @@
+package io.spatefs.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpatePathTest {
+  @ParameterizedTest(name = "{index}")
+  @ValueSource(strings = {"", "relative", "/a/./b", "/a/..", "/a\0b", "/a\uD800"})
+  void rejectsInvalidText(String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> SpatePath.parse(text));
+  }
+
+  @Test
+  void rejectsPathsPastTheLimits() {
+    assertThat(SpatePath.parse("/" + "x".repeat(255)).getDepth()).isEqualTo(1);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SpatePath.parse("/" + "é".repeat(128)))
+        .withMessageContaining("256 bytes");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SpatePath.parse("/a".repeat(1001)))
+        .withMessageContaining("1001 names");
+  }
+
+  @Test
+  void decodesOnlyCanonicalUtf8() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SpatePath.decode(ByteString.copyFrom(new byte[] {'/', (byte) 0xC3})));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SpatePath.decode(ByteString.copyFromUtf8("/a//b")));
+    SpatePath path = SpatePath.parse("//a b/😀//...//");
+    assertThat(SpatePath.decode(path.encode())).hasToString("/a b/😀/...");
+  }
+
+  @Test
+  void comparesAncestorsByWholeNames() {
+    SpatePath path = SpatePath.parse("/ab/c");
+    assertThat(path.getParent()).isEqualTo(SpatePath.parse("/ab"));
+    assertThat(path.startsWith(SpatePath.ROOT)).isTrue();
+    assertThat(path.startsWith(SpatePath.parse("/a"))).isFalse();
+    assertThat(Partitioning.hashDirectory(path.getParent(), 8192))
+        .isEqualTo(Partitioning.hashDirectory(SpatePath.parse("/ab"), 8192));
+  }
+}
