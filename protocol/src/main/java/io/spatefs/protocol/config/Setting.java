@@ -35,6 +35,9 @@ public enum Setting {
   INVOKER_CAPACITY("invoker.capacity", null, "Namenodes per invoker; default: by memory."),
 
   // Client.
+  CLIENT_MODE(
+      "client.mode", "direct", "direct: connect to every owner; light: use two connections."),
+  CLIENT_DEADLINE("client.deadline", "2m", "How long a client retries one operation."),
 
   // Adapters.
 

@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
@@ -105,6 +106,19 @@ public final class Settings {
       throw createError(setting.getKey(), text, "true or false");
     }
     return Boolean.parseBoolean(text);
+  }
+
+  /** Returns the constant of {@code type} that the value names, in any case. */
+  public <E extends Enum<E>> E getEnum(Setting setting, Class<E> type) {
+    String text = getString(setting);
+    try {
+      return Enum.valueOf(type, text.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException e) {
+      throw createError(
+          setting.getKey(),
+          text,
+          "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT));
+    }
   }
 
   public Duration getDuration(Setting setting) {

@@ -19,6 +19,11 @@ public interface EventLoop {
     return new ProcessUsage(0, 0, 0);
   }
 
+  /** Returns a random id that, in production, cannot be predicted from other random values. */
+  default long generateUnguessableId() {
+    return getRandom().nextLong();
+  }
+
   /**
    * Runs {@code task} on the loop, never inline. Tasks run in order, after the messages that are
    * being read and before buffered sends are flushed, so a task can end a batch.

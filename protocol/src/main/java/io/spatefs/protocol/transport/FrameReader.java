@@ -7,24 +7,32 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.security.Handshake;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandshakeFrame;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The inbound side of a connection: splits frames, runs the handshake and enforces limits. */
 final class FrameReader extends ByteToMessageDecoder {
   private final NettyRuntime runtime;
   private final NettyConnection connection;
+  private final Supplier<Credentials> credentials;
   private final boolean inbound;
   private @Nullable Handshake handshake;
   private boolean authenticated;
   private boolean remoteIsUser;
   private int maxFrameBytes = FrameCodec.MAX_HANDSHAKE_BYTES;
 
-  FrameReader(NettyRuntime runtime, NettyConnection connection, boolean inbound) {
+  FrameReader(
+      NettyRuntime runtime,
+      Supplier<Credentials> credentials,
+      NettyConnection connection,
+      boolean inbound) {
+    this.credentials = credentials;
     this.runtime = runtime;
     this.connection = connection;
     this.inbound = inbound;
@@ -37,7 +45,7 @@ final class FrameReader extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (!inbound) {
-      handshake = new Handshake(runtime.getCredentials(), ByteString.EMPTY);
+      handshake = new Handshake(credentials.get(), ByteString.EMPTY);
       connection.sendHandshake(handshake.createHello());
     }
   }
@@ -83,7 +91,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private void readHandshake(HandshakeFrame frame) throws AuthenticationException {
     if (handshake == null) {
-      Handshake accepted = new Handshake(runtime.getCredentials(), ByteString.EMPTY);
+      Handshake accepted = new Handshake(credentials.get(), ByteString.EMPTY);
       connection.sendHandshake(accepted.answerHello(frame));
       handshake = accepted;
       return;
@@ -104,7 +112,7 @@ final class FrameReader extends ByteToMessageDecoder {
   void checkCredentials() {
     if (inbound && handshake != null) {
       try {
-        handshake.checkValidity(runtime.getCredentials());
+        handshake.checkValidity(credentials.get());
       } catch (AuthenticationException e) {
         rejectFrame(String.valueOf(e.getMessage()));
       }

@@ -7,8 +7,10 @@ import io.netty.channel.Channel;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.wire.Envelope;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The lifecycle and the outbound side of a connection. {@link FrameReader} is the inbound side. */
@@ -35,12 +37,16 @@ final class NettyConnection implements Connection {
   private boolean closed;
 
   NettyConnection(
-      NettyRuntime runtime, Network.Handler handler, String remoteAddress, boolean inbound) {
+      NettyRuntime runtime,
+      Supplier<Credentials> credentials,
+      Network.Handler handler,
+      String remoteAddress,
+      boolean inbound) {
     this.runtime = runtime;
     this.connections = runtime.getConnections();
     this.handler = handler;
     this.remoteAddress = remoteAddress;
-    this.reader = new FrameReader(runtime, this, inbound);
+    this.reader = new FrameReader(runtime, credentials, this, inbound);
   }
 
   void attachChannel(Channel socket) {

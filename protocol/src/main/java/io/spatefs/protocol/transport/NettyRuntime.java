@@ -56,7 +56,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final ConnectionSet connections;
   private final FrameCodec codec = new FrameCodec();
   private final List<Channel> listeners = new ArrayList<>();
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final SecureRandom secureRandom = new SecureRandom();
+  private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
   private volatile boolean closed;
 
   private NettyRuntime(
@@ -139,6 +140,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return ProcessUsage.measure();
   }
 
+  @Override
+  public long generateUnguessableId() {
+    return secureRandom.nextLong();
+  }
+
   /** Drops {@code task} if the runtime is closed. */
   @Override
   public void execute(Runnable task) {
@@ -190,9 +196,28 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return credentials.get();
   }
 
+  /** Returns a view of this runtime whose outbound connections authenticate by {@code identity}. */
+  public Network createNetwork(Supplier<Credentials> identity) {
+    return new Network() {
+      @Override
+      public Connection connect(String address, Handler handler) {
+        return connectAs(identity, address, handler);
+      }
+
+      @Override
+      public void listen(String address, Handler handler) {
+        NettyRuntime.this.listen(address, handler);
+      }
+    };
+  }
+
   @Override
   public Connection connect(String address, Handler handler) {
-    NettyConnection connection = new NettyConnection(this, handler, address, false);
+    return connectAs(credentials, address, handler);
+  }
+
+  private Connection connectAs(Supplier<Credentials> identity, String address, Handler handler) {
+    NettyConnection connection = new NettyConnection(this, identity, handler, address, false);
     if (isInEventLoop()) {
       resolveAndOpen(address, connection);
     } else {
@@ -329,7 +354,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       Channel socket = (Channel) message;
       var connection =
           new NettyConnection(
-              NettyRuntime.this, handler, String.valueOf(socket.remoteAddress()), true);
+              NettyRuntime.this,
+              credentials,
+              handler,
+              String.valueOf(socket.remoteAddress()),
+              true);
       connections.add(connection);
       connection.attachChannel(socket);
       loop.register(socket);

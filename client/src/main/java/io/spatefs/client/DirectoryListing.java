@@ -1,0 +1,59 @@
+package io.spatefs.client;
+
+import io.spatefs.protocol.wire.ListingPage;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * The children of a directory in unsigned byte order, fetched one atomic page at a time. If a later
+ * page fails, iteration throws {@link UncheckedIOException} with the {@link SpateException}.
+ */
+public final class DirectoryListing implements Iterable<DirectoryEntry> {
+  private final SpateClient client;
+  private final String directory;
+  private final int pageSize;
+  private final ListingPage firstPage;
+
+  DirectoryListing(SpateClient client, String directory, int pageSize) throws SpateException {
+    this.client = client;
+    this.directory = directory;
+    this.pageSize = pageSize;
+    firstPage = client.listPage(directory, pageSize, null);
+  }
+
+  public Stream<DirectoryEntry> stream() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
+  @Override
+  public Iterator<DirectoryEntry> iterator() {
+    return new Iterator<>() {
+      private ListingPage page = firstPage;
+      private int index;
+
+      @Override
+      public boolean hasNext() {
+        if (index == page.getNamesCount() && page.getHasMore()) {
+          try {
+            page = client.listPage(directory, pageSize, page);
+          } catch (SpateException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          }
+          index = 0;
+        }
+        return index < page.getNamesCount();
+      }
+
+      @Override
+      public DirectoryEntry next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return DirectoryEntry.decode(page, index++);
+      }
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package io.spatefs.client;
+
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A mutation may have taken effect, or still may. Resuming it is safe; repeating it is not. */
+public final class OutcomeUnknownException extends SpateException {
+  private static final long serialVersionUID = 1;
+
+  private final @Nullable ClientRequest request;
+
+  OutcomeUnknownException(String message, @Nullable ClientRequest request) {
+    super(Status.OUTCOME_UNKNOWN, message);
+    this.request = request;
+  }
+
+  /**
+   * Returns the argument for {@link SpateClient#resume}, which another process may use too. Empty
+   * for {@code mkdirs}, which is idempotent: call it again.
+   */
+  public Optional<ClientRequest> getRequest() {
+    return Optional.ofNullable(request);
+  }
+}

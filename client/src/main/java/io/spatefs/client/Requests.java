@@ -1,0 +1,76 @@
+package io.spatefs.client;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.OperationType;
+import java.nio.charset.StandardCharsets;
+
+/** Builds requests. Options such as {@code setExpectedId} are set on the returned builder. */
+public final class Requests {
+  public static final int DEFAULT_FILE_MODE = 0644;
+  public static final int DEFAULT_DIRECTORY_MODE = 0755;
+  public static final int DEFAULT_PAGE_SIZE = 1_000;
+
+  private Requests() {}
+
+  public static ClientRequest.Builder stat(SpatePath path) {
+    return createBuilder(OperationType.STAT, path);
+  }
+
+  /** Requests the first page of a listing. */
+  public static ClientRequest.Builder list(SpatePath directory, int limit) {
+    return createBuilder(OperationType.LIST, directory).setLimit(limit);
+  }
+
+  /**
+   * Requests the page after {@code previous}; {@code ID_MISMATCH} if the directory was replaced.
+   */
+  public static ClientRequest.Builder listAfter(
+      SpatePath directory, int limit, ListingPage previous) {
+    return list(directory, limit)
+        .setExpectedId(previous.getDirectoryId())
+        .setStartAfter(previous.getNames(previous.getNamesCount() - 1));
+  }
+
+  public static ClientRequest.Builder create(SpatePath path, int mode, boolean replace) {
+    return createBuilder(OperationType.CREATE, path).setMode(mode).setReplace(replace);
+  }
+
+  public static ClientRequest.Builder mkdir(SpatePath path, int mode) {
+    return createBuilder(OperationType.MKDIR, path).setMode(mode);
+  }
+
+  public static ClientRequest.Builder createSymlink(SpatePath path, String target) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(target)) {
+      throw new IllegalArgumentException("target has an unpaired surrogate");
+    }
+    return createBuilder(OperationType.CREATE_SYMLINK, path)
+        .setDestination(ByteString.copyFromUtf8(target));
+  }
+
+  public static ClientRequest.Builder rename(
+      SpatePath source, SpatePath destination, boolean replace) {
+    return createBuilder(OperationType.RENAME, source)
+        .setDestination(destination.encode())
+        .setReplace(replace);
+  }
+
+  public static ClientRequest.Builder delete(SpatePath path, boolean recursive) {
+    return createBuilder(OperationType.DELETE, path).setRecursive(recursive);
+  }
+
+  /** Changes the attributes that are then set on the builder. */
+  public static ClientRequest.Builder setAttributes(SpatePath path) {
+    return createBuilder(OperationType.SET_ATTRIBUTES, path);
+  }
+
+  public static ClientRequest.Builder getChildChangeTime(SpatePath directory) {
+    return createBuilder(OperationType.GET_CHILD_CHANGE_TIME, directory);
+  }
+
+  private static ClientRequest.Builder createBuilder(OperationType type, SpatePath path) {
+    return ClientRequest.newBuilder().setType(type).setPath(path.encode());
+  }
+}

@@ -1,0 +1,169 @@
+package io.spatefs.client;
+
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread-safe blocking client. Every operation is linearizable, and is retried until {@code
+ * client.deadline} without taking effect twice. Symbolic links are never followed. An interrupt
+ * does not end a call, because that would discard its outcome.
+ */
+public final class SpateClient implements AutoCloseable {
+  private final AsyncSpateClient async;
+
+  /** Wraps {@code async}, which {@link #close} closes. */
+  public SpateClient(AsyncSpateClient async) {
+    this.async = async;
+  }
+
+  /** Creates a client from a file such as the {@code client.properties} of a local cluster. */
+  public static SpateClient connect(Path configFile) {
+    return connect(Settings.load(configFile));
+  }
+
+  /** Creates a client with its own thread. Connections are opened by the first operation. */
+  public static SpateClient connect(Settings settings) {
+    return new SpateClient(AsyncSpateClient.connect(settings));
+  }
+
+  /** Returns the asynchronous view of the same session. */
+  public AsyncSpateClient getAsyncClient() {
+    return async;
+  }
+
+  /** Returns the identity that this client's credentials claim, without contacting a server. */
+  public Principal getPrincipal() {
+    return async.getPrincipal();
+  }
+
+  public Attributes stat(String path) throws SpateException {
+    return waitFor(() -> async.stat(path));
+  }
+
+  /** Fetches the first page now, and each later page when iteration reaches it. */
+  public DirectoryListing list(String directory) throws SpateException {
+    return list(directory, Requests.DEFAULT_PAGE_SIZE);
+  }
+
+  public DirectoryListing list(String directory, int pageSize) throws SpateException {
+    return new DirectoryListing(this, directory, pageSize);
+  }
+
+  /** Returns the page after {@code previous}, which must have more, or the first page for null. */
+  public ListingPage listPage(String directory, int limit, @Nullable ListingPage previous)
+      throws SpateException {
+    return waitFor(() -> async.listPage(directory, limit, previous));
+  }
+
+  /** Creates a file with mode 644; {@code ALREADY_EXISTS} if the name is in use. */
+  public Attributes create(String path) throws SpateException {
+    return create(path, Requests.DEFAULT_FILE_MODE, false);
+  }
+
+  public Attributes create(String path, int mode, boolean replace) throws SpateException {
+    return waitFor(() -> async.create(path, mode, replace));
+  }
+
+  /** Creates a directory with mode 755 in an existing parent. */
+  public Attributes mkdir(String path) throws SpateException {
+    return mkdir(path, Requests.DEFAULT_DIRECTORY_MODE);
+  }
+
+  public Attributes mkdir(String path, int mode) throws SpateException {
+    return waitFor(() -> async.mkdir(path, mode));
+  }
+
+  /** As {@code mkdir -p}: a sequence of atomic steps, so a failure may leave some ancestors. */
+  public Attributes mkdirs(String path) throws SpateException {
+    return mkdirs(path, Requests.DEFAULT_DIRECTORY_MODE);
+  }
+
+  public Attributes mkdirs(String path, int mode) throws SpateException {
+    return waitFor(() -> async.mkdirs(path, mode));
+  }
+
+  public Attributes createSymlink(String path, String target) throws SpateException {
+    return waitFor(() -> async.createSymlink(path, target));
+  }
+
+  /** Returns the target; {@code INVALID_ARGUMENT} if {@code path} is not a symbolic link. */
+  public String readSymlink(String path) throws SpateException {
+    return waitFor(() -> async.readSymlink(path));
+  }
+
+  /** Moves an entry and its subtree atomically; {@code ALREADY_EXISTS} if the name is in use. */
+  public Attributes rename(String source, String destination) throws SpateException {
+    return rename(source, destination, false);
+  }
+
+  /** With {@code replace}, replaces an existing destination by the rules of POSIX. */
+  public Attributes rename(String source, String destination, boolean replace)
+      throws SpateException {
+    return waitFor(() -> async.rename(source, destination, replace));
+  }
+
+  /** Deletes a file, a symbolic link or an empty directory, and returns its last attributes. */
+  public Attributes delete(String path) throws SpateException {
+    return delete(path, false);
+  }
+
+  /** With {@code recursive}, deletes a whole subtree atomically. */
+  public Attributes delete(String path, boolean recursive) throws SpateException {
+    return waitFor(() -> async.delete(path, recursive));
+  }
+
+  public Attributes setAttributes(String path, AttributeChanges changes) throws SpateException {
+    return waitFor(() -> async.setAttributes(path, changes));
+  }
+
+  /** Returns when a child was last created, deleted or renamed, in microseconds since the epoch. */
+  public long getChildChangeMicros(String directory) throws SpateException {
+    return waitFor(() -> async.getChildChangeMicros(directory));
+  }
+
+  /** Runs any request, such as one from {@link Requests}, and returns its {@code OK} reply. */
+  public ClientReply execute(ClientRequest.Builder request) throws SpateException {
+    return waitFor(() -> async.execute(request));
+  }
+
+  /**
+   * Returns the outcome of a mutation, and runs it only if it has not run under its id before.
+   *
+   * @param request either {@link OutcomeUnknownException#getRequest}, or a request from {@link
+   *     Requests} with an idempotency key: an unguessable session id, a sequence and a timestamp
+   *     near server time, the same in every call
+   */
+  public ClientReply resume(ClientRequest request) throws SpateException {
+    return waitFor(() -> async.resume(request));
+  }
+
+  @Override
+  public void close() {
+    async.close();
+  }
+
+  private <T> T waitFor(Supplier<CompletableFuture<T>> operation) throws SpateException {
+    if (async.isInEventLoop()) {
+      throw new IllegalStateException("a blocking call on the client's event loop would deadlock");
+    }
+    try {
+      return operation.get().join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SpateException failure) {
+        // The caller's stack is more useful than that of the event loop.
+        failure.fillInStackTrace();
+        throw failure;
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.spatefs.client;
+
+import io.spatefs.client.core.Call;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A failed operation. The subclass says whether it had an effect and whether to try again. */
+public abstract sealed class SpateException extends IOException
+    permits OperationFailedException, RetryableException, OutcomeUnknownException {
+  private static final long serialVersionUID = 1;
+
+  private final Status status;
+
+  SpateException(Status status, String message) {
+    super(message);
+    this.status = status;
+  }
+
+  /** {@code subject} names the operation; {@code request} is its latest attempt, if it has one. */
+  static SpateException create(String subject, ClientReply reply, @Nullable ClientRequest request) {
+    Status status = reply.getStatus();
+    String message =
+        subject
+            + ": "
+            + formatConstant(status)
+            + (reply.getMessage().isEmpty() ? "" : ": " + reply.getMessage());
+    if (status == Status.OUTCOME_UNKNOWN) {
+      return new OutcomeUnknownException(message, request);
+    }
+    return Call.isRetryable(status)
+        ? new RetryableException(status, message)
+        : new OperationFailedException(status, message);
+  }
+
+  static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  public Status getStatus() {
+    return status;
+  }
+}

@@ -1,0 +1,297 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.Status;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One operation, from its first attempt to its outcome (E1 to E3). */
+public final class Call {
+  /**
+   * A redirect adds this to the sequence. The new id is a function of the old one, so that resuming
+   * from any id of the chain reaches the same ids again.
+   */
+  private static final long REDIRECT_SEQUENCE_STEP = 1L << 48;
+
+  private static final int MAX_IMMEDIATE_REDIRECTS = 4;
+
+  /**
+   * An attempt that is this old is resent if its partition has a new owner and its link is silent.
+   */
+  private static final long REROUTE_SILENCE_NANOS = 50_000_000;
+
+  private final ClientCore core;
+  private final Router router;
+  private final ClientRequest.Builder request;
+  private final SpatePath path;
+  private final boolean mutation;
+  private final Consumer<ClientReply> callback;
+  private final long startNanos;
+  private final Origin origin;
+  private boolean prepared;
+  private long callId;
+
+  /** The link of the latest attempt, while its reply is expected. */
+  private @Nullable Link link;
+
+  private @Nullable Link failedLink;
+
+  /** The owner in the routing table when the latest attempt was sent. */
+  private @Nullable RoutedInstance owner;
+
+  private long attemptStartNanos;
+  private long resendNanos;
+  private boolean timeoutExtended;
+  private int redirectCount;
+
+  /** An attempt under the current id, other than the one in flight, may have executed. */
+  private boolean inDoubt;
+
+  private String lastFailure = "";
+
+  /** Where the id and the partition of the first attempt come from. */
+  enum Origin {
+    NEW,
+    /**
+     * The caller chose the id, and may have used it before. Hints must not affect the partition.
+     */
+    CALLER_ID,
+    RESUMED
+  }
+
+  Call(
+      ClientCore core,
+      Router router,
+      ClientRequest.Builder request,
+      Origin origin,
+      Consumer<ClientReply> callback) {
+    this.core = core;
+    this.router = router;
+    this.request = request;
+    this.origin = origin;
+    this.callback = callback;
+    path = SpatePath.decode(request.getPath());
+    mutation = request.getType() != OperationType.STAT && !readsChildren();
+    inDoubt = origin != Origin.NEW;
+    startNanos = core.loop.getMonotonicNanos();
+    resendNanos = startNanos;
+  }
+
+  /** Returns whether {@code status} is a refusal that a later attempt may not get. */
+  public static boolean isRetryable(Status status) {
+    return status == Status.NOT_OWNER
+        || status == Status.OVERLOADED
+        || status == Status.UNAVAILABLE;
+  }
+
+  /** Returns the latest attempt, for {@link Session#resume} after {@code OUTCOME_UNKNOWN}. */
+  public ClientRequest getRequest() {
+    return request.build();
+  }
+
+  private boolean readsChildren() {
+    return request.getType() == OperationType.LIST
+        || request.getType() == OperationType.GET_CHILD_CHANGE_TIME;
+  }
+
+  private SpatePath getDirectory() {
+    return readsChildren() ? path : path.getParent();
+  }
+
+  void start() {
+    sendAttempt(startNanos);
+  }
+
+  /** Fixes the partition and the timestamp. Returns false if that needs a routing reply first. */
+  private boolean prepare(long nowNanos) {
+    int partitionCount = core.discovery.getPartitionCount();
+    boolean needsTimestamp = mutation && origin == Origin.NEW;
+    if (partitionCount == 0 || (needsTimestamp && !core.clock.hasRecentSample())) {
+      return false;
+    }
+    if (needsTimestamp) {
+      request.setTimestampMicros(core.clock.estimateMicros(nowNanos));
+    }
+    if (origin == Origin.NEW) {
+      request.setPartition(core.hints.getPartition(getDirectory(), partitionCount));
+    } else if (origin == Origin.CALLER_ID) {
+      request
+          .setPartition(Partitioning.hashDirectory(getDirectory(), partitionCount))
+          .setAttempt(1);
+    }
+    prepared = true;
+    return true;
+  }
+
+  private void sendAttempt(long nowNanos) {
+    link =
+        prepared || prepare(nowNanos)
+            ? router.selectLink(request.getPartition(), mutation, failedLink)
+            : null;
+    if (link != null || callId == 0) {
+      // A new call id makes the replies to earlier attempts unroutable (E2).
+      callId = core.registerCall(this, callId);
+    }
+    if (link == null) {
+      core.discovery.requestRefresh(router);
+      return;
+    }
+    owner = core.discovery.getView().getOwner(request.getPartition());
+    attemptStartNanos = nowNanos;
+    resendNanos = nowNanos;
+    timeoutExtended = false;
+    request.setAttempt(request.getAttempt() + 1).setObservedMicros(core.clock.getObservedMicros());
+    link.startCall(Envelope.newBuilder().setCallId(callId).setClientRequest(request).build());
+  }
+
+  void handleReply(ClientReply reply, long nowNanos) {
+    if (link == null) {
+      return;
+    }
+    router.applyAdvice(link, reply);
+    Status status = reply.getStatus();
+    endAttempt(status == Status.UNAVAILABLE);
+    if (isRetryable(status)) {
+      lastFailure = (status + " " + reply.getMessage()).strip();
+      scheduleResend(nowNanos, reply.getRetryDelayMillis());
+    } else if (status == Status.REDIRECT) {
+      followRedirect(reply.getRedirectPartition(), nowNanos);
+    } else {
+      core.retryPolicy.recordCompletion();
+      updateHints(reply);
+      complete(reply);
+    }
+  }
+
+  private void followRedirect(int partition, long nowNanos) {
+    core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
+    // If the old id may have been used before, so may the new one: its attempts count as retries.
+    inDoubt = origin != Origin.NEW;
+    request
+        .setPartition(partition)
+        .setAttempt(inDoubt ? 1 : 0)
+        .setSequence(request.getSequence() + REDIRECT_SEQUENCE_STEP);
+    failedLink = null;
+    lastFailure = "redirected " + ++redirectCount + " times";
+    if (redirectCount <= MAX_IMMEDIATE_REDIRECTS) {
+      sendAttempt(nowNanos);
+    } else {
+      scheduleResend(nowNanos, 0);
+    }
+  }
+
+  /** Saves the redirect of the first operation in a directory that was just created or renamed. */
+  private void updateHints(ClientReply reply) {
+    boolean renamed = request.getType() == OperationType.RENAME;
+    if (reply.getStatus() == Status.OK && (renamed || request.getType() == OperationType.MKDIR)) {
+      Attributes attributes = Messages.parse(Attributes.parser(), reply.getAttributes());
+      if (attributes.getType() == EntryType.DIRECTORY) {
+        core.hints.removeHint(path);
+        SpatePath directory = renamed ? SpatePath.decode(request.getDestination()) : path;
+        core.hints.putPartition(
+            directory, attributes.getChildPartition(), core.discovery.getPartitionCount());
+      }
+    }
+  }
+
+  /** Applies the deadline, timeouts, closed connections, routing changes and backoff. */
+  void checkProgress(long nowNanos) {
+    if (callId == 0) {
+      return;
+    }
+    if (nowNanos - startNanos >= core.deadline.toNanos()) {
+      String cause =
+          lastFailure.isEmpty() && link == null ? core.discovery.describeFailure() : lastFailure;
+      abandon(
+          Status.UNAVAILABLE,
+          "no outcome within "
+              + core.deadline.toMillis()
+              + " ms (client.deadline); "
+              + (cause.isEmpty() ? "no reply" : cause));
+    } else if (link == null) {
+      if (nowNanos - resendNanos >= 0 || hasNewOwner()) {
+        sendAttempt(nowNanos);
+      }
+    } else if (link.isClosed()) {
+      lastFailure = "the connection to " + link.getAddress() + " was closed";
+      endAttempt(link.getRefusal() == null);
+      scheduleResend(nowNanos, 0);
+    } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS) {
+      checkTimeout(link, nowNanos);
+    }
+  }
+
+  private void checkTimeout(Link current, long nowNanos) {
+    long silenceNanos = current.getSilenceNanos(nowNanos);
+    boolean silent = silenceNanos >= RetryPolicy.SILENCE_NANOS;
+    boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
+    boolean rerouted = hasNewOwner() && (!sentToOwner || silenceNanos >= REROUTE_SILENCE_NANOS);
+    if (!rerouted) {
+      long timeoutNanos =
+          RetryPolicy.computeTimeoutNanos(attemptStartNanos - startNanos, sentToOwner && !silent);
+      if (owner != null && (silent || !sentToOwner)) {
+        core.discovery.requestRefresh(router);
+      }
+      if (nowNanos - attemptStartNanos < timeoutNanos || nowNanos - resendNanos < 0) {
+        return;
+      }
+      if (silent) {
+        current.probe();
+      }
+      if (!timeoutExtended && !core.retryPolicy.tryAcquireRetry()) {
+        timeoutExtended = true;
+        scheduleResend(nowNanos, 0);
+        return;
+      }
+    }
+    lastFailure = "no reply from " + current.getAddress();
+    endAttempt(true);
+    sendAttempt(nowNanos);
+  }
+
+  private boolean hasNewOwner() {
+    RoutedInstance current = core.discovery.getView().getOwner(request.getPartition());
+    return current != null && (owner == null || current.getInstanceId() != owner.getInstanceId());
+  }
+
+  private void scheduleResend(long nowNanos, long requestedDelayMillis) {
+    resendNanos =
+        nowNanos + core.retryPolicy.drawBackoffNanos(nowNanos - startNanos, requestedDelayMillis);
+  }
+
+  private void endAttempt(boolean mayHaveExecuted) {
+    if (link != null) {
+      inDoubt |= mayHaveExecuted;
+      link.endCall();
+      failedLink = link;
+      link = null;
+    }
+  }
+
+  /** Ends the call with {@code status} if it certainly had no effect, else as unknown. */
+  void abandon(Status status, String message) {
+    if (callId != 0) {
+      endAttempt(true);
+      complete(
+          ClientReply.newBuilder()
+              .setStatus(mutation && inDoubt ? Status.OUTCOME_UNKNOWN : status)
+              .setMessage(message)
+              .build());
+    }
+  }
+
+  private void complete(ClientReply reply) {
+    core.removeCall(callId);
+    callId = 0;
+    callback.accept(reply);
+  }
+}

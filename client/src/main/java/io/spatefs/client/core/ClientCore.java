@@ -1,0 +1,136 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The deterministic, single-threaded client: what the sessions of one event loop share. Every
+ * method, the constructor included, must be called on that loop.
+ */
+public final class ClientCore {
+  /** One periodic scan of the calls replaces a timer per attempt. */
+  private static final int CHECK_INTERVAL_MILLIS = 10;
+
+  /** The interval grows with the number of calls, which bounds the CPU share of the scan. */
+  private static final int CALLS_PER_EXTRA_MILLISECOND = 1_000;
+
+  final EventLoop loop;
+  final Network network;
+  final Duration deadline;
+  final ServerClock clock;
+  final RetryPolicy retryPolicy;
+  final Discovery discovery;
+  final PartitionHints hints = new PartitionHints();
+
+  private final DirectRouter directRouter = new DirectRouter(this);
+  private final Set<Router> lightRouters = new LinkedHashSet<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private long lastCallId = Link.PROBE_CALL_ID;
+  private boolean checkScheduled;
+  private boolean closed;
+
+  public ClientCore(EventLoop loop, Network network, Settings settings) {
+    this.loop = loop;
+    this.network = network;
+    deadline = settings.getDuration(Setting.CLIENT_DEADLINE);
+    clock = new ServerClock(loop);
+    retryPolicy = new RetryPolicy(loop.getRandom());
+    discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
+  }
+
+  /** Returns a new session. It opens no connection before its first operation. */
+  public Session openSession(ClientMode mode) {
+    discovery.registerSession(mode);
+    Router router = directRouter;
+    if (mode == ClientMode.LIGHT) {
+      router = new LightRouter(this);
+      lightRouters.add(router);
+    }
+    return new Session(this, router, loop.generateUnguessableId());
+  }
+
+  /** Ends every unfinished operation, as its deadline would, and closes all connections. */
+  public void close() {
+    closed = true;
+    abandonCalls(Status.UNAVAILABLE, "the client was closed");
+    discovery.close();
+    directRouter.close();
+    lightRouters.forEach(Router::close);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void releaseRouter(Router router) {
+    if (lightRouters.remove(router)) {
+      router.close();
+    }
+  }
+
+  long allocateCallId() {
+    return ++lastCallId;
+  }
+
+  /** Returns the new id of {@code call}, which replaces {@code previousCallId} unless that is 0. */
+  long registerCall(Call call, long previousCallId) {
+    if (previousCallId != 0) {
+      removeCall(previousCallId);
+    }
+    long callId = allocateCallId();
+    calls.put(callId, call);
+    scheduleCheck();
+    return callId;
+  }
+
+  void removeCall(long callId) {
+    calls.remove(callId);
+  }
+
+  void abandonCalls(Status status, String message) {
+    List.copyOf(calls.values()).forEach(call -> call.abandon(status, message));
+  }
+
+  void dispatchReply(Envelope envelope, long nowNanos) {
+    if (envelope.hasClientReply()) {
+      clock.addSample(envelope.getClientReply().getTimestampMicros(), nowNanos);
+      Call call = calls.get(envelope.getReplyTo());
+      if (call != null) {
+        call.handleReply(envelope.getClientReply(), nowNanos);
+      }
+    } else if (envelope.hasRoutingReply()) {
+      discovery.handleReply(envelope.getReplyTo(), envelope.getRoutingReply(), nowNanos);
+    }
+  }
+
+  void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      loop.schedule(
+          Duration.ofMillis(CHECK_INTERVAL_MILLIS + calls.size() / CALLS_PER_EXTRA_MILLISECOND),
+          this::checkProgress);
+    }
+  }
+
+  private void checkProgress() {
+    checkScheduled = false;
+    if (!calls.isEmpty() || discovery.isActive()) {
+      scheduleCheck();
+      discovery.checkProgress(loop.getMonotonicNanos());
+      long nowNanos = loop.getMonotonicNanos();
+      for (Call call : calls.values().toArray(new Call[0])) {
+        call.checkProgress(nowNanos);
+      }
+    }
+  }
+}

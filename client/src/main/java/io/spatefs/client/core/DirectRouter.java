@@ -1,0 +1,114 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.RoutedInstance;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends to the owner or a read replica, and through another namenode while that one is silent. */
+final class DirectRouter implements Router {
+  private static final long RECONNECT_INTERVAL_NANOS = 250_000_000;
+  private static final long PROBE_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final ClientCore core;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private long tableVersion;
+
+  DirectRouter(ClientCore core) {
+    this.core = core;
+  }
+
+  @Override
+  public @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink) {
+    RoutingView view = core.discovery.getView();
+    if (view.getVersion() != tableVersion) {
+      tableVersion = view.getVersion();
+      removeUnlistedLinks(view);
+    }
+    RoutedInstance target = view.getOwner(partition);
+    if (!mutation && failedLink == null) {
+      List<RoutedInstance> replicas = view.getReadReplicas(partition);
+      int index = replicas.isEmpty() ? 0 : core.loop.getRandom().nextInt(replicas.size() + 1);
+      if (index < replicas.size() && getLink(replicas.get(index)).isHealthy()) {
+        target = replicas.get(index);
+      }
+    }
+    Link link = target == null ? null : getLink(target);
+    if (link != null && link.isHealthy() && link != failedLink) {
+      return link;
+    }
+    core.discovery.requestRefresh(this);
+    if (link != null && link.isEstablished()) {
+      return link;
+    }
+    Link relay = selectEstablishedLink();
+    if (relay == null) {
+      relay = findLink(this::getLink, Link::isHealthy);
+    }
+    return relay != null || link == null || link.isClosed() ? relay : link;
+  }
+
+  @Override
+  public @Nullable Link selectEstablishedLink() {
+    return findLink(instance -> links.get(instance.getAddress()), Link::isEstablished);
+  }
+
+  /** Searches the table's instances, starting at a random one. */
+  private @Nullable Link findLink(
+      Function<RoutedInstance, @Nullable Link> lookup, Predicate<Link> filter) {
+    List<RoutedInstance> instances = core.discovery.getView().getTable().getInstancesList();
+    int startIndex = instances.isEmpty() ? 0 : core.loop.getRandom().nextInt(instances.size());
+    for (int offset = 0; offset < instances.size(); offset++) {
+      Link link = lookup.apply(instances.get((startIndex + offset) % instances.size()));
+      if (link != null && filter.test(link)) {
+        return link;
+      }
+    }
+    return null;
+  }
+
+  private Link getLink(RoutedInstance instance) {
+    Link previous = links.get(instance.getAddress());
+    if (previous != null && !needsReconnect(previous)) {
+      return previous;
+    }
+    Link link = new Link(core, instance.getAddress());
+    links.put(instance.getAddress(), link);
+    if (previous != null) {
+      previous.closeWhenIdle();
+      link.probe();
+    }
+    return link;
+  }
+
+  private boolean needsReconnect(Link link) {
+    return !link.isHealthy()
+        && link.getSilenceNanos(core.loop.getMonotonicNanos())
+            > (link.isClosed() ? RECONNECT_INTERVAL_NANOS : PROBE_TIMEOUT_NANOS);
+  }
+
+  private void removeUnlistedLinks(RoutingView view) {
+    Map<String, Link> unlisted = new LinkedHashMap<>(links);
+    view.getTable().getInstancesList().forEach(instance -> unlisted.remove(instance.getAddress()));
+    unlisted.values().forEach(Link::closeWhenIdle);
+    links.keySet().removeAll(unlisted.keySet());
+  }
+
+  @Override
+  public void applyAdvice(Link link, ClientReply reply) {
+    if (reply.getRoutingVersion() > core.discovery.getView().getVersion()) {
+      core.discovery.requestRefresh(this);
+    }
+  }
+
+  @Override
+  public void close() {
+    links.values().forEach(Link::closeWhenIdle);
+    links.clear();
+  }
+}

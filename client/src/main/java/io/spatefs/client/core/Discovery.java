@@ -1,0 +1,196 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.RoutingReply;
+import io.spatefs.protocol.wire.RoutingRequest;
+import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the routing table or, if all sessions are light, a sample of addresses. Asks namenodes,
+ * one at a time; coordinators only at the start and when namenodes do not help.
+ */
+final class Discovery {
+  private static final long MIN_INTERVAL_NANOS = 30_000_000;
+  private static final long MAX_INTERVAL_NANOS = 1_000_000_000;
+  private static final long ESTABLISHED_TIMEOUT_NANOS = 100_000_000;
+  private static final long CONNECT_TIMEOUT_NANOS = 250_000_000;
+  private static final long MAX_QUERY_AGE_NANOS = 5_000_000_000L;
+  private static final long MAX_SAMPLE_AGE_NANOS = 1_000_000_000;
+  private static final int FAILURES_PER_COORDINATOR_QUERY = 3;
+  private static final int MAX_SAMPLE_SIZE = 1_000;
+  private static final int ADDRESSES_PER_LIGHT_SESSION = 6;
+
+  /** One refusal is not final: that server may not have reloaded a rotated secret yet. */
+  private static final int MAX_REFUSAL_COUNT = 3;
+
+  private final ClientCore core;
+  private final List<String> coordinatorAddresses;
+  private final List<String> addresses = new ArrayList<>();
+
+  /** Overdue queries stay open beside the next one, so that a slow server's reply still counts. */
+  private final Map<Long, Query> queries = new LinkedHashMap<>();
+
+  private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
+  private @Nullable Router requester;
+  private boolean tableRequired;
+  private int sampleSize;
+  private int partitionCount;
+  private int coordinatorIndex;
+  private int unansweredCount;
+  private int refusalCount;
+  private long nextQueryNanos;
+  private long lastReplyNanos;
+
+  private record Query(Link link, long startNanos) {}
+
+  Discovery(ClientCore core, EventLoop loop, List<String> coordinatorAddresses) {
+    this.core = core;
+    this.coordinatorAddresses = coordinatorAddresses;
+    coordinatorIndex = loop.getRandom().nextInt(coordinatorAddresses.size());
+    nextQueryNanos = loop.getMonotonicNanos();
+  }
+
+  void registerSession(ClientMode mode) {
+    tableRequired |= mode == ClientMode.DIRECT;
+    sampleSize = Math.min(MAX_SAMPLE_SIZE, sampleSize + ADDRESSES_PER_LIGHT_SESSION);
+  }
+
+  RoutingView getView() {
+    return view;
+  }
+
+  /** Returns 0 before the first reply. */
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Returns a random namenode's address other than {@code excludedAddress}, if one is known. */
+  @Nullable String drawAddress(Router router, String excludedAddress) {
+    String address = null;
+    if (!addresses.isEmpty()) {
+      int index = core.loop.getRandom().nextInt(addresses.size());
+      if (addresses.get(index).equals(excludedAddress)) {
+        index = (index + 1) % addresses.size();
+      }
+      address = addresses.get(index).equals(excludedAddress) ? null : addresses.get(index);
+    }
+    if (address == null || core.loop.getMonotonicNanos() - lastReplyNanos > MAX_SAMPLE_AGE_NANOS) {
+      requestRefresh(router);
+    }
+    return address;
+  }
+
+  void removeAddress(String address) {
+    addresses.remove(address);
+  }
+
+  /** Queries as soon as the rate limit allows, on a link of {@code router} if it has one. */
+  void requestRefresh(Router router) {
+    requester = router;
+    sendQueryIfDue(core.loop.getMonotonicNanos());
+    core.scheduleCheck();
+  }
+
+  boolean isActive() {
+    return requester != null || !queries.isEmpty();
+  }
+
+  void checkProgress(long nowNanos) {
+    for (Iterator<Query> iterator = queries.values().iterator(); iterator.hasNext(); ) {
+      Query query = iterator.next();
+      if (query.link.isClosed() || nowNanos - query.startNanos > MAX_QUERY_AGE_NANOS) {
+        iterator.remove();
+        query.link.endCall();
+        if (queries.isEmpty()) {
+          nextQueryNanos = query.startNanos + drawIntervalNanos();
+        }
+        String refusal = query.link.getRefusal();
+        if (refusal != null && ++refusalCount >= MAX_REFUSAL_COUNT) {
+          requester = null;
+          core.abandonCalls(
+              Status.PERMISSION_DENIED,
+              "authentication with " + query.link.getAddress() + " failed: " + refusal);
+          return;
+        }
+      }
+    }
+    sendQueryIfDue(nowNanos);
+  }
+
+  private void sendQueryIfDue(long nowNanos) {
+    if (requester == null || nowNanos - nextQueryNanos < 0) {
+      return;
+    }
+    boolean useCoordinator = ++unansweredCount % FAILURES_PER_COORDINATOR_QUERY == 0;
+    Link established = useCoordinator ? null : requester.selectEstablishedLink();
+    requester = null;
+    Link link = established != null ? established : new Link(core, selectServer(useCoordinator));
+    long callId = core.allocateCallId();
+    queries.put(callId, new Query(link, nowNanos));
+    var request =
+        RoutingRequest.newBuilder()
+            .setKnownVersion(view.getVersion())
+            .setAddressCount(tableRequired ? 0 : sampleSize);
+    link.startCall(Envelope.newBuilder().setCallId(callId).setRoutingRequest(request).build());
+    if (established == null) {
+      link.closeWhenIdle();
+    }
+    long timeoutNanos = established != null ? ESTABLISHED_TIMEOUT_NANOS : CONNECT_TIMEOUT_NANOS;
+    nextQueryNanos = nowNanos + Math.max(timeoutNanos, drawIntervalNanos());
+  }
+
+  private long drawIntervalNanos() {
+    long ceilingNanos =
+        Math.min(MAX_INTERVAL_NANOS, MIN_INTERVAL_NANOS * Math.max(1, unansweredCount));
+    return core.loop.getRandom().nextLong(ceilingNanos / 2, ceilingNanos);
+  }
+
+  private String selectServer(boolean useCoordinator) {
+    if (!useCoordinator && !addresses.isEmpty()) {
+      return addresses.get(core.loop.getRandom().nextInt(addresses.size()));
+    }
+    coordinatorIndex = (coordinatorIndex + 1) % coordinatorAddresses.size();
+    return coordinatorAddresses.get(coordinatorIndex);
+  }
+
+  void handleReply(long callId, RoutingReply reply, long nowNanos) {
+    Query query = queries.remove(callId);
+    if (query == null) {
+      return;
+    }
+    query.link.endCall();
+    refusalCount = 0;
+    lastReplyNanos = nowNanos;
+    partitionCount = Math.max(partitionCount, reply.getPartitionCount());
+    core.clock.addSample(reply.getTimestampMicros(), nowNanos);
+    if (reply.getTable().getVersion() > view.getVersion()) {
+      view = new RoutingView(reply.getTable());
+    }
+    addresses.clear();
+    addresses.addAll(reply.getAddressesList());
+    view.getTable().getInstancesList().forEach(instance -> addresses.add(instance.getAddress()));
+    if (!addresses.isEmpty()) {
+      unansweredCount = 0;
+    }
+    nextQueryNanos = nowNanos + drawIntervalNanos();
+  }
+
+  void close() {
+    requester = null;
+    queries.values().forEach(query -> query.link.endCall());
+    queries.clear();
+  }
+
+  String describeFailure() {
+    return "no namenode is reachable through the coordinators " + coordinatorAddresses;
+  }
+}

@@ -1,0 +1,106 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.wire.ClientReply;
+import org.jspecify.annotations.Nullable;
+
+/** Sends everything to one namenode, and opens a second connection when an attempt fails there. */
+final class LightRouter implements Router {
+  /** Both namenodes may be cut off from the rest, so one is replaced if failures last this long. */
+  private static final long REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
+
+  private final ClientCore core;
+  private @Nullable Link primary;
+  private @Nullable Link standby;
+
+  /** The standby is where a namenode asked this session to move. */
+  private boolean moving;
+
+  private boolean failing;
+  private long failingSinceNanos;
+
+  LightRouter(ClientCore core) {
+    this.core = core;
+  }
+
+  @Override
+  public @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink) {
+    if (moving && standby != null && standby.isEstablished()) {
+      swapLinks();
+      closeStandby();
+    }
+    if (primary != null && primary.isHealthy() && primary != failedLink) {
+      return primary;
+    }
+    if (standby != null && !standby.isHealthy()) {
+      core.discovery.removeAddress(standby.getAddress());
+      closeStandby();
+    } else if (recordFailure()) {
+      closeStandby();
+    }
+    if (standby == null) {
+      String address =
+          core.discovery.drawAddress(this, primary == null ? "" : primary.getAddress());
+      standby = address == null ? null : new Link(core, address);
+    }
+    if (standby != null || (primary != null && primary.isClosed())) {
+      swapLinks();
+    }
+    return primary;
+  }
+
+  /** Returns whether a link is due for replacement. */
+  private boolean recordFailure() {
+    long nowNanos = core.loop.getMonotonicNanos();
+    boolean due = failing && nowNanos - failingSinceNanos > REPLACEMENT_INTERVAL_NANOS;
+    if (due || !failing) {
+      failingSinceNanos = nowNanos;
+    }
+    failing = true;
+    return due;
+  }
+
+  @Override
+  public @Nullable Link selectEstablishedLink() {
+    if (primary != null && primary.isEstablished()) {
+      return primary;
+    }
+    return standby != null && standby.isEstablished() ? standby : null;
+  }
+
+  @Override
+  public void applyAdvice(Link link, ClientReply reply) {
+    failing &= Call.isRetryable(reply.getStatus());
+    String address = reply.getReconnectAddress();
+    if (address.isEmpty() || link != primary || address.equals(link.getAddress())) {
+      return;
+    }
+    if (!moving || standby == null || standby.isClosed()) {
+      // Requests stay here until the new connection answers, so none waits for a handshake.
+      closeStandby();
+      standby = new Link(core, address);
+      standby.probe();
+      moving = true;
+    }
+  }
+
+  private void swapLinks() {
+    Link previousPrimary = primary;
+    primary = standby;
+    standby = previousPrimary;
+    moving = false;
+  }
+
+  private void closeStandby() {
+    if (standby != null) {
+      standby.closeWhenIdle();
+      standby = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closeStandby();
+    swapLinks();
+    closeStandby();
+  }
+}

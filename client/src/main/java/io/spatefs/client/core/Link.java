@@ -1,0 +1,103 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.RoutingRequest;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a server, and what is known about that server's health. */
+final class Link implements Network.Handler {
+  /** No call has this id, so the reply only proves that the server responds. */
+  static final long PROBE_CALL_ID = 1;
+
+  private static final Envelope PROBE =
+      Envelope.newBuilder()
+          .setCallId(PROBE_CALL_ID)
+          .setRoutingRequest(RoutingRequest.newBuilder().setAddressCount(1))
+          .build();
+
+  private final ClientCore core;
+  private final String address;
+  private final Connection connection;
+  private long lastActivityNanos;
+  private int pendingCallCount;
+  private boolean answered;
+  private boolean suspect;
+  private boolean draining;
+  private boolean closed;
+
+  Link(ClientCore core, String address) {
+    this.core = core;
+    this.address = address;
+    lastActivityNanos = core.loop.getMonotonicNanos();
+    connection = core.network.connect(address, this);
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  /** Sends a request. The caller must call {@link #endCall} once it no longer expects the reply. */
+  void startCall(Envelope request) {
+    pendingCallCount++;
+    connection.send(request);
+  }
+
+  void endCall() {
+    if (--pendingCallCount == 0 && draining) {
+      closeWhenIdle();
+    }
+  }
+
+  void closeWhenIdle() {
+    draining = true;
+    if (pendingCallCount == 0 && !closed) {
+      closed = true;
+      connection.close();
+    }
+  }
+
+  /** Marks the link unhealthy until the server sends something, and asks it to. */
+  void probe() {
+    if (!suspect) {
+      suspect = true;
+      connection.send(PROBE);
+    }
+  }
+
+  boolean isHealthy() {
+    return !suspect && !closed && !draining;
+  }
+
+  /** Returns whether the link is healthy and has delivered a reply. */
+  boolean isEstablished() {
+    return answered && isHealthy();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the time since the last reply, or without one since the link was opened. */
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - lastActivityNanos;
+  }
+
+  @Nullable String getRefusal() {
+    return connection.getRefusal();
+  }
+
+  @Override
+  public void onMessage(Connection source, Envelope envelope) {
+    lastActivityNanos = core.loop.getMonotonicNanos();
+    answered = true;
+    suspect = false;
+    core.dispatchReply(envelope, lastActivityNanos);
+  }
+
+  @Override
+  public void onClose(Connection source) {
+    closed = true;
+  }
+}

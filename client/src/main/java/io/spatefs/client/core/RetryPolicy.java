@@ -1,0 +1,59 @@
+package io.spatefs.client.core;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Timeouts, backoff and the retry budget. Intervals are short for as long as a failover takes, then
+ * grow with the age of the operation, up to a bound that limits the recovery time after an outage.
+ */
+final class RetryPolicy {
+  private static final long MILLISECOND = 1_000_000;
+  static final long SILENCE_NANOS = 200 * MILLISECOND;
+  private static final long MAX_INTERVAL_NANOS = 2_000 * MILLISECOND;
+  private static final long FIRST_BACKOFF_NANOS = 10 * MILLISECOND;
+  private static final long FAILOVER_BACKOFF_NANOS = 80 * MILLISECOND;
+  private static final long UNBUDGETED_BACKOFF_NANOS = 120 * MILLISECOND;
+
+  /** A completed operation earns one credit, so prompt retries add at most 20% to the load. */
+  private static final int CREDITS_PER_RETRY = 5;
+
+  private static final int MAX_CREDITS = 10_000 * CREDITS_PER_RETRY;
+
+  private final RandomGenerator random;
+  private int creditCount = 20 * CREDITS_PER_RETRY;
+
+  RetryPolicy(RandomGenerator random) {
+    this.random = random;
+  }
+
+  void recordCompletion() {
+    creditCount = Math.min(MAX_CREDITS, creditCount + 1);
+  }
+
+  boolean tryAcquireRetry() {
+    boolean available = creditCount >= CREDITS_PER_RETRY;
+    if (available) {
+      creditCount -= CREDITS_PER_RETRY;
+    }
+    return available;
+  }
+
+  /** Returns the timeout of an attempt that was sent when its operation had {@code ageNanos}. */
+  static long computeTimeoutNanos(long ageNanos, boolean ownerResponsive) {
+    long timeoutNanos = Math.min(MAX_INTERVAL_NANOS, Math.max(SILENCE_NANOS, ageNanos / 2));
+    // An owner that answers other requests has this one queued; a resend would only add load.
+    return ownerResponsive ? timeoutNanos + MAX_INTERVAL_NANOS : timeoutNanos;
+  }
+
+  long drawBackoffNanos(long ageNanos, long requestedDelayMillis) {
+    long ceilingNanos =
+        tryAcquireRetry()
+            ? Math.max(
+                Math.min(FIRST_BACKOFF_NANOS + ageNanos, FAILOVER_BACKOFF_NANOS), ageNanos / 4)
+            : Math.max(UNBUDGETED_BACKOFF_NANOS, ageNanos / 3);
+    ceilingNanos =
+        Math.min(
+            MAX_INTERVAL_NANOS, Math.max(ceilingNanos, 2 * requestedDelayMillis * MILLISECOND));
+    return random.nextLong(ceilingNanos / 2, ceilingNanos);
+  }
+}

@@ -1,0 +1,23 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.wire.ClientReply;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the connection for each attempt. */
+interface Router {
+  /**
+   * Returns the link for an attempt, or null if no namenode is known to be reachable.
+   *
+   * @param failedLink the link on which the previous attempt failed, avoided if possible
+   */
+  @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink);
+
+  /** Returns an established link, if there is one, on which to ask for routing information. */
+  @Nullable Link selectEstablishedLink();
+
+  /** Applies the routing advice in {@code reply}. */
+  void applyAdvice(Link link, ClientReply reply);
+
+  /** Closes each link once its calls have ended. */
+  void close();
+}

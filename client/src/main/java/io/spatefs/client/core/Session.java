@@ -1,0 +1,79 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.util.function.Consumer;
+
+/**
+ * A source of request ids, and the unit of fairness at the servers. It may have any number of
+ * operations in flight, which are not ordered among themselves.
+ *
+ * <p>A callback runs once, on the loop, never inline. Its status is {@code OK}, a final error,
+ * {@code UNAVAILABLE} if the client gave up on an operation that had no effect, or {@code
+ * OUTCOME_UNKNOWN} if a mutation may have taken effect or still may.
+ */
+public final class Session {
+  private final ClientCore core;
+  private final Router router;
+  private final long sessionId;
+  private long lastSequence;
+
+  Session(ClientCore core, Router router, long sessionId) {
+    this.core = core;
+    this.router = router;
+    this.sessionId = sessionId;
+  }
+
+  /**
+   * Runs an operation under a new id. The call takes ownership of {@code request}.
+   *
+   * @throws IllegalArgumentException if the request's path is not valid and canonical
+   */
+  public Call execute(ClientRequest.Builder request, Consumer<ClientReply> callback) {
+    return startCall(
+        request.setSessionId(sessionId).setSequence(++lastSequence).setAttempt(0),
+        Call.Origin.NEW,
+        callback);
+  }
+
+  /**
+   * Continues a mutation under the id in {@code request}, from any session of the same user. The
+   * request is either {@link Call#getRequest} or, with attempt 0, one whose id the caller chose.
+   */
+  public Call resume(ClientRequest request, Consumer<ClientReply> callback) {
+    return startCall(
+        request.toBuilder(),
+        request.getAttempt() == 0 ? Call.Origin.CALLER_ID : Call.Origin.RESUMED,
+        callback);
+  }
+
+  /** Creates {@code path} and its missing ancestors. An {@code OK} reply has its attributes. */
+  public void mkdirs(SpatePath path, int mode, Consumer<ClientReply> callback) {
+    new RecursiveMkdir(this, path, mode, callback).createDirectory(path.getDepth());
+  }
+
+  /** Closes the connections of a light session. Call it after the last operation has ended. */
+  public void close() {
+    core.releaseRouter(router);
+  }
+
+  private Call startCall(
+      ClientRequest.Builder request, Call.Origin origin, Consumer<ClientReply> callback) {
+    Call call = new Call(core, router, request, origin, callback);
+    if (core.isClosed()) {
+      Status status = origin == Call.Origin.NEW ? Status.UNAVAILABLE : Status.OUTCOME_UNKNOWN;
+      core.loop.execute(
+          () ->
+              callback.accept(
+                  ClientReply.newBuilder()
+                      .setStatus(status)
+                      .setMessage("the client is closed")
+                      .build()));
+    } else {
+      call.start();
+    }
+    return call;
+  }
+}
