@@ -1,0 +1,311 @@
+package io.spatefs.store;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.StoreMessage;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreRequest;
+import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.ShardRoutes.Route;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each operation to its shard's leader, and again until it has a definite result.
+ *
+ * <p>A slow write is not sent twice to the same leader, which would amplify an overload. The
+ * shard's replicas are asked for their leader instead, and the write moves if that has changed.
+ */
+final class OperationRouter {
+  /** With {@link #MAX_REQUEST_BYTES} and a Raft message's overhead, this fits a 16 MiB frame. */
+  static final int MAX_OPERATION_BYTES = 12 << 20;
+
+  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final long PROBE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long RECONNECT_AFTER_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** Extends the reconnect timeout while a probe may be queued behind data, assuming 4 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 250;
+
+  private static final int MAX_BACKOFF_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final int partitionCount;
+  private final ShardRoutes routes;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<Route, List<Call>> delayedCalls = new HashMap<>();
+  private long lastOperationId;
+  private boolean checkScheduled;
+
+  private static final class Call {
+    final StoreOperation.Builder operation;
+    final Consumer<StoreResult> callback;
+    long sentNanos;
+    int sentBytes;
+    int attemptCount;
+    @Nullable StoreResult partialResult;
+
+    Call(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
+      this.operation = operation;
+      this.callback = callback;
+    }
+  }
+
+  OperationRouter(EventLoop loop, Network network, Settings settings) {
+    ShardLayout layout = ShardLayout.fromSettings(settings);
+    this.loop = loop;
+    this.network = network;
+    this.partitionCount = layout.partitionCount();
+    this.routes = new ShardRoutes(layout, settings.getAddresses(Setting.STORE_ADDRESSES));
+  }
+
+  /** Calls {@code callback} once, with any result but a redirect. */
+  void submitOperation(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
+    Objects.checkIndex(operation.getPartition(), partitionCount);
+    dispatchCall(new Call(operation, callback));
+  }
+
+  private void dispatchCall(Call call) {
+    getLink(getRoute(call).getTarget()).sendCall(call);
+  }
+
+  private Route getRoute(Call call) {
+    return routes.getRoute(call.operation.getPartition());
+  }
+
+  private Link getLink(String address) {
+    return links.computeIfAbsent(address, Link::new);
+  }
+
+  /** The calls of one shard share a backoff timer, so that they stay in one message. */
+  private void retryCall(Call call) {
+    if (call.attemptCount == 1) {
+      dispatchCall(call);
+      return;
+    }
+    Route route = getRoute(call);
+    List<Call> calls = delayedCalls.computeIfAbsent(route, _ -> new ArrayList<>());
+    calls.add(call);
+    if (calls.size() == 1) {
+      int backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 << Math.min(call.attemptCount, 10));
+      loop.schedule(
+          Duration.ofMillis(loop.getRandom().nextInt(backoffMillis / 2, backoffMillis)),
+          () -> {
+            delayedCalls.remove(route);
+            calls.forEach(this::dispatchCall);
+          });
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      loop.schedule(
+          CHECK_INTERVAL,
+          () -> {
+            checkScheduled = false;
+            List.copyOf(links.values()).forEach(Link::checkSlowCalls);
+          });
+    }
+  }
+
+  private final class Link implements Network.Handler {
+    private final String address;
+    private final Connection connection;
+
+    /** By operation id, the oldest first. */
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+    /** The partition of each unanswered locate operation, by operation id. */
+    private final Map<Long, Integer> probes = new LinkedHashMap<>();
+
+    private final List<StoreOperation> unsentOperations = new ArrayList<>();
+    private int unsentBytes;
+    private long unansweredBytes;
+
+    /** The time of the first send since the last message from the node. */
+    private long silentSinceNanos;
+
+    private boolean awaitingMessage;
+
+    Link(String address) {
+      this.address = address;
+      this.connection = network.connect(address, this);
+    }
+
+    void sendCall(Call call) {
+      StoreOperation operation = call.operation.setId(++lastOperationId).build();
+      call.sentBytes = operation.getSerializedSize();
+      if (call.sentBytes > MAX_OPERATION_BYTES) {
+        String error =
+            "operation on partition %d has %d bytes; the limit is %d"
+                .formatted(operation.getPartition(), call.sentBytes, MAX_OPERATION_BYTES);
+        loop.execute(() -> call.callback.accept(StoreResult.newBuilder().setError(error).build()));
+        return;
+      }
+      call.sentNanos = loop.getMonotonicNanos();
+      call.attemptCount++;
+      call.partialResult = null;
+      calls.put(operation.getId(), call);
+      unansweredBytes += call.sentBytes;
+      enqueueOperation(operation);
+      scheduleCheck();
+    }
+
+    private void sendProbe(int partition) {
+      Route route = routes.getRoute(partition);
+      if (probes.values().stream().map(routes::getRoute).noneMatch(route::equals)) {
+        probes.put(++lastOperationId, partition);
+        enqueueOperation(
+            StoreOperation.newBuilder()
+                .setId(lastOperationId)
+                .setPartition(partition)
+                .setLocate(true)
+                .build());
+      }
+    }
+
+    private void enqueueOperation(StoreOperation operation) {
+      if (!awaitingMessage) {
+        awaitingMessage = true;
+        silentSinceNanos = loop.getMonotonicNanos();
+      }
+      if (unsentOperations.isEmpty()) {
+        loop.execute(this::flushOperations);
+      }
+      unsentOperations.add(operation);
+      unsentBytes += operation.getSerializedSize();
+      if (unsentBytes >= MAX_REQUEST_BYTES) {
+        flushOperations();
+      }
+    }
+
+    private void flushOperations() {
+      if (!unsentOperations.isEmpty()) {
+        var request =
+            StoreRequest.newBuilder()
+                .setPartitionCount(partitionCount)
+                .addAllOperations(unsentOperations);
+        connection.send(
+            Envelope.newBuilder().setStore(StoreMessage.newBuilder().setRequest(request)).build());
+        unsentOperations.clear();
+        unsentBytes = 0;
+      }
+    }
+
+    void checkSlowCalls() {
+      if (calls.isEmpty() && probes.isEmpty()) {
+        return;
+      }
+      scheduleCheck();
+      long nowNanos = loop.getMonotonicNanos();
+      long silentNanos = awaitingMessage ? nowNanos - silentSinceNanos : 0;
+      if (silentNanos > RECONNECT_AFTER_NANOS + unansweredBytes * TRANSFER_NANOS_PER_BYTE) {
+        // After a power loss or a network partition, TCP alone may take minutes to recover.
+        connection.close();
+        return;
+      }
+      Set<Route> probedRoutes = new HashSet<>();
+      for (Call call :
+          calls.values().stream()
+              .takeWhile(sent -> nowNanos - sent.sentNanos >= PROBE_AFTER_NANOS)
+              .toList()) {
+        Route route = getRoute(call);
+        List<String> replicas = route.getReplicas();
+        if (probedRoutes.add(route)) {
+          replicas.forEach(replica -> getLink(replica).sendProbe(call.operation.getPartition()));
+        }
+        if (silentNanos >= PROBE_AFTER_NANOS
+            && (call.operation.hasRead() || call.operation.hasReadState())) {
+          removeCall(call);
+          getLink(replicas.get((replicas.indexOf(address) + 1) % replicas.size())).sendCall(call);
+        }
+      }
+    }
+
+    /** Moves this node's calls for {@code route} to the node that has just confirmed it leads. */
+    private void moveCalls(Route route) {
+      if (!route.getTarget().equals(address)) {
+        for (Call call :
+            calls.values().stream().filter(sent -> getRoute(sent).equals(route)).toList()) {
+          removeCall(call);
+          dispatchCall(call);
+        }
+      }
+    }
+
+    private void removeCall(Call call) {
+      calls.remove(call.operation.getId());
+      unansweredBytes -= call.sentBytes;
+    }
+
+    @Override
+    public void onMessage(Connection source, Envelope envelope) {
+      awaitingMessage = false;
+      for (StoreResult result : envelope.getStore().getReply().getResultsList()) {
+        Call call = calls.get(result.getId());
+        if (call != null) {
+          handleResult(call, result);
+        } else {
+          handleProbeResult(result);
+        }
+      }
+      awaitingMessage |= !probes.isEmpty();
+      silentSinceNanos = loop.getMonotonicNanos();
+    }
+
+    private void handleResult(Call call, StoreResult result) {
+      StoreResult merged =
+          call.partialResult == null
+              ? result
+              : call.partialResult.toBuilder().mergeFrom(result).build();
+      if (result.getHasMore()) {
+        call.partialResult = merged;
+        return;
+      }
+      removeCall(call);
+      if (result.hasRedirect()) {
+        routes.applyRedirect(call.operation.getPartition(), address, result.getRedirect());
+        retryCall(call);
+      } else {
+        call.callback.accept(merged);
+      }
+    }
+
+    private void handleProbeResult(StoreResult result) {
+      Integer partition = probes.remove(result.getId());
+      if (partition != null && result.hasRedirect()) {
+        routes.applyRedirect(partition, address, result.getRedirect());
+        if (result.getRedirect().getLeader().equals(address)) {
+          List.copyOf(links.values()).forEach(link -> link.moveCalls(routes.getRoute(partition)));
+        }
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      links.remove(address, this);
+      List<Call> failedCalls = List.copyOf(calls.values());
+      calls.clear();
+      for (Call call : failedCalls) {
+        getRoute(call).avoidTarget(address);
+        retryCall(call);
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package io.spatefs.store;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+
+/** The epoch and sequence rules (S2) that every store implementation applies. */
+public final class PartitionRules {
+  public static final ReadResult FENCED_READ = ReadResult.newBuilder().setFenced(true).build();
+
+  /** What a store does with a commit. */
+  public enum CommitAction {
+    APPLY,
+    ACKNOWLEDGE_REPEAT,
+    FENCE
+  }
+
+  /** What a replica does with a read. */
+  public enum ReadAction {
+    SERVE,
+    /** The replica has not yet applied what the reader has seen acknowledged. */
+    RETRY,
+    FENCE
+  }
+
+  private PartitionRules() {}
+
+  /** Returns the state after a claim, which is {@code state} if the claim is refused. */
+  public static PartitionState applyClaim(
+      PartitionState state, long expectedEpoch, Holder claimant) {
+    if (state.getEpoch() != expectedEpoch) {
+      return state;
+    }
+    return state.toBuilder().setEpoch(expectedEpoch + 1).setSequence(0).setOwner(claimant).build();
+  }
+
+  /** An epoch never granted or a skipped sequence is fenced too, so its writer claims again. */
+  public static CommitAction checkCommit(PartitionState state, Commit commit) {
+    if (commit.getEpoch() != state.getEpoch()
+        || state.getEpoch() == 0
+        || commit.getSequence() < 1
+        || commit.getSequence() > state.getSequence() + 1) {
+      return CommitAction.FENCE;
+    }
+    return commit.getSequence() > state.getSequence()
+        ? CommitAction.APPLY
+        : CommitAction.ACKNOWLEDGE_REPEAT;
+  }
+
+  /** Returns the state after a commit whose action is {@link CommitAction#APPLY}. */
+  public static PartitionState applyCommit(PartitionState state, Commit commit) {
+    return state.toBuilder()
+        .setSequence(commit.getSequence())
+        .setHeader(commit.getHeader())
+        .build();
+  }
+
+  public static ReadAction checkRead(PartitionState state, Read read) {
+    if (state.getEpoch() > read.getEpoch()) {
+      return ReadAction.FENCE;
+    }
+    return state.getEpoch() == read.getEpoch() && state.getSequence() >= read.getMinSequence()
+        ? ReadAction.SERVE
+        : ReadAction.RETRY;
+  }
+
+  /** Returns whether {@code [key, endKey)} can hold no key. */
+  public static boolean isEmptyRange(ByteString key, ByteString endKey) {
+    return ByteString.unsignedLexicographicalComparator().compare(key, endKey) >= 0;
+  }
+}

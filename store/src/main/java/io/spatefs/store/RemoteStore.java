@@ -1,0 +1,71 @@
+package io.spatefs.store;
+
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The {@link MetadataStore} that store nodes serve. Deterministic and single-threaded. */
+public final class RemoteStore implements MetadataStore {
+  private final OperationRouter router;
+
+  public RemoteStore(EventLoop loop, Network network, Settings settings) {
+    router = new OperationRouter(loop, network, settings);
+  }
+
+  @Override
+  public void readState(int partition, Consumer<PartitionState> callback) {
+    submitOperation(
+        StoreOperation.newBuilder().setPartition(partition).setReadState(true),
+        StoreResult::getState,
+        callback);
+  }
+
+  @Override
+  public void claim(
+      int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+    var claim =
+        StoreOperation.Claim.newBuilder().setExpectedEpoch(expectedEpoch).setClaimant(claimant);
+    submitOperation(
+        StoreOperation.newBuilder().setPartition(partition).setClaim(claim),
+        StoreResult::getState,
+        callback);
+  }
+
+  @Override
+  public void read(Read read, Consumer<ReadResult> callback) {
+    submitOperation(
+        StoreOperation.newBuilder().setPartition(read.getPartition()).setRead(read),
+        StoreResult::getRows,
+        callback);
+  }
+
+  @Override
+  public void commit(Commit commit, Consumer<CommitResult> callback) {
+    submitOperation(
+        StoreOperation.newBuilder().setPartition(commit.getPartition()).setCommit(commit),
+        result -> result.getDurable() ? CommitResult.DURABLE : CommitResult.FENCED,
+        callback);
+  }
+
+  private <T> void submitOperation(
+      StoreOperation.Builder operation, Function<StoreResult, T> decoder, Consumer<T> callback) {
+    router.submitOperation(
+        operation,
+        result -> {
+          if (result.hasError()) {
+            // Only a misconfigured process gets one, and it must not continue.
+            throw new StoreException(result.getError());
+          }
+          callback.accept(decoder.apply(result));
+        });
+  }
+}
