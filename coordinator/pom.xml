@@ -17,5 +17,9 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-platform</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -13,5 +13,9 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,7 @@
 package io.spatefs.cli;
 
+import io.spatefs.coordinator.CoordinatorCommand;
+import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
 import java.time.Duration;
@@ -36,6 +38,8 @@ public final class SpateCommand {
     // Store role.
 
     // Control roles.
+    subcommands.put("coordinator", CoordinatorCommand.class);
+    subcommands.put("invoker", InvokerCommand.class);
 
     return subcommands;
   }

@@ -14,6 +14,11 @@ public interface FunctionPlatform {
   /** Returns the most instances that can exist at once, the running ones included. */
   int getCapacity();
 
+  /** Returns the number of instances beyond which more of them add no CPU. */
+  default int getCoreCount() {
+    return getCapacity();
+  }
+
   /** Requests an instance with {@code instanceId}. Returns false if there is no free capacity. */
   boolean startInstance(long instanceId);
 

@@ -33,6 +33,7 @@ public final class CoordinatorLease implements Lease {
   private record Confirmation(long minSequence, Runnable callback) {}
 
   private final EventLoop loop;
+  private final long startNanos;
   private final FleetClock fleetClock;
   private final List<CoordinatorLink> links = new ArrayList<>();
   private final QuorumQueries queries;
@@ -52,6 +53,7 @@ public final class CoordinatorLease implements Lease {
   public CoordinatorLease(
       EventLoop loop, Network network, Settings settings, long instanceId, String address) {
     this.loop = loop;
+    startNanos = loop.getMonotonicNanos();
     fleetClock = new FleetClock(loop);
     for (String coordinator : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
       links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
@@ -111,6 +113,7 @@ public final class CoordinatorLease implements Lease {
       ProcessUsage usage = loop.getProcessUsage();
       renewal
           .setPid(usage.pid())
+          .setUptimeMicros((loop.getMonotonicNanos() - startNanos) / 1_000)
           .setReport(
               getListener()
                   .collectLoadReport()

@@ -1,8 +1,10 @@
 package io.spatefs.protocol.config;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -138,6 +140,35 @@ public final class Settings {
       }
     }
     return addresses;
+  }
+
+  /** Returns the address that the option {@code --index} selects from a list. */
+  public String getAddress(Setting setting, int index) {
+    List<String> addresses = getAddresses(setting);
+    if (index < 0 || index >= addresses.size()) {
+      String expected = "an index of " + setting.getKey() + ", from 0 to " + (addresses.size() - 1);
+      throw createError("--index", Integer.toString(index), expected);
+    }
+    return addresses.get(index);
+  }
+
+  /**
+   * Replaces {@code file} with the explicit values, readable by its owner only. Paths become
+   * absolute.
+   */
+  public void store(Path file) throws IOException {
+    Properties properties = new Properties();
+    values.forEach(
+        (setting, value) -> {
+          boolean path = setting.getKey().matches(".*\\.(file|directory)") && !value.isEmpty();
+          properties.setProperty(
+              setting.getKey(), path ? getPath(setting).toAbsolutePath().toString() : value);
+        });
+    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().resolveSibling(""), null, null);
+    try (Writer writer = Files.newBufferedWriter(temporaryFile)) {
+      properties.store(writer, null);
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static ConfigurationException createError(String name, String text, String expected) {

@@ -1,0 +1,181 @@
+package io.spatefs.coordinator;
+
+import io.spatefs.coordinator.assignment.PartitionAssigner;
+import io.spatefs.coordinator.assignment.TablePublisher;
+import io.spatefs.coordinator.autoscaler.Autoscaler;
+import io.spatefs.coordinator.autoscaler.FleetController;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.wire.FleetLimits;
+import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The elected coordinator's work: it runs the autoscaler, the fleet and the assignment in turn. */
+final class Assigner {
+  /** Limits the rate of routing changes. A failed instance is replaced without this delay. */
+  private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(1);
+
+  /** A fleet that starts together is awaited, or its first instance would claim every partition. */
+  private static final Duration FIRST_TABLE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final RunningClock clock;
+  private final FleetClock fleetClock;
+  private final Fleet fleet;
+  private final TablePublisher publisher;
+  private final FunctionPlatform platform;
+  private final Autoscaler autoscaler;
+  private final FleetController controller;
+  private final PartitionAssigner partitions;
+  private long lastSampleNanos;
+  private long lastRebalanceNanos;
+  private long lastServedNanos;
+  private double instanceSeconds;
+
+  Assigner(
+      EventLoop loop,
+      RunningClock clock,
+      FleetClock fleetClock,
+      Settings settings,
+      Fleet fleet,
+      TablePublisher publisher,
+      FunctionPlatform platform) {
+    this.clock = clock;
+    this.fleetClock = fleetClock;
+    this.fleet = fleet;
+    this.publisher = publisher;
+    this.platform = platform;
+    autoscaler = new Autoscaler(fleetClock, settings);
+    controller = new FleetController(loop, clock, settings, fleet, platform);
+    partitions = new PartitionAssigner(clock, settings, fleet, publisher);
+  }
+
+  /** Called when this coordinator is elected. */
+  void activate() {
+    controller.adoptStates(publisher.getView().getTable());
+    autoscaler.resetHistory(fleet.listInstances(InstanceState.ACTIVE).size());
+    lastSampleNanos = clock.getNanos();
+    lastRebalanceNanos = clock.getNanos();
+    lastServedNanos = clock.getNanos();
+    replaceLostInstances();
+  }
+
+  /** Called many times per lease duration while this coordinator is elected. */
+  void runTick() {
+    if (controller.updateLiveness()) {
+      replaceLostInstances();
+    }
+    if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
+      return;
+    }
+    instanceSeconds +=
+        (listRunningInstances().size() + controller.countStartingInstances())
+            * ((clock.getNanos() - lastSampleNanos) / 1e9);
+    lastSampleNanos = clock.getNanos();
+    partitions.sampleLoad();
+    Set<Long> ownerIds = partitions.computePlacements().keySet();
+    if (!ownerIds.isEmpty()) {
+      lastServedNanos = clock.getNanos();
+      autoscaler.evaluateLoad(
+          fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING),
+          platform.getCoreCount());
+    }
+    controller.resizeFleet(autoscaler.getDesiredCount(), ownerIds);
+    boolean due =
+        ownerIds.isEmpty()
+            ? controller.countStartingInstances() == 0
+                || clock.hasElapsed(lastServedNanos, FIRST_TABLE_TIMEOUT)
+            : clock.hasElapsed(lastRebalanceNanos, REBALANCE_INTERVAL);
+    if (due) {
+      lastRebalanceNanos = lastSampleNanos;
+      partitions.rebalance();
+    }
+  }
+
+  private void replaceLostInstances() {
+    partitions.assignUnowned();
+    controller.resizeFleet(autoscaler.getDesiredCount(), partitions.computePlacements().keySet());
+  }
+
+  boolean overrideLimits(FleetLimits limits) {
+    return autoscaler.overrideLimits(limits);
+  }
+
+  FleetStatus.Builder createSummary() {
+    FleetStatus.Builder summary =
+        FleetStatus.newBuilder().setTotals(fleet.getTotals()).setInstanceSeconds(instanceSeconds);
+    autoscaler.addSummary(summary);
+    return summary;
+  }
+
+  /** Called while another coordinator is elected. */
+  void adoptSummary(FleetStatus summary) {
+    fleet.adoptTotals(summary.getTotals());
+    instanceSeconds = summary.getInstanceSeconds();
+    autoscaler.adoptSummary(summary);
+  }
+
+  FleetStatus.Builder createStatus() {
+    FleetStatus.Builder status = createSummary();
+    Map<Long, PartitionAssigner.Placement> placements = partitions.computePlacements();
+    for (Instance instance : listRunningInstances()) {
+      status.addInstances(
+          describeInstance(
+              instance,
+              placements.getOrDefault(instance.getId(), PartitionAssigner.Placement.NONE)));
+    }
+    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    int ownedCount =
+        members.stream().mapToInt(member -> member.getReport().getOwnedPartitionCount()).sum();
+    return status
+        .setStartingInstanceCount(controller.countStartingInstances())
+        .setPlatformCapacity(platform.getCapacity())
+        .setOperationsPerSecond(
+            members.stream().mapToDouble(member -> member.getLoad().operationRate()).sum())
+        .setTableVersion(publisher.getView().getVersion())
+        .setReplicatedPartitionCount(publisher.getView().getTable().getReadReplicasCount())
+        .setReady(
+            members.size() >= autoscaler.getLimits().getMinInstances()
+                && ownedCount >= publisher.getPartitionCount())
+        .setTimestampMicros(fleetClock.getMicros());
+  }
+
+  /** An exit closes the connection, and a freeze does not. */
+  private List<Instance> listRunningInstances() {
+    return fleet.getInstances().stream()
+        .filter(
+            instance ->
+                instance.getConnection() != null && instance.getReportingRenewal().hasReport())
+        .toList();
+  }
+
+  private static InstanceStatus describeInstance(
+      Instance instance, PartitionAssigner.Placement placement) {
+    String address = instance.getRoute().getAddress();
+    InstanceStatus.Builder status =
+        InstanceStatus.newBuilder()
+            .setInstanceId(instance.getId())
+            .setPid(instance.getReportingRenewal().getPid())
+            .setHost(address.replaceFirst(":\\d+$", ""))
+            .setAddress(address)
+            .setDeployment(placement.deployment())
+            .setState(instance.getState())
+            .setAssignedPartitionCount(placement.partitionCount())
+            .setGeneration(instance.getReportingRenewal().getHolder().getGeneration())
+            .setReport(instance.getReport().toBuilder().clearPartitions());
+    if (instance.getState() != InstanceState.SILENT) {
+      status
+          .setOperationsPerSecond(instance.getLoad().operationRate())
+          .setEventLoopUtilization(instance.getLoad().utilization());
+    }
+    return status.build();
+  }
+}

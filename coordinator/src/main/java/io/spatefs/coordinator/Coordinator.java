@@ -1,0 +1,248 @@
+package io.spatefs.coordinator;
+
+import io.spatefs.coordinator.assignment.TablePublisher;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.lease.LeaseTable;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.CoordinatorHeartbeat;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Grant;
+import io.spatefs.protocol.wire.Renewal;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator. It grants leases and serves routes, and while it is elected it also assigns
+ * partitions and autoscales. All its state is in memory.
+ */
+public final class Coordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  /** Each eviction makes quorum queries repeat a round, so evictions are batched. */
+  private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration MIN_LEASE_DURATION = Duration.ofMillis(50);
+  private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<String> addresses;
+  private final int index;
+  private final FunctionPlatform platform;
+  private final Duration leaseDuration;
+  private final RunningClock clock;
+  private final FleetClock fleetClock;
+  private final RpcClient peers;
+  private final LeaseTable leases;
+  private final Fleet fleet;
+  private final TablePublisher publisher;
+  private final AssignerElection election;
+  private final Assigner assigner;
+  private boolean answering;
+
+  /** {@code index} selects this coordinator's address in {@code coordinator.addresses}. */
+  public Coordinator(
+      EventLoop loop, Network network, Settings settings, int index, FunctionPlatform platform) {
+    this.loop = loop;
+    this.network = network;
+    this.index = index;
+    this.platform = platform;
+    addresses = settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
+    settings.getAddress(Setting.COORDINATOR_ADDRESSES, index);
+    leaseDuration = settings.getDuration(Setting.LEASE_DURATION);
+    if (leaseDuration.compareTo(MIN_LEASE_DURATION) < 0
+        || leaseDuration.compareTo(MAX_LEASE_DURATION) > 0) {
+      throw new ConfigurationException(
+          Setting.LEASE_DURATION.getKey()
+              + " is "
+              + leaseDuration.toMillis()
+              + "ms; expected 50ms to 2s");
+    }
+    clock = new RunningClock(loop, TICK_INTERVAL);
+    fleetClock = new FleetClock(loop);
+    peers = new RpcClient(loop, network);
+    leases = new LeaseTable(loop, leaseDuration);
+    fleet = new Fleet(clock, leaseDuration);
+    publisher = new TablePublisher(loop, clock, fleetClock, settings, index, fleet);
+    election = new AssignerElection(loop, addresses, index, leaseDuration);
+    assigner = new Assigner(loop, clock, fleetClock, settings, fleet, publisher, platform);
+  }
+
+  /** Must be called on the event loop. */
+  public void start() {
+    network.listen(addresses.get(index), new RequestHandler());
+    // L3: a previous process at this address may have granted leases that this one does not know.
+    loop.schedule(leaseDuration, () -> answering = true);
+    loop.scheduleRepeating(TICK_INTERVAL, this::runTick);
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    loop.scheduleRepeating(EVICTION_INTERVAL, () -> fleet.evictSilentInstances(leases));
+    clock.advance();
+  }
+
+  private void runTick() {
+    boolean wasAssigner = election.isAssigner();
+    election.updateVotes(clock.advance(), fleet.countLiveInstances());
+    if (election.isAssigner() != wasAssigner) {
+      LOGGER.info("Coordinator {} is {} the assigner", index, wasAssigner ? "no longer" : "now");
+    }
+    if (election.isAssigner() && wasAssigner) {
+      assigner.runTick();
+    } else if (election.isAssigner()) {
+      assigner.activate();
+    }
+  }
+
+  /** Only replies count, so that a vote proves a link in both directions. */
+  private void sendHeartbeats() {
+    CoordinatorHeartbeat.Builder request =
+        CoordinatorHeartbeat.newBuilder().setTableVersion(publisher.getView().getVersion());
+    for (String address : addresses) {
+      if (!address.equals(addresses.get(index))) {
+        peers.call(
+            address,
+            Envelope.newBuilder()
+                .setCoordinator(CoordinatorMessage.newBuilder().setHeartbeat(request)),
+            AssignerElection.HEARTBEAT_TIMEOUT.multipliedBy(4),
+            new HeartbeatCall(address, loop.getMonotonicNanos()));
+      }
+    }
+  }
+
+  private final class HeartbeatCall implements RpcClient.Callback {
+    private final String address;
+    private final long sentNanos;
+
+    HeartbeatCall(String address, long sentNanos) {
+      this.address = address;
+      this.sentNanos = sentNanos;
+    }
+
+    @Override
+    public void onReply(@Nullable Envelope reply) {
+      boolean late =
+          loop.getMonotonicNanos() - sentNanos > AssignerElection.HEARTBEAT_TIMEOUT.toNanos();
+      if (reply == null && late) {
+        // A new connection avoids TCP's retransmission backoff after a partition.
+        peers.disconnect(address);
+      } else if (reply != null && !late) {
+        CoordinatorHeartbeat heartbeat = reply.getCoordinator().getHeartbeat();
+        election.recordHeartbeat(heartbeat);
+        publisher.adoptTable(heartbeat.getTable());
+        if (heartbeat.hasSummary() && !election.isAssigner()) {
+          assigner.adoptSummary(heartbeat.getSummary());
+        }
+      }
+    }
+  }
+
+  private CoordinatorHeartbeat answerHeartbeat(CoordinatorHeartbeat request) {
+    CoordinatorHeartbeat.Builder reply = election.createHeartbeat();
+    if (publisher.getView().getVersion() > request.getTableVersion()) {
+      reply.setTable(publisher.getView().getTable());
+    }
+    if (election.isAssigner()) {
+      reply.setSummary(assigner.createSummary());
+    }
+    return reply.build();
+  }
+
+  private void handleRenewal(
+      Connection connection, Renewal renewal, Consumer<CoordinatorMessage.Builder> respond) {
+    Grant.Builder grant = leases.renew(renewal);
+    if (grant == null) {
+      return;
+    }
+    fleetClock.advanceTo(renewal.getFleetTimeMicros());
+    Instance instance = fleet.findInstance(renewal.getHolder().getInstanceId());
+    if (instance != null
+        && !fleet.isLive(instance)
+        && renewal.getTableVersion() < publisher.getView().getVersion()) {
+      // Ahead of the grant, or a woken instance would take back the partitions of its old table.
+      publisher.sendTable(connection);
+    }
+    fleet.recordRenewal(connection, renewal);
+    publisher.updateInstance(connection, renewal.getTableVersion(), election.isAssigner());
+    boolean needsTable = election.isAssigner() || publisher.getView().getVersion() == 0;
+    grant
+        .setFleetTimeMicros(fleetClock.getMicros())
+        .setFromAssigner(election.isAssigner())
+        .setTableRequested(needsTable && publisher.tryRequestTable(renewal.getTableVersion()));
+    respond.accept(CoordinatorMessage.newBuilder().setGrant(grant));
+  }
+
+  private void handleServerMessage(Connection connection, long callId, CoordinatorMessage message) {
+    Consumer<CoordinatorMessage.Builder> respond =
+        body -> connection.reply(callId, Envelope.newBuilder().setCoordinator(body));
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
+    switch (message.getBodyCase()) {
+      case RENEWAL -> handleRenewal(connection, message.getRenewal(), respond);
+      case EXPEL_REQUEST ->
+          respond.accept(reply.setExpelReply(leases.expel(message.getExpelRequest())));
+      case LIST_HOLDERS -> respond.accept(reply.setHolderList(leases.listHolders()));
+      case TABLE -> publisher.adoptTable(message.getTable());
+      case HEARTBEAT -> respond.accept(reply.setHeartbeat(answerHeartbeat(message.getHeartbeat())));
+      default -> handleOperatorCall(message, respond);
+    }
+  }
+
+  private void handleOperatorCall(
+      CoordinatorMessage message, Consumer<CoordinatorMessage.Builder> respond) {
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
+    if (!election.isAssigner()) {
+      respond.accept(reply.setNotAssigner(true));
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case GET_STATUS ->
+          respond.accept(
+              reply.setStatus(
+                  assigner.createStatus().addAllCoordinators(election.listCoordinators())));
+      case OVERRIDE_LIMITS ->
+          respond.accept(reply.setSucceeded(assigner.overrideLimits(message.getOverrideLimits())));
+      case SIGNAL ->
+          platform.signalInstance(
+              message.getSignal().getInstanceId(),
+              message.getSignal().getSignal(),
+              delivered -> respond.accept(reply.setSucceeded(delivered)));
+      default -> respond.accept(reply.setSucceeded(false));
+    }
+  }
+
+  private final class RequestHandler implements Network.Handler {
+    @Override
+    public void onMessage(Connection connection, Envelope envelope) {
+      if (envelope.hasRoutingRequest()) {
+        connection.reply(
+            envelope.getCallId(),
+            Envelope.newBuilder()
+                .setRoutingReply(publisher.answerRequest(envelope.getRoutingRequest())));
+      } else if (!envelope.hasCoordinator() || !connection.getPrincipal().server()) {
+        connection.close();
+      } else if (answering) {
+        handleServerMessage(connection, envelope.getCallId(), envelope.getCoordinator());
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      fleet.recordClose(connection);
+      publisher.recordClose(connection);
+    }
+  }
+}

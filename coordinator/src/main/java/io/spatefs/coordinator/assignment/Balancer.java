@@ -1,0 +1,225 @@
+package io.spatefs.coordinator.assignment;
+
+import io.spatefs.protocol.Partitioning;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * One round of load balancing. Instances are indexes, and {@code owners} is changed in place. A
+ * receiver takes the partitions nearest to those it has, which keeps ranges contiguous.
+ */
+final class Balancer {
+  static final int UNASSIGNED = -1;
+
+  /** Nothing moves for load while every instance is within this fraction of its target. */
+  private static final double TOLERANCE = 0.15;
+
+  /** Less than {@code TOLERANCE}, so that compaction never causes a move for load. */
+  private static final double COMPACTION_TOLERANCE = 0.08;
+
+  /**
+   * A successor of a failed instance takes this fraction of its own target. Each successor
+   * broadcasts to the fleet, so few are better than many.
+   */
+  private static final double TAKEOVER_SHARE = 0.3;
+
+  /** A move must reduce the difference between two instances by this factor of its weight. */
+  private static final double MIN_GAIN = 1.25;
+
+  /** A partition pauses during its handoff, so few may move in one round. */
+  private static final double MAX_MOVED_FRACTION = 0.125;
+
+  private static final double MAX_COMPACTED_FRACTION = 0.004;
+
+  private final int[] owners;
+  private final double[] weights;
+  private final double[] targets;
+
+  /** Per instance, its load minus its target. */
+  private final double[] surpluses;
+
+  private int moveCount;
+
+  /**
+   * Creates a round for at least one instance of positive capacity.
+   *
+   * @param capacities per instance, its relative share of the load
+   * @param fixedLoads per instance, the load that does not move with a partition
+   */
+  Balancer(int[] owners, double[] partitionWeights, double[] capacities, double[] fixedLoads) {
+    this.owners = owners;
+    double totalCapacity = Arrays.stream(capacities).sum();
+    double fixedLoad = Arrays.stream(fixedLoads).sum();
+    // A partition cannot be split, so what exceeds one instance's share cannot be balanced.
+    double maxWeight = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
+    weights = Arrays.stream(partitionWeights).map(weight -> Math.min(weight, maxWeight)).toArray();
+    double totalLoad = Arrays.stream(weights).sum() + fixedLoad;
+    targets =
+        Arrays.stream(capacities).map(capacity -> totalLoad * capacity / totalCapacity).toArray();
+    surpluses = new double[capacities.length];
+    Arrays.setAll(surpluses, instance -> fixedLoads[instance] - targets[instance]);
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (owners[partition] != UNASSIGNED) {
+        surpluses[owners[partition]] += weights[partition];
+      }
+    }
+  }
+
+  /** Returns the median partition of each instance, or {@code UNASSIGNED} if it has none. */
+  static int[] findMedianPartitions(int[] owners, int instanceCount) {
+    int[] remainingCounts = new int[instanceCount];
+    Arrays.stream(owners)
+        .filter(owner -> owner != UNASSIGNED)
+        .forEach(owner -> remainingCounts[owner]++);
+    int[] medians = new int[instanceCount];
+    Arrays.fill(medians, UNASSIGNED);
+    for (int partition = 0; partition < owners.length; partition++) {
+      int owner = owners[partition];
+      if (owner != UNASSIGNED && remainingCounts[owner] > 0) {
+        remainingCounts[owner] -= 2;
+        medians[owner] = partition;
+      }
+    }
+    return medians;
+  }
+
+  /** Gives every partition without an owner to the least loaded instances, in contiguous runs. */
+  void assignUnowned() {
+    Iterator<Integer> receivers = listReceivers().iterator();
+    int receiver = UNASSIGNED;
+    double quota = 0;
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (owners[partition] == UNASSIGNED) {
+        if (quota <= weights[partition] / 2 && receivers.hasNext()) {
+          receiver = receivers.next();
+          quota += Math.max(-surpluses[receiver], TAKEOVER_SHARE * targets[receiver]);
+        }
+        quota -= weights[partition];
+        movePartition(partition, receiver);
+      }
+    }
+  }
+
+  /** Moves partitions between live instances. Every partition must have an owner. */
+  void rebalance(int deploymentCount) {
+    int maxMoveCount = (int) Math.ceil(owners.length * MAX_MOVED_FRACTION);
+    int[] medians = findMedianPartitions(owners, targets.length);
+    BitSet aboveTarget = selectPartitions(owner -> surpluses[owner] > 0);
+    BitSet overloaded = selectPartitions(owner -> surpluses[owner] > TOLERANCE * targets[owner]);
+    for (int receiver : listReceivers()) {
+      BitSet candidates =
+          surpluses[receiver] < -TOLERANCE * targets[receiver] ? aboveTarget : overloaded;
+      if (moveCount < maxMoveCount && !candidates.isEmpty()) {
+        int origin =
+            medians[receiver] == UNASSIGNED ? chooseOrigin(candidates, medians) : medians[receiver];
+        takeNearestPartitions(receiver, origin, candidates, maxMoveCount);
+      }
+    }
+    if (moveCount < maxMoveCount) {
+      selectPartitions(owner -> targets[owner] == 0).stream()
+          .forEach(partition -> owners[partition] = UNASSIGNED);
+      assignUnowned();
+    }
+    if (moveCount == 0) {
+      compactDeployments(medians, deploymentCount);
+    }
+  }
+
+  /** Returns the instances of positive capacity, the least loaded first. */
+  private List<Integer> listReceivers() {
+    return IntStream.range(0, targets.length)
+        .filter(instance -> targets[instance] > 0)
+        .boxed()
+        .sorted(Comparator.comparingDouble(instance -> surpluses[instance]))
+        .toList();
+  }
+
+  private BitSet selectPartitions(IntPredicate ownerCondition) {
+    BitSet selected = new BitSet(owners.length);
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (ownerCondition.test(owners[partition])) {
+        selected.set(partition);
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the outermost partition of the most loaded instance. */
+  private int chooseOrigin(BitSet candidates, int[] medians) {
+    int best = candidates.nextSetBit(0);
+    for (int partition = best; partition >= 0; partition = candidates.nextSetBit(partition + 1)) {
+      int owner = owners[partition];
+      if (owner == owners[best]
+          ? Math.abs(partition - medians[owner]) > Math.abs(best - medians[owner])
+          : surpluses[owner] > surpluses[owners[best]]) {
+        best = partition;
+      }
+    }
+    return best;
+  }
+
+  private void takeNearestPartitions(
+      int receiver, int origin, BitSet candidates, int maxMoveCount) {
+    int lower = candidates.previousSetBit(origin);
+    int upper = candidates.nextSetBit(origin + 1);
+    while (surpluses[receiver] < 0 && moveCount < maxMoveCount && (lower >= 0 || upper >= 0)) {
+      int partition = upper < 0 || (lower >= 0 && origin - lower <= upper - origin) ? lower : upper;
+      if (partition == lower) {
+        lower = candidates.previousSetBit(lower - 1);
+      } else {
+        upper = candidates.nextSetBit(upper + 1);
+      }
+      double donorSurplus = surpluses[owners[partition]];
+      if (donorSurplus <= 0) {
+        candidates.clear(partition);
+      } else if (donorSurplus - surpluses[receiver] > MIN_GAIN * weights[partition]) {
+        candidates.clear(partition);
+        movePartition(partition, receiver);
+      }
+    }
+  }
+
+  /**
+   * Returns partitions to instances of their own deployment. Without this, scaling and takeovers
+   * would in time spread every instance over every shard, and shrink its commit batches.
+   */
+  private void compactDeployments(int[] medians, int deploymentCount) {
+    NavigableMap<Integer, Integer> receiversByMedian = new TreeMap<>();
+    listReceivers().forEach(instance -> receiversByMedian.put(medians[instance], instance));
+    for (int partition = 0;
+        partition < owners.length && moveCount < owners.length * MAX_COMPACTED_FRACTION;
+        partition++) {
+      int deployment = Partitioning.getRangeIndex(partition, owners.length, deploymentCount);
+      int start = Partitioning.getRangeStart(deployment, owners.length, deploymentCount);
+      int end = Partitioning.getRangeStart(deployment + 1, owners.length, deploymentCount);
+      int donor = owners[partition];
+      double weight = weights[partition];
+      if ((medians[donor] < start || medians[donor] >= end)
+          && surpluses[donor] - weight > -COMPACTION_TOLERANCE * targets[donor]) {
+        int foreignPartition = partition;
+        receiversByMedian.subMap(start, end).values().stream()
+            .filter(
+                receiver -> surpluses[receiver] + weight < COMPACTION_TOLERANCE * targets[receiver])
+            .min(
+                Comparator.comparingInt(receiver -> Math.abs(medians[receiver] - foreignPartition)))
+            .ifPresent(receiver -> movePartition(foreignPartition, receiver));
+      }
+    }
+  }
+
+  private void movePartition(int partition, int receiver) {
+    if (owners[partition] != UNASSIGNED) {
+      surpluses[owners[partition]] -= weights[partition];
+    }
+    surpluses[receiver] += weights[partition];
+    owners[partition] = receiver;
+    moveCount++;
+  }
+}

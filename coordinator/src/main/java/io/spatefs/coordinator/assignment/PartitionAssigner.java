@@ -1,0 +1,151 @@
+package io.spatefs.coordinator.assignment;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.RoutingDelta;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Derives each routing table from the previous one, the states of the instances and their load. */
+public final class PartitionAssigner {
+  /** The CPU time of a write, in reads. */
+  private static final double WRITE_COST = 3;
+
+  /** An instance serves this many operations per second even before the JIT compiler has run. */
+  private static final double IDLE_INSTANCE_RATE = 500;
+
+  /** Below this load per instance, a read replica saves no queueing. */
+  private static final double BUSY_INSTANCE_RATE = 4_000;
+
+  /** The share of the load that is assumed to be uniform, because new directories hash anywhere. */
+  private static final double UNIFORM_SHARE = 0.25;
+
+  /** A new instance takes these shares of its load, each for one step. Draining mirrors them. */
+  private static final double[] WARM_UP_CAPACITIES = {0.25, 0.5, 1};
+
+  private static final Duration WARM_UP_STEP = Duration.ofSeconds(3);
+
+  /** The number of partitions of an instance, and the deployment of its median one, or -1. */
+  public record Placement(int partitionCount, int deployment) {
+    public static final Placement NONE = new Placement(0, -1);
+  }
+
+  private final RunningClock clock;
+  private final Fleet fleet;
+  private final TablePublisher publisher;
+  private final int partitionCount;
+  private final int deploymentCount;
+  private final int targetRate;
+  private final PartitionRates rates;
+
+  public PartitionAssigner(
+      RunningClock clock, Settings settings, Fleet fleet, TablePublisher publisher) {
+    this.clock = clock;
+    this.fleet = fleet;
+    this.publisher = publisher;
+    partitionCount = publisher.getPartitionCount();
+    deploymentCount =
+        settings.getInt(Setting.DEPLOYMENT_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
+    targetRate = settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE);
+    rates = new PartitionRates(partitionCount);
+  }
+
+  /** Called twice a second. */
+  public void sampleLoad() {
+    rates.addSample(listMembers());
+  }
+
+  /** Moves only the partitions that have no live owner. */
+  public void assignUnowned() {
+    updateTable(assignment -> createBalancer(assignment).assignUnowned());
+  }
+
+  /** Also balances load, drains instances and places read replicas. */
+  public void rebalance() {
+    updateTable(
+        assignment -> {
+          createBalancer(assignment).assignUnowned();
+          List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
+          double instanceRate =
+              Math.max(
+                  rates.computeTotalRate() / active.size(),
+                  Math.min(targetRate, BUSY_INSTANCE_RATE));
+          ReplicaPlanner.updateReplicas(assignment, rates, active, instanceRate);
+          createBalancer(assignment).rebalance(deploymentCount);
+        });
+  }
+
+  /** Returns the placement of each instance of the current table, by instance id. */
+  public Map<Long, Placement> computePlacements() {
+    Assignment assignment = new Assignment(publisher.getView(), partitionCount, listMembers());
+    int[] partitionCounts = new int[assignment.getInstances().size()];
+    Arrays.stream(assignment.getOwners())
+        .filter(owner -> owner != Balancer.UNASSIGNED)
+        .forEach(owner -> partitionCounts[owner]++);
+    int[] medians = Balancer.findMedianPartitions(assignment.getOwners(), partitionCounts.length);
+    Map<Long, Placement> placements = new HashMap<>();
+    for (int index = 0; index < medians.length; index++) {
+      if (partitionCounts[index] > 0) {
+        int deployment =
+            Partitioning.getRangeIndex(medians[index], partitionCount, deploymentCount);
+        placements.put(
+            assignment.getInstances().get(index).getId(),
+            new Placement(partitionCounts[index], deployment));
+      }
+    }
+    return placements;
+  }
+
+  /** A draining instance stays listed, which tells its successors to expect a handoff. */
+  private List<Instance> listMembers() {
+    return fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+  }
+
+  private void updateTable(Consumer<Assignment> change) {
+    if (fleet.listInstances(InstanceState.ACTIVE).isEmpty()) {
+      return;
+    }
+    Assignment assignment = new Assignment(publisher.getView(), partitionCount, listMembers());
+    change.accept(assignment);
+    RoutingDelta.Builder delta = assignment.computeDelta();
+    if (delta != null) {
+      publisher.publishDelta(delta);
+    }
+  }
+
+  private Balancer createBalancer(Assignment assignment) {
+    List<Instance> instances = assignment.getInstances();
+    double totalRate = rates.computeTotalRate();
+    double idleRate = instances.size() * Math.min(targetRate, IDLE_INSTANCE_RATE);
+    double uniformWeight =
+        WRITE_COST * Math.max(UNIFORM_SHARE * totalRate, idleRate) / 2 / partitionCount;
+    double[] weights = new double[partitionCount];
+    double[] replicaLoads = new double[instances.size()];
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<Long> replicaIds = assignment.getReplicaIds(partition);
+      double readRate = rates.getReadRate(partition) / (replicaIds.size() + 1);
+      replicaIds.forEach(id -> replicaLoads[assignment.getIndex(id)] += readRate);
+      weights[partition] = uniformWeight + readRate + WRITE_COST * rates.getWriteRate(partition);
+    }
+    boolean gradual = totalRate > idleRate;
+    double[] capacities =
+        instances.stream().mapToDouble(instance -> computeCapacity(instance, gradual)).toArray();
+    return new Balancer(assignment.getOwners(), weights, capacities, replicaLoads);
+  }
+
+  private double computeCapacity(Instance instance, boolean gradual) {
+    long step = (clock.getNanos() - instance.getStateChangeNanos()) / WARM_UP_STEP.toNanos();
+    double progress =
+        gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
+    return instance.getState() == InstanceState.ACTIVE ? progress : 1 - progress;
+  }
+}

@@ -1,0 +1,168 @@
+package io.spatefs.coordinator.assignment;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RoutingTables;
+import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.RoutingDelta;
+import io.spatefs.protocol.wire.RoutingReply;
+import io.spatefs.protocol.wire.RoutingRequest;
+import io.spatefs.protocol.wire.RoutingTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Holds the newest routing table, and distributes it to instances and clients. */
+public final class TablePublisher {
+  /**
+   * An instance whose table stays old for this long has missed a delta, and gets the whole table.
+   */
+  private static final Duration RESEND_DELAY = Duration.ofMillis(300);
+
+  private static final Duration TABLE_REQUEST_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_ADDRESS_COUNT = 16;
+
+  /** An instance has reported {@code version}, an old one, since {@code sinceNanos}. */
+  private record Lag(long version, long sinceNanos) {}
+
+  private final EventLoop loop;
+  private final RunningClock clock;
+  private final FleetClock fleetClock;
+  private final Fleet fleet;
+  private final int partitionCount;
+  private final int coordinatorIndex;
+  private final int coordinatorCount;
+  private final Map<Connection, Lag> lags = new HashMap<>();
+  private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
+  private List<String> ownerAddresses = new ArrayList<>();
+  private long lastTableRequestNanos;
+
+  public TablePublisher(
+      EventLoop loop,
+      RunningClock clock,
+      FleetClock fleetClock,
+      Settings settings,
+      int coordinatorIndex,
+      Fleet fleet) {
+    this.loop = loop;
+    this.clock = clock;
+    this.fleetClock = fleetClock;
+    this.fleet = fleet;
+    this.coordinatorIndex = coordinatorIndex;
+    coordinatorCount = settings.getAddresses(Setting.COORDINATOR_ADDRESSES).size();
+    partitionCount = settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
+  }
+
+  public RoutingView getView() {
+    return view;
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Replaces the current table if {@code table} is newer. */
+  public void adoptTable(RoutingTable table) {
+    if (table.getVersion() > view.getVersion()) {
+      view = new RoutingView(table);
+      ownerAddresses =
+          table.getRunOwnersList().stream()
+              .filter(ownerNumber -> ownerNumber != 0)
+              .distinct()
+              .map(ownerNumber -> table.getInstances(ownerNumber - 1).getAddress())
+              .collect(Collectors.toCollection(ArrayList::new));
+    }
+  }
+
+  void publishDelta(RoutingDelta.Builder delta) {
+    // The clock orders versions across restarts, and the index keeps two assigners' versions apart.
+    long sequence =
+        Math.max(view.getVersion() / coordinatorCount + 1, fleetClock.getMicros() / 1_000);
+    delta.setVersion(sequence * coordinatorCount + coordinatorIndex);
+    adoptTable(RoutingTables.applyDelta(view.getTable(), delta.build()));
+    Envelope envelope =
+        Envelope.newBuilder()
+            .setCoordinator(CoordinatorMessage.newBuilder().setTableDelta(delta))
+            .build();
+    for (Instance instance : fleet.getInstances()) {
+      Connection connection = instance.getConnection();
+      if (connection != null && fleet.isLive(instance)) {
+        connection.send(envelope);
+      }
+    }
+  }
+
+  /**
+   * Sends the whole table to an instance that reports {@code version}, if no delta will reach it.
+   */
+  public void updateInstance(Connection connection, long version, boolean assigner) {
+    if (version >= view.getVersion()) {
+      lags.remove(connection);
+      return;
+    }
+    Lag lag = lags.get(connection);
+    boolean newLag = lag == null || lag.version != version;
+    boolean overdue =
+        lag == null
+            ? assigner && version == 0
+            : !newLag && clock.hasElapsed(lag.sinceNanos, RESEND_DELAY);
+    if (overdue) {
+      sendTable(connection);
+    }
+    if (overdue || newLag) {
+      lags.put(connection, new Lag(version, clock.getNanos()));
+    }
+  }
+
+  public void sendTable(Connection connection) {
+    connection.send(
+        Envelope.newBuilder()
+            .setCoordinator(CoordinatorMessage.newBuilder().setTable(view.getTable()))
+            .build());
+  }
+
+  public void recordClose(Connection closed) {
+    lags.remove(closed);
+  }
+
+  /** Returns whether to ask an instance that reports {@code version} for its table. */
+  public boolean tryRequestTable(long version) {
+    if (version <= view.getVersion()
+        || !clock.hasElapsed(lastTableRequestNanos, TABLE_REQUEST_INTERVAL)) {
+      return false;
+    }
+    lastTableRequestNanos = clock.getNanos();
+    return true;
+  }
+
+  public RoutingReply answerRequest(RoutingRequest request) {
+    RoutingReply.Builder reply =
+        RoutingReply.newBuilder()
+            .setPartitionCount(partitionCount)
+            .setTimestampMicros(fleetClock.getMicros());
+    long requestedCount =
+        Math.min(Integer.toUnsignedLong(request.getAddressCount()), MAX_ADDRESS_COUNT);
+    for (int index = 0; index < Math.min(requestedCount, ownerAddresses.size()); index++) {
+      Collections.swap(
+          ownerAddresses, index, loop.getRandom().nextInt(index, ownerAddresses.size()));
+      reply.addAddresses(ownerAddresses.get(index));
+    }
+    if (requestedCount == 0 && view.getVersion() > request.getKnownVersion()) {
+      reply.setTable(view.getTable());
+    }
+    return reply.build();
+  }
+}

@@ -1,0 +1,228 @@
+package io.spatefs.coordinator.autoscaler;
+
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.wire.FleetLimits;
+import io.spatefs.protocol.wire.FleetStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides the fleet size from a sample of the load, taken twice a second. */
+public final class Autoscaler {
+  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Autoscaler.class);
+  private static final int MAX_FLEET_SIZE = 10_000;
+
+  /** The slope is measured between three consecutive windows of this many samples. */
+  private static final int WINDOW_SAMPLE_COUNT = 3;
+
+  /** The rate is projected this many windows ahead: about the time a new instance needs. */
+  private static final int LOOKAHEAD_WINDOW_COUNT = 4;
+
+  /** Only more than this many unanswered operations per instance are a queue. */
+  private static final int MAX_PENDING_COUNT = 2_000;
+
+  private static final double QUEUE_GROWTH_FACTOR = 1.25;
+
+  /** Smaller decreases are noise, and not worth their handoffs. */
+  private static final double SCALE_IN_THRESHOLD = 0.85;
+
+  private record Demand(int instanceCount, String cause) {
+    Demand(double instanceCount, String cause) {
+      this((int) Math.ceil(instanceCount), cause);
+    }
+  }
+
+  private final FleetClock fleetClock;
+  private final FleetLimits configuredLimits;
+  private final int targetRate;
+  private final double targetUtilization;
+  private final int targetConnections;
+  private final long scaleInSampleCount;
+  private final long maxCommitMicros;
+  private final Deque<FleetSample> samples = new ArrayDeque<>();
+  private final Deque<Demand> recentDemands = new ArrayDeque<>();
+  private @Nullable FleetLimits overriddenLimits;
+  private int desiredCount;
+  private String reason = "configured minimum";
+  private long actionMicros;
+
+  public Autoscaler(FleetClock fleetClock, Settings settings) {
+    this.fleetClock = fleetClock;
+    int minInstances = settings.getInt(Setting.MIN_INSTANCES, 1, MAX_FLEET_SIZE);
+    int maxInstances = settings.getInt(Setting.MAX_INSTANCES, minInstances, MAX_FLEET_SIZE);
+    configuredLimits =
+        FleetLimits.newBuilder()
+            .setMinInstances(minInstances)
+            .setMaxInstances(maxInstances)
+            .build();
+    targetRate = settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE);
+    targetUtilization = settings.getInt(Setting.TARGET_CPU_PERCENT, 10, 100) / 100.0;
+    targetConnections = settings.getInt(Setting.TARGET_CONNECTIONS, 1, Integer.MAX_VALUE);
+    scaleInSampleCount =
+        Math.max(1, settings.getDuration(Setting.SCALE_IN_DELAY).dividedBy(SAMPLE_INTERVAL));
+    maxCommitMicros = settings.getDuration(Setting.MAX_COMMIT_LATENCY).toMillis() * 1_000;
+    desiredCount = minInstances;
+    actionMicros = fleetClock.getMicros();
+  }
+
+  public int getDesiredCount() {
+    return desiredCount;
+  }
+
+  public FleetLimits getLimits() {
+    return overriddenLimits == null ? configuredLimits : overriddenLimits;
+  }
+
+  /** A maximum of 0 restores the configured limits. Returns false for invalid {@code limits}. */
+  public boolean overrideLimits(FleetLimits limits) {
+    boolean restore = limits.getMaxInstances() == 0;
+    if (!restore
+        && (limits.getMinInstances() < 1 || limits.getMinInstances() > limits.getMaxInstances())) {
+      return false;
+    }
+    overriddenLimits = restore ? null : limits;
+    resizeFleet(clampToLimits(desiredCount), "the operator changed the limits");
+    return true;
+  }
+
+  /** Adds the state that status shows, and from which the next assigner continues. */
+  public void addSummary(FleetStatus.Builder status) {
+    status
+        .setDesiredInstanceCount(desiredCount)
+        .setAutoscalerReason(reason)
+        .setAutoscalerActionMicros(actionMicros)
+        .setLimits(getLimits())
+        .setLimitsOverridden(overriddenLimits != null);
+  }
+
+  public void adoptSummary(FleetStatus summary) {
+    desiredCount = summary.getDesiredInstanceCount();
+    reason = summary.getAutoscalerReason();
+    actionMicros = summary.getAutoscalerActionMicros();
+    overriddenLimits = summary.getLimitsOverridden() ? summary.getLimits() : null;
+  }
+
+  /** Keeps {@code liveCount} instances until new samples show that fewer are enough. */
+  public void resetHistory(int liveCount) {
+    samples.clear();
+    recentDemands.clear();
+    resizeFleet(clampToLimits(Math.max(desiredCount, liveCount)), "adopted the running instances");
+  }
+
+  /** Takes a sample of {@code instances}, which run on {@code coreCount} cores. */
+  public void evaluateLoad(List<Instance> instances, int coreCount) {
+    addSample(FleetSample.measure(instances), instances.size(), coreCount);
+  }
+
+  void addSample(FleetSample sample, int instanceCount, int coreCount) {
+    samples.addFirst(sample);
+    if (samples.size() > 3 * WINDOW_SAMPLE_COUNT) {
+      samples.removeLast();
+    }
+    Demand demand = computeDemand(sample, instanceCount, coreCount);
+    if (clampToLimits(demand.instanceCount) > desiredCount && isStoreBottleneck(sample)) {
+      reason = "no scale-out, because the store is the bottleneck: " + demand.cause;
+      actionMicros = fleetClock.getMicros();
+      demand = new Demand(desiredCount, reason);
+    }
+    recentDemands.addFirst(demand);
+    if (clampToLimits(demand.instanceCount) > desiredCount) {
+      resizeFleet(clampToLimits(demand.instanceCount), demand.cause);
+    }
+    if (recentDemands.size() > scaleInSampleCount) {
+      recentDemands.removeLast();
+      Demand peak = Collections.max(recentDemands, Comparator.comparingInt(Demand::instanceCount));
+      if (peak.instanceCount
+          <= Math.max(SCALE_IN_THRESHOLD * desiredCount, getLimits().getMinInstances())) {
+        resizeFleet(clampToLimits(peak.instanceCount), "the recent peak was " + peak.cause);
+      }
+    }
+  }
+
+  /** Operations wait although the event loops have time, or commits are slow. */
+  private boolean isStoreBottleneck(FleetSample sample) {
+    return sample.utilization() < targetUtilization
+        && (sample.medianCommitMicros() > maxCommitMicros
+            || sample.medianPendingCount() > MAX_PENDING_COUNT);
+  }
+
+  private Demand computeDemand(FleetSample sample, int instanceCount, int coreCount) {
+    double rate = computeWindowMedian(0, FleetSample::requestRate);
+    double projectedRate = rate + LOOKAHEAD_WINDOW_COUNT * computeRateIncrease();
+    double cpuCost = computeWindowMedian(0, FleetSample::cpuSecondsPerOperation);
+    double utilization = computeWindowMedian(0, FleetSample::utilization);
+    // The cost per operation falls as batches grow, so it is not projected far beyond the present.
+    double busyCores = Math.min(projectedRate * cpuCost, 1.5 * utilization * instanceCount);
+    String rates = Math.round(rate) + " ops/s, projected " + Math.round(projectedRate);
+    List<Demand> demands = new ArrayList<>();
+    demands.add(
+        new Demand(projectedRate / targetRate, rates + ", at " + targetRate + " per instance"));
+    demands.add(
+        new Demand(
+            Math.min(coreCount, busyCores / targetUtilization),
+            rates + ", at " + Math.round(100 * busyCores) + "% CPU"));
+    demands.add(
+        new Demand(
+            (double) sample.connectionCount() / targetConnections,
+            sample.connectionCount() + " connections"));
+    double pendingCount = computeWindowMedian(0, FleetSample::medianPendingCount);
+    if (pendingCount > MAX_PENDING_COUNT) {
+      demands.add(
+          new Demand(
+              Math.min(coreCount, QUEUE_GROWTH_FACTOR * instanceCount),
+              Math.round(pendingCount) + " unanswered operations per instance"));
+    }
+    if (pendingCount * instanceCount > rate) {
+      // During an outage the rate understates the load, which returns when the outage ends.
+      demands.add(new Demand(desiredCount, "a stall"));
+    }
+    return Collections.max(demands, Comparator.comparingInt(Demand::instanceCount));
+  }
+
+  /** Returns the smaller of the last two increases, so that a single step is not extrapolated. */
+  private double computeRateIncrease() {
+    if (samples.size() < 3 * WINDOW_SAMPLE_COUNT) {
+      return 0;
+    }
+    double middleRate = computeWindowMedian(1, FleetSample::requestRate);
+    return Math.max(
+        0,
+        Math.min(
+            computeWindowMedian(0, FleetSample::requestRate) - middleRate,
+            middleRate - computeWindowMedian(2, FleetSample::requestRate)));
+  }
+
+  private double computeWindowMedian(int windowIndex, ToDoubleFunction<FleetSample> field) {
+    return FleetSample.computeMedian(
+        samples.stream()
+            .skip((long) windowIndex * WINDOW_SAMPLE_COUNT)
+            .limit(WINDOW_SAMPLE_COUNT)
+            .mapToDouble(field));
+  }
+
+  private int clampToLimits(int instanceCount) {
+    return Math.clamp(instanceCount, getLimits().getMinInstances(), getLimits().getMaxInstances());
+  }
+
+  private void resizeFleet(int instanceCount, String cause) {
+    if (instanceCount != desiredCount) {
+      reason = desiredCount + " -> " + instanceCount + " instances: " + cause;
+      actionMicros = fleetClock.getMicros();
+      desiredCount = instanceCount;
+      LOGGER.info("Autoscaler: {}", reason);
+    }
+  }
+}

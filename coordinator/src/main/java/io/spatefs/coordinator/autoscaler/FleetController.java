@@ -1,0 +1,214 @@
+package io.spatefs.coordinator.autoscaler;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.RoutingTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Moves the fleet towards a size, and replaces instances at the end of their lifetime.
+ *
+ * <pre>
+ * SILENT            -> ACTIVE    it renews, for the first time or again
+ * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
+ * DRAINING          -> DRAINED   it is assigned nothing and owns nothing
+ * DRAINED           -> STOPPING  clients have had time to learn the new routes
+ * STOPPING          -> DRAINED   the platform did not stop it
+ * DRAINING, DRAINED -> ACTIVE    the fleet is too small
+ * any               -> SILENT    its lease expires
+ * </pre>
+ */
+public final class FleetController {
+  private static final Duration RELAY_DURATION = Duration.ofSeconds(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Long enough for a load report to reflect every table that assigned it a partition. */
+  private static final Duration MIN_DRAIN_DURATION = Duration.ofSeconds(1);
+
+  /** After this time, successors take over whatever has not been handed off. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A shorter silence is usually CPU starvation, which starting a JVM would make worse. */
+  private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(1);
+
+  /** Replacement starts between these fractions of the lifetime, which spreads it over time. */
+  private static final double MIN_LIFETIME_FRACTION = 0.7;
+
+  private static final double MAX_LIFETIME_FRACTION = 0.95;
+  private static final double MAX_REPLACED_FRACTION = 0.1;
+
+  private final RunningClock clock;
+  private final Fleet fleet;
+  private final FunctionPlatform platform;
+  private final ProcessTracker processes;
+  private final Duration lifetime;
+
+  public FleetController(
+      EventLoop loop,
+      RunningClock clock,
+      Settings settings,
+      Fleet fleet,
+      FunctionPlatform platform) {
+    this.clock = clock;
+    this.fleet = fleet;
+    this.platform = platform;
+    processes = new ProcessTracker(loop, clock, fleet, platform);
+    lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
+    if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
+      throw new ConfigurationException(
+          Setting.INSTANCE_LIFETIME.getKey()
+              + " is "
+              + lifetime.toMillis()
+              + "ms; expected at least 1s");
+    }
+  }
+
+  /** Derives the states from {@code table}, which an earlier assigner published. */
+  public void adoptStates(RoutingTable table) {
+    processes.clear();
+    Set<RoutedInstance> listed = new HashSet<>(table.getInstancesList());
+    for (Instance instance : fleet.getInstances()) {
+      boolean member = listed.isEmpty() || listed.contains(instance.getRoute());
+      InstanceState liveState = member ? InstanceState.ACTIVE : InstanceState.DRAINED;
+      fleet.changeState(instance, fleet.isLive(instance) ? liveState : InstanceState.SILENT);
+    }
+  }
+
+  public int countStartingInstances() {
+    return processes.countStartingInstances();
+  }
+
+  /** Returns whether an instance that may have partitions has become silent. */
+  public boolean updateLiveness() {
+    List<Instance> expired = new ArrayList<>();
+    int liveCount = 0;
+    for (Instance instance : fleet.getInstances()) {
+      if (fleet.isLive(instance)) {
+        liveCount++;
+        if (instance.getState() == InstanceState.SILENT) {
+          fleet.changeState(instance, InstanceState.ACTIVE);
+        }
+      } else if (instance.getState() != InstanceState.SILENT) {
+        expired.add(instance);
+      }
+    }
+    if (expired.size() > Math.max(1, liveCount)) {
+      // A common cause, such as a stalled machine, is likelier, and the rest could not take the
+      // load.
+      expired.removeIf(this::isBrieflySilent);
+    }
+    boolean memberLost = false;
+    for (Instance instance : expired) {
+      memberLost |=
+          instance.getState() == InstanceState.ACTIVE
+              || instance.getState() == InstanceState.DRAINING;
+      fleet.changeState(instance, InstanceState.SILENT);
+    }
+    return memberLost;
+  }
+
+  private boolean isBrieflySilent(Instance instance) {
+    return instance.getConnection() != null
+        && !clock.hasElapsed(instance.getLastRenewalNanos(), REPLACEMENT_DELAY);
+  }
+
+  /**
+   * Starts, drains and stops instances. {@code ownerIds} are those that are assigned a partition.
+   */
+  public void resizeFleet(int desiredCount, Set<Long> ownerIds) {
+    processes.checkProcesses();
+    List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
+    active.sort(
+        Comparator.comparing((Instance instance) -> !isExpired(instance))
+            .thenComparingDouble(instance -> instance.getLoad().operationRate()));
+    while (active.size() > desiredCount) {
+      fleet.changeState(active.removeFirst(), InstanceState.DRAINING);
+    }
+    long maxReplacedCount =
+        (long) Math.ceil(MAX_REPLACED_FRACTION * desiredCount)
+            - fleet.listInstances(InstanceState.DRAINING).size();
+    long replacedCount =
+        Math.clamp(maxReplacedCount, 0, active.stream().filter(this::isExpired).count());
+    long brieflySilentCount =
+        fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count();
+    long missingCount =
+        desiredCount
+            + replacedCount
+            - active.size()
+            - brieflySilentCount
+            - countStartingInstances();
+    boolean satisfied = addInstances(missingCount);
+    if (!satisfied
+        && replacedCount > 0
+        && active.size() > 1
+        && active.size() == platform.getCapacity()) {
+      // The replacement cannot come first on a full platform.
+      fleet.changeState(active.getFirst(), InstanceState.DRAINING);
+    }
+    fleet.getInstances().forEach(instance -> advanceShutdown(instance, ownerIds));
+  }
+
+  /** Returns false if the platform lacks the capacity for {@code missingCount} more instances. */
+  private boolean addInstances(long missingCount) {
+    Iterator<Instance> reusable =
+        fleet.listInstances(InstanceState.DRAINING, InstanceState.DRAINED).stream()
+            .filter(instance -> !isExpired(instance))
+            .iterator();
+    for (long addedCount = 0; addedCount < missingCount; addedCount++) {
+      if (reusable.hasNext()) {
+        fleet.changeState(reusable.next(), InstanceState.ACTIVE);
+      } else if (!processes.startInstance()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isExpired(Instance instance) {
+    // Seeded by the id, so that every assigner computes the same deadline.
+    double fraction =
+        new SplittableRandom(instance.getId())
+            .nextDouble(MIN_LIFETIME_FRACTION, MAX_LIFETIME_FRACTION);
+    return instance.getUptime().toMillis() > fraction * lifetime.toMillis();
+  }
+
+  private void advanceShutdown(Instance instance, Set<Long> ownerIds) {
+    long sinceNanos = instance.getStateChangeNanos();
+    switch (instance.getState()) {
+      case DRAINING -> {
+        boolean empty = instance.getReport().getOwnedPartitionCount() == 0;
+        if (!ownerIds.contains(instance.getId())
+            && clock.hasElapsed(sinceNanos, empty ? MIN_DRAIN_DURATION : DRAIN_TIMEOUT)) {
+          fleet.changeState(instance, InstanceState.DRAINED);
+        }
+      }
+      case DRAINED -> {
+        if (clock.hasElapsed(sinceNanos, RELAY_DURATION)) {
+          fleet.changeState(instance, InstanceState.STOPPING);
+          platform.stopInstance(instance.getId());
+        }
+      }
+      case STOPPING -> {
+        if (clock.hasElapsed(sinceNanos, STOP_TIMEOUT)) {
+          fleet.changeState(instance, InstanceState.DRAINED);
+        }
+      }
+      default -> {}
+    }
+  }
+}

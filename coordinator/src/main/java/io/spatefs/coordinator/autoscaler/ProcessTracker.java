@@ -1,0 +1,87 @@
+package io.spatefs.coordinator.autoscaler;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.InstanceProcess;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+
+/** Starts instances, and ends those that do not renew a lease: frozen ones and failed starts. */
+final class ProcessTracker {
+  /** A requested instance that the platform does not list after this time has failed. */
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An instance without a first renewal after this time is replaced. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Until then a silent instance may wake and be reused, with its compiled code. */
+  private static final Duration KILL_DELAY = Duration.ofMinutes(1);
+
+  private record Silence(long sinceNanos, boolean starting) {}
+
+  private final EventLoop loop;
+  private final RunningClock clock;
+  private final Fleet fleet;
+  private final FunctionPlatform platform;
+  private final Map<Long, Silence> silences = new LinkedHashMap<>();
+
+  ProcessTracker(EventLoop loop, RunningClock clock, Fleet fleet, FunctionPlatform platform) {
+    this.loop = loop;
+    this.clock = clock;
+    this.fleet = fleet;
+    this.platform = platform;
+  }
+
+  /** Returns false if the platform has no free capacity. */
+  boolean startInstance() {
+    long instanceId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+    boolean accepted = platform.startInstance(instanceId);
+    if (accepted) {
+      silences.put(instanceId, new Silence(clock.getNanos(), true));
+    }
+    return accepted;
+  }
+
+  int countStartingInstances() {
+    return (int)
+        silences.entrySet().stream()
+            .filter(
+                entry -> entry.getValue().starting && fleet.findInstance(entry.getKey()) == null)
+            .filter(entry -> !clock.hasElapsed(entry.getValue().sinceNanos, START_TIMEOUT))
+            .count();
+  }
+
+  /** Forgets the observations of an earlier term as the assigner. */
+  void clear() {
+    silences.clear();
+  }
+
+  void checkProcesses() {
+    Set<Long> listedIds = new HashSet<>();
+    for (InstanceProcess process : platform.listInstances()) {
+      long instanceId = process.getInstanceId();
+      listedIds.add(instanceId);
+      Instance instance = fleet.findInstance(instanceId);
+      Silence silence = silences.get(instanceId);
+      if (instance != null && fleet.isLive(instance)) {
+        silences.remove(instanceId);
+      } else if (silence == null || process.getAddress().isEmpty()) {
+        silences.put(instanceId, new Silence(clock.getNanos(), instance == null));
+      } else if (clock.hasElapsed(silence.sinceNanos, KILL_DELAY)) {
+        platform.stopInstance(instanceId);
+      }
+    }
+    silences
+        .entrySet()
+        .removeIf(
+            entry ->
+                !listedIds.contains(entry.getKey())
+                    && clock.hasElapsed(entry.getValue().sinceNanos, LISTING_TIMEOUT));
+  }
+}

@@ -1,0 +1,148 @@
+package io.spatefs.coordinator.fleet;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.lease.LeaseTable;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.Renewal;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The instances that have renewed a lease with this coordinator, and their cumulative counters. */
+public final class Fleet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Fleet.class);
+
+  /** Longer than an instance needs to reconnect. */
+  private static final Duration DISCONNECTED_RETENTION = Duration.ofSeconds(10);
+
+  /** Longer than a frozen instance is left running. */
+  private static final Duration SILENT_RETENTION = Duration.ofSeconds(90);
+
+  private final RunningClock clock;
+  private final Duration leaseDuration;
+  private final Map<Long, Instance> instances = new LinkedHashMap<>();
+  private LoadReport.Builder totals = LoadReport.newBuilder();
+
+  public Fleet(RunningClock clock, Duration leaseDuration) {
+    this.clock = clock;
+    this.leaseDuration = leaseDuration;
+  }
+
+  public void recordRenewal(Connection source, Renewal renewal) {
+    Holder holder = renewal.getHolder();
+    Instance instance =
+        instances.computeIfAbsent(holder.getInstanceId(), _ -> new Instance(holder));
+    instance.recordRenewal(source, clock.getNanos());
+    Renewal previous = instance.getReportingRenewal();
+    if (renewal.hasReport()
+        && (!previous.hasReport() || renewal.getUptimeMicros() > previous.getUptimeMicros())) {
+      addToTotals(previous.getReport(), renewal.getReport());
+      instance.recordReport(renewal);
+    }
+  }
+
+  private void addToTotals(LoadReport before, LoadReport after) {
+    totals
+        .setReadCount(totals.getReadCount() + after.getReadCount() - before.getReadCount())
+        .setWriteCount(totals.getWriteCount() + after.getWriteCount() - before.getWriteCount())
+        .setRelayedCount(
+            totals.getRelayedCount() + after.getRelayedCount() - before.getRelayedCount())
+        .setRefusedCount(
+            totals.getRefusedCount() + after.getRefusedCount() - before.getRefusedCount())
+        .setStoreReadCount(
+            totals.getStoreReadCount() + after.getStoreReadCount() - before.getStoreReadCount())
+        .setPeerFetchCount(
+            totals.getPeerFetchCount() + after.getPeerFetchCount() - before.getPeerFetchCount())
+        .setInvalidationCount(
+            totals.getInvalidationCount()
+                + after.getInvalidationCount()
+                - before.getInvalidationCount())
+        .setCommitCount(totals.getCommitCount() + after.getCommitCount() - before.getCommitCount())
+        .setCommitMicros(
+            totals.getCommitMicros() + after.getCommitMicros() - before.getCommitMicros())
+        .setCacheMissCount(
+            totals.getCacheMissCount() + after.getCacheMissCount() - before.getCacheMissCount())
+        .setProcessCpuMicros(
+            totals.getProcessCpuMicros()
+                + after.getProcessCpuMicros()
+                - before.getProcessCpuMicros())
+        .setEventLoopCpuMicros(
+            totals.getEventLoopCpuMicros()
+                + after.getEventLoopCpuMicros()
+                - before.getEventLoopCpuMicros());
+  }
+
+  public void recordClose(Connection closed) {
+    instances.values().forEach(instance -> instance.recordClose(closed));
+  }
+
+  public LoadReport getTotals() {
+    return totals.build();
+  }
+
+  /** Continues from the assigner's totals, which include instances that this process never saw. */
+  public void adoptTotals(LoadReport assignerTotals) {
+    totals = assignerTotals.toBuilder();
+  }
+
+  public @Nullable Instance findInstance(long instanceId) {
+    return instances.get(instanceId);
+  }
+
+  public Collection<Instance> getInstances() {
+    return Collections.unmodifiableCollection(instances.values());
+  }
+
+  public List<Instance> listInstances(InstanceState... states) {
+    List<InstanceState> included = List.of(states);
+    return instances.values().stream()
+        .filter(instance -> included.contains(instance.getState()))
+        .toList();
+  }
+
+  /**
+   * Returns whether the last grant is unexpired. A closed connection usually means an exit, and
+   * halves the wait, so that successors are ready when the lease expires.
+   */
+  public boolean isLive(Instance instance) {
+    long timeoutNanos = leaseDuration.toNanos() / (instance.getConnection() == null ? 2 : 1);
+    return clock.getNanos() - instance.getLastRenewalNanos() < timeoutNanos;
+  }
+
+  public int countLiveInstances() {
+    return (int) instances.values().stream().filter(this::isLive).count();
+  }
+
+  public void changeState(Instance instance, InstanceState state) {
+    LOGGER.info(
+        "Instance {} at {}: {} -> {}",
+        Long.toHexString(instance.getId()),
+        instance.getRoute().getAddress(),
+        instance.getState(),
+        state);
+    instance.setState(state, clock.getNanos());
+  }
+
+  /** Bounds memory by removing long-silent instances, here and from {@code leases}. */
+  public void evictSilentInstances(LeaseTable leases) {
+    instances
+        .values()
+        .removeIf(
+            instance ->
+                clock.hasElapsed(
+                        instance.getLastRenewalNanos(),
+                        instance.getConnection() == null
+                            ? DISCONNECTED_RETENTION
+                            : SILENT_RETENTION)
+                    && leases.forgetInstance(instance.getId()));
+  }
+}

@@ -1,0 +1,95 @@
+package io.spatefs.coordinator.fleet;
+
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.Renewal;
+import io.spatefs.protocol.wire.RoutedInstance;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator knows of one namenode. Times are those of the {@code RunningClock}. */
+public final class Instance {
+  private final RoutedInstance route;
+  private @Nullable Connection connection;
+  private Renewal reportingRenewal = Renewal.getDefaultInstance();
+  private InstanceLoad load = InstanceLoad.NONE;
+  private long lastRenewalNanos;
+  private InstanceState state = InstanceState.SILENT;
+  private long stateChangeNanos;
+
+  Instance(Holder holder) {
+    route =
+        RoutedInstance.newBuilder()
+            .setInstanceId(holder.getInstanceId())
+            .setAddress(holder.getAddress())
+            .build();
+  }
+
+  public long getId() {
+    return route.getInstanceId();
+  }
+
+  public RoutedInstance getRoute() {
+    return route;
+  }
+
+  /** Returns null after the connection of the last renewal has closed. */
+  public @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  /** Returns the last renewal that had a load report. */
+  public Renewal getReportingRenewal() {
+    return reportingRenewal;
+  }
+
+  public LoadReport getReport() {
+    return reportingRenewal.getReport();
+  }
+
+  public InstanceLoad getLoad() {
+    return load;
+  }
+
+  public Duration getUptime() {
+    return Duration.ofNanos(reportingRenewal.getUptimeMicros() * 1_000);
+  }
+
+  public long getLastRenewalNanos() {
+    return lastRenewalNanos;
+  }
+
+  /** Only the assigner maintains the state. */
+  public InstanceState getState() {
+    return state;
+  }
+
+  public long getStateChangeNanos() {
+    return stateChangeNanos;
+  }
+
+  void setState(InstanceState newState, long nowNanos) {
+    state = newState;
+    stateChangeNanos = nowNanos;
+  }
+
+  void recordRenewal(Connection source, long nowNanos) {
+    connection = source;
+    lastRenewalNanos = nowNanos;
+  }
+
+  void recordReport(Renewal renewal) {
+    if (reportingRenewal.hasReport()) {
+      load = InstanceLoad.computeBetween(reportingRenewal, renewal);
+    }
+    reportingRenewal = renewal;
+  }
+
+  void recordClose(Connection closed) {
+    if (closed.equals(connection)) {
+      connection = null;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.spatefs.coordinator.lease;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.DropPosition;
+import io.spatefs.protocol.wire.ExpelReply;
+import io.spatefs.protocol.wire.ExpelRequest;
+import io.spatefs.protocol.wire.Grant;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.HolderList;
+import io.spatefs.protocol.wire.Renewal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's grants. It never refuses a renewal: it attaches the drops that other instances
+ * have requested to every grant until they are acknowledged. It may forget a generation whenever
+ * its grants have expired, because the holder notices the new registration id.
+ */
+public final class LeaseTable {
+  /** Above this rate, instances renew less often, which leaves the lease duration unchanged. */
+  private static final int TARGET_RENEWALS_PER_SECOND = 10_000;
+
+  private static final int MAX_RENEWALS_PER_LEASE = 5;
+  private static final int MIN_RENEWALS_PER_LEASE = 3;
+
+  private static final class Registration {
+    final Holder holder;
+    final long id;
+
+    /** Maps a partition to the sequence of its last unacknowledged drop. */
+    final Map<Integer, Long> drops = new TreeMap<>();
+
+    long lastSequence;
+    long acknowledgedSequence;
+    long expiryNanos;
+
+    Registration(Holder holder, long id) {
+      this.holder = holder;
+      this.id = id;
+    }
+  }
+
+  private final EventLoop loop;
+  private final long durationNanos;
+  private final Map<Long, Registration> registrations = new LinkedHashMap<>();
+  private long registrationId;
+  private @Nullable HolderList holderList;
+
+  /** An earlier process's grants are unknown, so the first call must wait for {@code duration}. */
+  public LeaseTable(EventLoop loop, Duration duration) {
+    this.loop = loop;
+    durationNanos = duration.toNanos();
+    registrationId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+  }
+
+  /** Returns null if a later generation of the same instance has renewed. */
+  public Grant.@Nullable Builder renew(Renewal renewal) {
+    Holder holder = renewal.getHolder();
+    Registration registration = registrations.get(holder.getInstanceId());
+    if (registration == null || registration.holder.getGeneration() < holder.getGeneration()) {
+      registration = new Registration(holder, registrationId);
+      registrations.put(holder.getInstanceId(), registration);
+      holderList = null;
+    } else if (registration.holder.getGeneration() > holder.getGeneration()) {
+      return null;
+    }
+    DropPosition acknowledged = renewal.getAcknowledged();
+    if (acknowledged.getRegistrationId() == registration.id
+        && acknowledged.getSequence() > registration.acknowledgedSequence) {
+      registration.acknowledgedSequence = acknowledged.getSequence();
+      registration.drops.values().removeIf(sequence -> sequence <= acknowledged.getSequence());
+    }
+    registration.expiryNanos = loop.getMonotonicNanos() + durationNanos;
+    return Grant.newBuilder()
+        .setDurationMicros((int) (durationNanos / 1_000))
+        .setRenewalIntervalMicros((int) (getRenewalIntervalNanos() / 1_000))
+        .setPosition(createPosition(registration.id, registration.lastSequence))
+        .addAllDropPartitions(registration.drops.keySet());
+  }
+
+  private long getRenewalIntervalNanos() {
+    return Math.clamp(
+        registrations.size() * 1_000_000_000L / TARGET_RENEWALS_PER_SECOND,
+        durationNanos / MAX_RENEWALS_PER_LEASE,
+        durationNanos / MIN_RENEWALS_PER_LEASE);
+  }
+
+  public ExpelReply expel(ExpelRequest request) {
+    Holder target = request.getTarget();
+    Registration registration = registrations.get(target.getInstanceId());
+    if (registration == null || registration.holder.getGeneration() < target.getGeneration()) {
+      return ExpelReply.newBuilder().setPosition(createPosition(registrationId, 0)).build();
+    }
+    if (registration.holder.getGeneration() > target.getGeneration()) {
+      return ExpelReply.newBuilder().setCompleted(true).build();
+    }
+    DropPosition position = request.getPosition();
+    if (position.getRegistrationId() != registration.id || position.getSequence() == 0) {
+      position = createPosition(registration.id, ++registration.lastSequence);
+      for (int partition : request.getPartitionsList()) {
+        registration.drops.put(partition, position.getSequence());
+      }
+    }
+    long remainingNanos = Math.max(0, registration.expiryNanos - loop.getMonotonicNanos());
+    return ExpelReply.newBuilder()
+        .setPosition(position)
+        .setRemainingMicros((int) Math.ceilDiv(remainingNanos, 1_000))
+        .setCompleted(registration.acknowledgedSequence >= position.getSequence())
+        .build();
+  }
+
+  public HolderList listHolders() {
+    if (holderList == null) {
+      HolderList.Builder list = HolderList.newBuilder().setRegistrationId(registrationId);
+      registrations.values().forEach(registration -> list.addHolders(registration.holder));
+      holderList = list.build();
+    }
+    return holderList;
+  }
+
+  /** Returns false, and keeps the registration, if its last grant has not expired. */
+  public boolean forgetInstance(long instanceId) {
+    Registration registration = registrations.get(instanceId);
+    if (registration == null) {
+      return true;
+    }
+    if (loop.getMonotonicNanos() - registration.expiryNanos < 0) {
+      return false;
+    }
+    registrations.remove(instanceId);
+    registrationId++;
+    holderList = null;
+    return true;
+  }
+
+  private static DropPosition createPosition(long id, long sequence) {
+    return DropPosition.newBuilder().setRegistrationId(id).setSequence(sequence).build();
+  }
+}

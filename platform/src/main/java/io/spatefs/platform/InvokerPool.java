@@ -1,0 +1,180 @@
+package io.spatefs.platform;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.InvokerMessage;
+import io.spatefs.protocol.wire.InvokerState;
+import io.spatefs.protocol.wire.SignalRequest;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link FunctionPlatform} that consists of the invokers in {@code invoker.addresses}. */
+public final class InvokerPool implements FunctionPlatform {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** An invoker that has been silent for this many checks gets no request and a new connection. */
+  private static final int MAX_SILENT_CHECK_COUNT = 10;
+
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(1_500);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<InvokerLink> invokers;
+
+  public InvokerPool(EventLoop loop, Network network, Settings settings) {
+    this.loop = loop;
+    this.network = network;
+    invokers =
+        settings.getAddresses(Setting.INVOKER_ADDRESSES).stream().map(InvokerLink::new).toList();
+  }
+
+  /** Connects to the invokers. Must be called on the event loop. */
+  public void start() {
+    invokers.forEach(InvokerLink::checkConnection);
+    loop.scheduleRepeating(CHECK_INTERVAL, () -> invokers.forEach(InvokerLink::checkConnection));
+  }
+
+  @Override
+  public int getCapacity() {
+    return invokers.stream().mapToInt(invoker -> invoker.state.getCapacity()).sum();
+  }
+
+  @Override
+  public int getCoreCount() {
+    return invokers.stream().mapToInt(invoker -> invoker.state.getCoreCount()).sum();
+  }
+
+  @Override
+  public boolean startInstance(long instanceId) {
+    Optional<InvokerLink> leastLoaded =
+        invokers.stream()
+            .filter(
+                invoker ->
+                    invoker.available && invoker.countInstances() < invoker.state.getCapacity())
+            .min(
+                Comparator.comparingDouble(
+                    invoker -> (invoker.countInstances() + 1.0) / invoker.state.getCoreCount()));
+    leastLoaded.ifPresent(invoker -> invoker.startInstance(instanceId));
+    return leastLoaded.isPresent();
+  }
+
+  /** A namenode has no state to save, and only SIGKILL ends a frozen one. */
+  @Override
+  public void stopInstance(long instanceId) {
+    signalInstance(instanceId, InstanceSignal.KILL, _ -> {});
+  }
+
+  @Override
+  public void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
+    SignalRequest.Builder request =
+        SignalRequest.newBuilder().setInstanceId(instanceId).setSignal(signal);
+    invokers.stream()
+        .filter(invoker -> invoker.listedIds.contains(instanceId))
+        .findAny()
+        .ifPresentOrElse(
+            invoker -> invoker.call(InvokerMessage.newBuilder().setSignal(request), callback),
+            () -> loop.execute(() -> callback.accept(false)));
+  }
+
+  @Override
+  public List<InstanceProcess> listInstances() {
+    return invokers.stream().flatMap(invoker -> invoker.state.getInstancesList().stream()).toList();
+  }
+
+  private final class InvokerLink implements Network.Handler {
+    private final String address;
+    private final Map<Long, Consumer<Boolean>> calls = new HashMap<>();
+    private final Set<Long> listedIds = new HashSet<>();
+
+    /** Requested instances that {@code state} does not list yet. */
+    private final Set<Long> requestedIds = new HashSet<>();
+
+    private @Nullable Connection connection;
+    private InvokerState state = InvokerState.getDefaultInstance();
+    private boolean available;
+    private int silentCheckCount;
+    private long lastCallId;
+
+    InvokerLink(String address) {
+      this.address = address;
+    }
+
+    int countInstances() {
+      return listedIds.size() + requestedIds.size();
+    }
+
+    void checkConnection() {
+      if (connection == null) {
+        silentCheckCount = 0;
+        connection = network.connect(address, this);
+        connection.send(
+            Envelope.newBuilder()
+                .setInvoker(InvokerMessage.newBuilder().setSubscribe(true))
+                .build());
+      } else if (++silentCheckCount > MAX_SILENT_CHECK_COUNT) {
+        connection.close();
+      }
+    }
+
+    void startInstance(long instanceId) {
+      requestedIds.add(instanceId);
+      call(
+          InvokerMessage.newBuilder().setStartInstanceId(instanceId),
+          accepted -> {
+            requestedIds.remove(instanceId);
+            // The next attempt goes to another invoker, unless this one reports its state again.
+            available &= accepted;
+          });
+    }
+
+    void call(InvokerMessage.Builder request, Consumer<Boolean> callback) {
+      long callId = ++lastCallId;
+      calls.put(callId, callback);
+      loop.schedule(
+          connection == null ? Duration.ZERO : CALL_TIMEOUT, () -> completeCall(callId, false));
+      if (connection != null) {
+        connection.send(Envelope.newBuilder().setCallId(callId).setInvoker(request).build());
+      }
+    }
+
+    private void completeCall(long callId, boolean succeeded) {
+      Consumer<Boolean> callback = calls.remove(callId);
+      if (callback != null) {
+        callback.accept(succeeded);
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Envelope envelope) {
+      if (envelope.getInvoker().hasState()) {
+        silentCheckCount = 0;
+        available = true;
+        state = envelope.getInvoker().getState();
+        listedIds.clear();
+        state.getInstancesList().forEach(instance -> listedIds.add(instance.getInstanceId()));
+      } else {
+        completeCall(envelope.getReplyTo(), envelope.getInvoker().getSucceeded());
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      connection = null;
+      available = false;
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.spatefs.platform.invoker;
+
+import io.spatefs.platform.local.ProcessRecord;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The processes that one invoker has started. Each is recorded in the invoker's directory, so that
+ * they outlive it and its successor adopts them. Methods block, and are called on one thread.
+ */
+final class InstanceProcesses {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InstanceProcesses.class);
+  private static final Pattern FILE_NAME =
+      Pattern.compile("namenode-(\\p{XDigit}{1,16})-(\\d{1,5})(\\.\\w+)");
+  private static final String LOG_SUFFIX = ".log";
+  private static final int MAX_EXITED_LOG_COUNT = 200;
+
+  /** {@code child} is null for an adopted process. */
+  private record Entry(long instanceId, int port, long pid, @Nullable Process child) {}
+
+  private final Path directory;
+  private final PortRange ports;
+  private final InstanceCommand command;
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Queue<Path> exitedLogs = new ArrayDeque<>();
+
+  InstanceProcesses(Path directory, PortRange ports, InstanceCommand command) {
+    this.directory = directory;
+    this.ports = ports;
+    this.command = command;
+  }
+
+  void adoptRecordedProcesses() throws IOException {
+    List<Path> files;
+    try (Stream<Path> listing = Files.list(directory)) {
+      files = listing.toList();
+    }
+    for (Path file : files) {
+      Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+      if (name.matches()) {
+        long instanceId = Long.parseUnsignedLong(name.group(1), 16);
+        int port = Integer.parseInt(name.group(2));
+        Optional<ProcessHandle> process =
+            ProcessRecord.findProcess(resolveFile(instanceId, port, ProcessRecord.SUFFIX));
+        if (process.isPresent()) {
+          entries.put(instanceId, new Entry(instanceId, port, process.get().pid(), null));
+        } else if (name.group(3).equals(LOG_SUFFIX)) {
+          exitedLogs.add(file);
+        } else if (name.group(3).equals(ProcessRecord.SUFFIX)) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+    LOGGER.info("Adopted {} running instances", entries.size());
+  }
+
+  List<InstanceProcess> listProcesses() {
+    return entries.values().stream()
+        .map(
+            entry ->
+                InstanceProcess.newBuilder()
+                    .setInstanceId(entry.instanceId)
+                    .setAddress(ports.formatAddress(entry.port))
+                    .setPid(entry.pid)
+                    .build())
+        .toList();
+  }
+
+  void startProcess(long instanceId) throws IOException {
+    int port =
+        ports.findFreePort(
+            candidate -> entries.values().stream().anyMatch(entry -> entry.port == candidate));
+    ProcessBuilder builder =
+        new ProcessBuilder(command.buildArguments(instanceId, ports.formatAddress(port)))
+            .redirectErrorStream(true)
+            .redirectOutput(resolveFile(instanceId, port, LOG_SUFFIX).toFile());
+    // glibc otherwise gives each thread an arena, which keeps the JIT compiler's freed memory.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    Process child = builder.start();
+    try {
+      child.getOutputStream().close();
+      ProcessRecord.write(resolveFile(instanceId, port, ProcessRecord.SUFFIX), child.toHandle());
+    } catch (IOException e) {
+      child.destroyForcibly();
+      throw e;
+    }
+    entries.put(instanceId, new Entry(instanceId, port, child.pid(), child));
+    LOGGER.info(
+        "Started instance {} with pid {} on port {}",
+        Long.toHexString(instanceId),
+        child.pid(),
+        port);
+  }
+
+  /** Returns false if {@code instanceId} is not a running process of this invoker. */
+  boolean signalProcess(long instanceId, InstanceSignal signal) throws IOException {
+    Entry entry = entries.get(instanceId);
+    Optional<ProcessHandle> process = entry == null ? Optional.empty() : findProcess(entry);
+    if (process.isEmpty()) {
+      return false;
+    }
+    return switch (signal) {
+      case KILL -> process.get().destroyForcibly();
+      // Java cannot send these, and the shell's kill exists where the program may not.
+      case STOP, CONT ->
+          new ProcessBuilder(
+                      "/bin/sh", "-c", "kill -s " + signal.name() + " " + process.get().pid())
+                  .redirectError(ProcessBuilder.Redirect.DISCARD)
+                  .start()
+                  .onExit()
+                  .join()
+                  .exitValue()
+              == 0;
+      default -> false;
+    };
+  }
+
+  void removeExitedProcesses() throws IOException {
+    for (Entry entry : List.copyOf(entries.values())) {
+      if (findProcess(entry).isEmpty()) {
+        entries.remove(entry.instanceId);
+        Path log = resolveFile(entry.instanceId, entry.port, LOG_SUFFIX);
+        LOGGER.info(
+            "Instance {} exited with status {}; its log is {}",
+            Long.toHexString(entry.instanceId),
+            entry.child == null ? "unknown" : entry.child.exitValue(),
+            log);
+        exitedLogs.add(log);
+        Files.deleteIfExists(resolveFile(entry.instanceId, entry.port, ProcessRecord.SUFFIX));
+      }
+    }
+    while (exitedLogs.size() > MAX_EXITED_LOG_COUNT) {
+      Files.deleteIfExists(exitedLogs.remove());
+    }
+  }
+
+  private Optional<ProcessHandle> findProcess(Entry entry) throws IOException {
+    if (entry.child == null) {
+      return ProcessRecord.findProcess(
+          resolveFile(entry.instanceId, entry.port, ProcessRecord.SUFFIX));
+    }
+    return Optional.of(entry.child).filter(Process::isAlive).map(Process::toHandle);
+  }
+
+  private Path resolveFile(long instanceId, int port, String suffix) {
+    return directory.resolve("namenode-" + Long.toHexString(instanceId) + "-" + port + suffix);
+  }
+}

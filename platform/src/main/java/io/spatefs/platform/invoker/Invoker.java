@@ -1,0 +1,237 @@
+package io.spatefs.platform.invoker;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InvokerMessage;
+import io.spatefs.protocol.wire.InvokerState;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The function platform's agent on one machine. It starts and signals namenodes, and runs nothing
+ * else. Closing it leaves its instances running.
+ */
+public final class Invoker implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Invoker.class);
+  private static final Duration EXIT_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
+
+  /** The resident memory of a lightly loaded instance, for the default capacity. */
+  private static final long INSTANCE_BYTES = 200L << 20;
+
+  /** A start takes about one CPU second, so faster starts would starve the running instances. */
+  private static final double STARTS_PER_CORE_SECOND = 0.6;
+
+  private static final int MIN_STARTS_PER_SECOND = 4;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final String address;
+  private final InstanceProcesses processes;
+  private final int capacity;
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final ExecutorService processExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("spate-processes").daemon().factory());
+  private final Set<Connection> subscribers = new LinkedHashSet<>();
+
+  /** The first one is being started, or waits for the start interval. */
+  private final LinkedHashSet<Long> queuedIds = new LinkedHashSet<>();
+
+  private List<InstanceProcess> running;
+  private InvokerState publishedState = InvokerState.getDefaultInstance();
+  private boolean starting;
+
+  /** Adopts the instances that {@code directory} records. Blocks. */
+  public Invoker(
+      EventLoop loop,
+      Network network,
+      Settings settings,
+      String address,
+      Path directory,
+      InstanceCommand command)
+      throws IOException {
+    this.loop = loop;
+    this.network = network;
+    this.address = address;
+    PortRange ports = new PortRange(settings, address);
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    capacity =
+        settings.isSet(Setting.INVOKER_CAPACITY)
+            ? settings.getInt(Setting.INVOKER_CAPACITY, 1, ports.getSize())
+            : Math.clamp(memoryBytes / INSTANCE_BYTES, 1, ports.getSize());
+    processes = new InstanceProcesses(directory, ports, command);
+    processes.adoptRecordedProcesses();
+    running = processes.listProcesses();
+  }
+
+  /** Must be called on the event loop. */
+  public void start() {
+    network.listen(address, new RequestHandler());
+    publishChanges();
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, () -> subscribers.forEach(this::sendState));
+    checkExits();
+  }
+
+  private void checkExits() {
+    runProcessTask(
+        () -> {
+          processes.removeExitedProcesses();
+          return true;
+        },
+        _ -> loop.schedule(EXIT_CHECK_INTERVAL, this::checkExits));
+  }
+
+  private boolean enqueueStart(long instanceId) {
+    if (queuedIds.contains(instanceId)
+        || running.stream().anyMatch(process -> process.getInstanceId() == instanceId)) {
+      return true;
+    }
+    if (running.size() + queuedIds.size() >= capacity) {
+      return false;
+    }
+    queuedIds.add(instanceId);
+    if (!starting) {
+      startNextInstance();
+    }
+    return true;
+  }
+
+  private void startNextInstance() {
+    starting = !queuedIds.isEmpty();
+    if (starting) {
+      long instanceId = queuedIds.getFirst();
+      long intervalNanos =
+          (long) (1e9 / Math.max(MIN_STARTS_PER_SECOND, STARTS_PER_CORE_SECOND * coreCount));
+      long nextStartNanos = loop.getMonotonicNanos() + intervalNanos;
+      runProcessTask(
+          () -> {
+            processes.startProcess(instanceId);
+            return true;
+          },
+          _ -> {
+            queuedIds.remove(instanceId);
+            loop.schedule(
+                Duration.ofNanos(Math.max(0, nextStartNanos - loop.getMonotonicNanos())),
+                this::startNextInstance);
+          });
+    }
+  }
+
+  /** Runs {@code task} off the event loop. {@code callback} receives false if it failed. */
+  private void runProcessTask(Callable<Boolean> task, Consumer<Boolean> callback) {
+    try {
+      processExecutor.execute(
+          () -> {
+            boolean succeeded = callAndLog(task);
+            List<InstanceProcess> listed = processes.listProcesses();
+            loop.execute(
+                () -> {
+                  running = listed;
+                  callback.accept(succeeded);
+                  publishChanges();
+                });
+          });
+    } catch (RejectedExecutionException e) {
+      LOGGER.debug("The invoker is closed", e);
+    }
+  }
+
+  private static boolean callAndLog(Callable<Boolean> task) {
+    try {
+      return task.call();
+    } catch (Exception e) {
+      LOGGER.error("A process operation failed", e);
+      return false;
+    }
+  }
+
+  private void publishChanges() {
+    InvokerState.Builder builder =
+        InvokerState.newBuilder()
+            .setCapacity(capacity)
+            .setCoreCount(coreCount)
+            .addAllInstances(running);
+    queuedIds.forEach(
+        instanceId -> builder.addInstances(InstanceProcess.newBuilder().setInstanceId(instanceId)));
+    InvokerState state = builder.build();
+    if (!state.equals(publishedState)) {
+      publishedState = state;
+      subscribers.forEach(this::sendState);
+    }
+  }
+
+  private void sendState(Connection subscriber) {
+    subscriber.send(
+        Envelope.newBuilder()
+            .setInvoker(InvokerMessage.newBuilder().setState(publishedState))
+            .build());
+  }
+
+  /** Waits until a process that is being started has been recorded. */
+  @Override
+  public void close() {
+    processExecutor.close();
+  }
+
+  private final class RequestHandler implements Network.Handler {
+    @Override
+    public void onMessage(Connection connection, Envelope envelope) {
+      InvokerMessage message = envelope.getInvoker();
+      Consumer<Boolean> respond =
+          succeeded ->
+              connection.reply(
+                  envelope.getCallId(),
+                  Envelope.newBuilder()
+                      .setInvoker(InvokerMessage.newBuilder().setSucceeded(succeeded)));
+      switch (connection.getPrincipal().server()
+          ? message.getBodyCase()
+          : InvokerMessage.BodyCase.BODY_NOT_SET) {
+        case SUBSCRIBE -> {
+          subscribers.add(connection);
+          sendState(connection);
+        }
+        case START_INSTANCE_ID -> {
+          boolean accepted = enqueueStart(message.getStartInstanceId());
+          // One state covers a batch of requests, and precedes their replies.
+          loop.execute(
+              () -> {
+                publishChanges();
+                respond.accept(accepted);
+              });
+        }
+        case SIGNAL ->
+            runProcessTask(
+                () ->
+                    processes.signalProcess(
+                        message.getSignal().getInstanceId(), message.getSignal().getSignal()),
+                respond);
+        default -> connection.close();
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      subscribers.remove(connection);
+    }
+  }
+}
