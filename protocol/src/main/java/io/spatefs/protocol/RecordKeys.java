@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * <pre>
  * NAMESPACE  'c' directory id             last child change: 8 bytes, microseconds
  *            'e' directory id, name       Attributes
+ *            'g' index                    Garbage
  *            'p' 'd' rename id            PendingRecord.decision
  *            'p' 'i' rename id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation
@@ -38,6 +39,7 @@ public final class RecordKeys {
 
   public static final byte CHILD_CHANGE_TAG = 'c';
   public static final byte ENTRY_TAG = 'e';
+  public static final byte GARBAGE_TAG = 'g';
   public static final byte PENDING_TAG = 'p';
   public static final ByteString PENDING_START = ByteString.copyFrom(new byte[] {PENDING_TAG});
   public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
@@ -70,6 +72,10 @@ public final class RecordKeys {
 
   public static ByteString encodeChildChangeKey(long directoryId) {
     return wrap(ByteBuffer.allocate(NAME_OFFSET).put(CHILD_CHANGE_TAG).putLong(directoryId));
+  }
+
+  public static ByteString encodeGarbageKey(long index) {
+    return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
   }
 
   public static ByteString encodePendingKey(PendingRecord record) {

@@ -80,7 +80,10 @@ public final class Call {
     this.origin = origin;
     this.callback = callback;
     path = SpatePath.decode(request.getPath());
-    mutation = request.getType() != OperationType.STAT && !readsChildren();
+    mutation =
+        request.getType() != OperationType.STAT
+            && request.getType() != OperationType.OPEN_FOR_READ
+            && !readsChildren();
     inDoubt = origin != Origin.NEW;
     startNanos = core.loop.getMonotonicNanos();
     resendNanos = startNanos;
@@ -127,6 +130,9 @@ public final class Call {
       request
           .setPartition(Partitioning.hashDirectory(getDirectory(), partitionCount))
           .setAttempt(1);
+    }
+    if (request.hasContent() && request.getContent().hasLocator()) {
+      request.setPartition(request.getContent().getLocator().getPartition());
     }
     prepared = true;
     return true;

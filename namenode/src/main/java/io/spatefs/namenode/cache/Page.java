@@ -1,7 +1,9 @@
 package io.spatefs.namenode.cache;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** All existing entries of a range of names that ends before {@code end}. */
 public record Page(long directoryId, List<Name> names, List<CachedEntry> entries, Name end) {
@@ -12,9 +14,14 @@ public record Page(long directoryId, List<Name> names, List<CachedEntry> entries
   }
 
   public ListingPage encode() {
+    return encode(UnaryOperator.identity());
+  }
+
+  public ListingPage encode(UnaryOperator<ByteString> attributeFilter) {
     var page = ListingPage.newBuilder().setDirectoryId(directoryId).setHasMore(hasMore());
     for (int index = 0; index < names.size(); index++) {
-      page.addNames(names.get(index).encode()).addAttributes(entries.get(index).getEncoded());
+      page.addNames(names.get(index).encode())
+          .addAttributes(attributeFilter.apply(entries.get(index).getEncoded()));
     }
     return page.build();
   }

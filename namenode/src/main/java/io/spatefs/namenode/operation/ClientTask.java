@@ -47,6 +47,10 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
       case RENAME -> new Rename(call);
       case DELETE -> new Delete(call);
       case SET_ATTRIBUTES -> new SetAttributes(call);
+      case OPEN_FOR_READ -> new OpenForRead(call);
+      case OPEN_FOR_WRITE -> new OpenForWrite(call);
+      case COMMIT_CONTENT -> new CommitContent(call);
+      case COLLECT_GARBAGE -> new CollectGarbage(call);
       default ->
           throw new OperationException(
               Status.INVALID_ARGUMENT, "unknown operation type " + call.request().getTypeValue());
@@ -76,8 +80,9 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
 
   /** Resolves the searchable directory that holds the entry at {@link #path}. */
   final Attributes resolveParent() {
-    return requirePartition(
-        driver.reader.resolveParent(this, principal, path), path.getDepth() - 1);
+    Attributes parent = driver.reader.resolveParent(this, principal, path);
+    requireId(request.getExpectedParentId(), parent);
+    return requirePartition(parent, path.getDepth() - 1);
   }
 
   /** Resolves the directory at {@link #path}. */
@@ -87,7 +92,11 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
   }
 
   final void requireExpectedId(Attributes attributes) {
-    if (request.getExpectedId() != 0 && request.getExpectedId() != attributes.getId()) {
+    requireId(request.getExpectedId(), attributes);
+  }
+
+  static void requireId(long expectedId, Attributes attributes) {
+    if (expectedId != 0 && expectedId != attributes.getId()) {
       throw new OperationException(Status.ID_MISMATCH);
     }
   }

@@ -19,6 +19,12 @@ final class Create extends MutationTask {
     this.type = type;
     this.mode = request.hasMode() ? request.getMode() : defaultMode;
     requireArgument(request.getSize() >= 0, "size must not be negative");
+    if (request.hasContent()) {
+      requireArgument(
+          type == EntryType.FILE && request.getSize() == 0,
+          "only an empty file can be created with a writer");
+      Contents.validateRequest(request.getContent());
+    }
     if (type == EntryType.SYMLINK) {
       ByteString target = request.getDestination();
       requireArgument(
@@ -78,6 +84,11 @@ final class Create extends MutationTask {
               .setSymlinkTargetBytes(request.getDestination())
               .setSize(request.getDestination().size());
       default -> attributes.setSize(request.getSize());
+    }
+    if (request.hasContent()) {
+      Contents.putWriter(
+          getPartition(), attributes, request.getContent().getWriter(), true, nowMicros);
+      contentReply = Contents.createWriterReply(attributes, parent, getEntryName(path));
     }
     return attributes.build();
   }

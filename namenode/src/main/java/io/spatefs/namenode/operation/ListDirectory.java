@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 
@@ -40,7 +41,7 @@ final class ListDirectory extends ClientTask {
     ByteString encoded = start == Name.MIN ? cached.getEncodedListing(limit) : ByteString.EMPTY;
     if (encoded.isEmpty()) {
       Page page = driver.reader.readPage(this, directory, start, limit);
-      encoded = page.encode().toByteString();
+      encoded = page.encode(StoredAttributes::removeContent).toByteString();
       if (start == Name.MIN && !page.hasMore()) {
         cached.setEncodedListing(encoded, page.names().size());
       }

@@ -1,7 +1,9 @@
 package io.spatefs.namenode.operation;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 abstract class MutationTask extends ClientTask {
   /** This task's progress through {@link Outcomes#find}; null until it is registered there. */
   Outcomes.@Nullable Lookup outcomeLookup;
+
+  /** Set by {@link #apply} if the caller is a writer of the file's contents. */
+  @Nullable ContentReply contentReply;
 
   MutationTask(ClientCall call) {
     super(call);
@@ -29,7 +34,10 @@ abstract class MutationTask extends ClientTask {
     }
     ClientReply.Builder reply;
     try {
-      reply = ClientReply.newBuilder().setAttributes(apply());
+      reply = ClientReply.newBuilder().setAttributes(StoredAttributes.removeContent(apply()));
+      if (contentReply != null) {
+        reply.setContent(contentReply);
+      }
     } catch (OperationException e) {
       reply = createError(e.status, e.detail);
     }

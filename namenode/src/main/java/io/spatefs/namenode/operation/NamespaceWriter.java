@@ -98,7 +98,9 @@ final class NamespaceWriter {
 
   /** Schedules the reclamation of what belongs to an entry that this commit unlinks for good. */
   void dispose(OwnedPartition partition, Attributes unlinked) {
-    if (unlinked.getType() == EntryType.DIRECTORY) {
+    if (unlinked.hasContent()) {
+      Contents.disposeBlobs(partition, unlinked, instance.clock.readMicros());
+    } else if (unlinked.getType() == EntryType.DIRECTORY) {
       records.add(
           partition,
           PendingRecord.newBuilder()

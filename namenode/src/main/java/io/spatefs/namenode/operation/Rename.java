@@ -61,6 +61,7 @@ final class Rename extends MutationTask {
     Name sourceName = getEntryName(path);
     Attributes source = driver.reader.getExisting(this, sourceParent, sourceName);
     Attributes targetParent = driver.reader.resolveParent(this, principal, destination);
+    requireId(request.getExpectedDestinationParentId(), targetParent);
     Name targetName = getEntryName(destination);
     if (path.equals(destination)) {
       Replacement.requireCompatible(source.getType(), source, request.getReplace());
@@ -96,6 +97,13 @@ final class Rename extends MutationTask {
       driver.writer.lock(this, sourceParent, sourceName, Lock.Mode.WRITE);
       driver.records.add(
           partition, PendingRecord.newBuilder().setDecision(awaitIntent(target)).build());
+    }
+    if (source.hasContent()) {
+      Contents.appendForwardingRecords(
+          partition,
+          source,
+          Contents.locateEntry(sourceParent, sourceName),
+          Contents.locateEntry(targetParent, targetName));
     }
     driver.writer.remove(this, sourceParent, sourceName);
     driver.writer.recordChildChange(partition, sourceParent, instance.clock.issueMicros());

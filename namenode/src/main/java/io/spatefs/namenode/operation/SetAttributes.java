@@ -34,6 +34,9 @@ final class SetAttributes extends MutationTask {
     requireArgument(
         !request.hasSize() || current.getType() == EntryType.FILE, "a link has no settable size");
     requirePermissions(current);
+    requireArgument(
+        !request.hasSize() || !current.hasContent(),
+        "size cannot be set on a file that has contents; truncate it");
     driver.writer.prepare(this, parent, name);
     return driver.writer.put(this, parent, name, update(current));
   }
@@ -69,8 +72,11 @@ final class SetAttributes extends MutationTask {
     if (request.hasSize()) {
       updated.setSize(request.getSize()).setMtimeMicros(nowMicros);
     }
-    if (request.hasMtimeMicros()) {
-      updated.setMtimeMicros(request.getMtimeMicros());
+    if (request.hasMtimeMicros() || request.getMtimeNow()) {
+      updated.setMtimeMicros(request.getMtimeNow() ? nowMicros : request.getMtimeMicros());
+      if (current.getType() == EntryType.DIRECTORY) {
+        updated.setMtimeSetMicros(nowMicros);
+      }
     }
     return updated.build();
   }

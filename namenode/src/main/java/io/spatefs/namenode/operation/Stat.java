@@ -1,6 +1,7 @@
 package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Status;
 
@@ -20,7 +21,7 @@ final class Stat extends ClientTask {
     CachedEntry entry = driver.reader.lookUp(this, resolveParent(), getEntryName(path));
     // Polling for a missing file is common, so it avoids the cost of an exception.
     return entry.exists()
-        ? ClientReply.newBuilder().setAttributes(entry.getEncoded())
+        ? ClientReply.newBuilder().setAttributes(StoredAttributes.removeContent(entry.getEncoded()))
         : createError(Status.NOT_FOUND, "");
   }
 }

@@ -40,6 +40,10 @@ public enum Setting {
   CLIENT_DEADLINE("client.deadline", "2m", "How long a client retries one operation."),
 
   // Adapters.
+  CONTENT_DIRECTORY("content.directory", null, "Shared directory that holds the bytes of files."),
+  CONTENT_RETENTION("content.retention", "10m", "How long the bytes of a deleted file are kept."),
+  CONTENT_COLLECTION_INTERVAL(
+      "content.collection.interval", "1m", "Length of a collector's pass over all partitions."),
 
   // Observability.
 

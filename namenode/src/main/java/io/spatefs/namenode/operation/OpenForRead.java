@@ -1,0 +1,27 @@
+package io.spatefs.namenode.operation;
+
+import io.spatefs.protocol.StoredAttributes;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+
+/** Returns the attributes of an entry and, if the caller may read it, its extents. */
+final class OpenForRead extends ClientTask {
+  OpenForRead(ClientCall call) {
+    super(call);
+  }
+
+  @Override
+  boolean isReplicaRead() {
+    return true;
+  }
+
+  @Override
+  ClientReply.Builder execute() {
+    Attributes entry = driver.reader.getExisting(this, resolveParent(), getEntryName(path));
+    requireExpectedId(entry);
+    boolean readable = Permissions.hasAccess(principal, entry, Permissions.READ);
+    return ClientReply.newBuilder()
+        .setAttributes(StoredAttributes.removeContent(entry.toByteString()))
+        .setContent(Contents.createReply(entry, readable));
+  }
+}
