@@ -70,6 +70,18 @@ public final class Requests {
     return createBuilder(OperationType.GET_CHILD_CHANGE_TIME, directory);
   }
 
+  public static ClientRequest.Builder openForRead(SpatePath path) {
+    return createBuilder(OperationType.OPEN_FOR_READ, path);
+  }
+
+  public static ClientRequest.Builder openForWrite(SpatePath path, boolean truncate) {
+    ClientRequest.Builder request = createBuilder(OperationType.OPEN_FOR_WRITE, path);
+    if (truncate) {
+      request.getContentBuilder().getEditBuilder().setTruncatedSize(0);
+    }
+    return request;
+  }
+
   private static ClientRequest.Builder createBuilder(OperationType type, SpatePath path) {
     return ClientRequest.newBuilder().setType(type).setPath(path.encode());
   }

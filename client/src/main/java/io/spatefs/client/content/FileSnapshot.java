@@ -1,0 +1,53 @@
+package io.spatefs.client.content;
+
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.Status;
+import java.util.List;
+
+/** An entry at one instant, with the extents that the caller may read. */
+public record FileSnapshot(Attributes attributes, ContentReply reply) {
+  public static FileSnapshot decode(ClientReply reply) {
+    return new FileSnapshot(
+        Messages.parse(Attributes.parser(), reply.getAttributes()), reply.getContent());
+  }
+
+  public long getVersion() {
+    return reply.getContent().getVersion();
+  }
+
+  /** Throws unless this is a file whose bytes the caller can read. */
+  public void requireReadable(String path) throws OperationFailedException {
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      throw new OperationFailedException(Status.IS_DIRECTORY, path + " is a directory");
+    }
+    if (attributes.getType() == EntryType.SYMLINK) {
+      throw new OperationFailedException(
+          Status.INVALID_ARGUMENT, path + " is a symbolic link, which only a mount follows");
+    }
+    if (!reply.getReadable()) {
+      throw new OperationFailedException(
+          Status.PERMISSION_DENIED, "read " + path + ": permission denied");
+    }
+    if (!hasContents()) {
+      throw new OperationFailedException(
+          Status.INVALID_ARGUMENT,
+          path
+              + " has a size but no contents: it was imported, or its size was set as an attribute");
+    }
+  }
+
+  /** Returns false for a file whose bytes are kept outside Spate. */
+  public boolean hasContents() {
+    return reply.hasContent() || attributes.getSize() == 0;
+  }
+
+  List<Extent> getExtents() {
+    return reply.getContent().getExtentsList();
+  }
+}
