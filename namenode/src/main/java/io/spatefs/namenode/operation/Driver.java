@@ -9,7 +9,6 @@ import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -268,13 +267,14 @@ public final class Driver implements Ownership.Listener {
 
   private <R> void respond(Task<R> task, R result) {
     if (instance.options.strictLease()) {
-      Holder generation = instance.getGeneration();
+      long dropCount = ownership.getAbandonCount();
       instance.lease.confirm(
           () ->
               task.responder.accept(
-                  instance.getGeneration() == generation
+                  ownership.getAbandonCount() == dropCount
                       ? result
-                      : task.createError(Status.UNAVAILABLE, "the lease ended")));
+                      : task.createError(
+                          Status.UNAVAILABLE, "the instance may have been expelled")));
     } else {
       task.responder.accept(result);
     }

@@ -44,6 +44,7 @@ public final class Ownership {
   private final long[] attemptedEpochs;
 
   private int ownedCount;
+  private long abandonCount;
 
   /** The layer that runs operations. */
   public interface Listener {
@@ -77,6 +78,11 @@ public final class Ownership {
 
   public int getOwnedCount() {
     return ownedCount;
+  }
+
+  /** Returns a value that changes whenever cached state is dropped without an invalidation. */
+  public long getAbandonCount() {
+    return abandonCount;
   }
 
   /** Returns where to forward a request that is not served here, or null if it should wait. */
@@ -121,6 +127,7 @@ public final class Ownership {
 
   /** Drops all state of {@code partition}, and acquires it again if it is still assigned. */
   public void abandon(int partition) {
+    abandonCount++;
     boolean wasActive = cancelAcquisition(partition) || owned[partition] != null;
     release(partition);
     if (wasActive) {

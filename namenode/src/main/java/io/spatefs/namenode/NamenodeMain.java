@@ -1,0 +1,51 @@
+package io.spatefs.namenode;
+
+import io.spatefs.namenode.lease.CoordinatorLease;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.store.MetadataStore;
+import io.spatefs.store.RemoteStore;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The entry point that the invoker starts. It avoids the command line parser to start sooner. */
+public final class NamenodeMain {
+  private NamenodeMain() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 3) {
+      System.err.println("usage: NamenodeMain CONFIG_FILE INSTANCE_ID HOST:PORT");
+      System.exit(2);
+    }
+    try {
+      start(Settings.load(Path.of(arguments[0])), Long.parseLong(arguments[1]), arguments[2]);
+    } catch (IOException | RuntimeException e) {
+      System.err.println("cannot start the namenode: " + e);
+      System.exit(1);
+    }
+  }
+
+  /** Starts a namenode that listens on {@code address} until the returned runtime is closed. */
+  public static NettyRuntime start(Settings settings, long instanceId, String address)
+      throws IOException {
+    NamenodeOptions options = NamenodeOptions.from(settings);
+    NettyRuntime runtime = NettyRuntime.createServer(settings);
+    AuditLog auditLog =
+        settings.isSet(Setting.AUDIT_DIRECTORY)
+            ? new AuditFile(runtime, settings.getPath(Setting.AUDIT_DIRECTORY), instanceId)
+            : AuditLog.DISABLED;
+    runtime.runAndWait(
+        () -> {
+          MetadataStore store = new RemoteStore(runtime, runtime, settings);
+          Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
+          Instance instance =
+              new Instance(runtime, runtime, store, lease, options, instanceId, address);
+          new Namenode(instance, runtime, auditLog).start();
+        });
+    return runtime;
+  }
+}
