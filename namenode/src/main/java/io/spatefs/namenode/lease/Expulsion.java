@@ -19,9 +19,8 @@ import java.util.TreeSet;
  * later grants. So it is complete when the target acknowledges the drop, or when the earlier grants
  * of a majority have expired.
  */
-final class Expulsion implements QuorumQuery {
+final class Expulsion extends QuorumQuery {
   private final EventLoop loop;
-  private final List<CoordinatorLink> links;
   private final Holder target;
   private final Set<Integer> partitions = new TreeSet<>();
   private final List<Runnable> callbacks = new ArrayList<>();
@@ -30,12 +29,10 @@ final class Expulsion implements QuorumQuery {
   private final DropPosition[] positions;
 
   private final long[] expiryNanos;
-  private int roundCount;
-  private boolean completed;
 
   Expulsion(EventLoop loop, List<CoordinatorLink> links, Holder target) {
+    super(links);
     this.loop = loop;
-    this.links = links;
     this.target = target;
     positions = new DropPosition[links.size()];
     Arrays.fill(positions, DropPosition.getDefaultInstance());
@@ -49,53 +46,33 @@ final class Expulsion implements QuorumQuery {
   }
 
   @Override
-  public void sendRound() {
-    Round round = new Round(++roundCount);
-    for (int index = 0; index < links.size(); index++) {
-      if (links.get(index).isResponsive()) {
-        round.sendRequest(index);
-      }
-    }
+  Round createRound() {
+    return new ExpelRound();
   }
 
-  @Override
-  public boolean isCompleted() {
-    return completed;
+  private void runCallbacks() {
+    complete(() -> callbacks.forEach(Runnable::run));
   }
 
-  private void complete() {
-    if (!completed) {
-      completed = true;
-      callbacks.forEach(Runnable::run);
-    }
-  }
-
-  private final class Round {
-    private final int number;
+  private final class ExpelRound implements Round {
+    private final DropPosition[] sentPositions = positions.clone();
     private final List<Long> stableExpiryNanos = new ArrayList<>();
-    private int replyCount;
 
-    Round(int number) {
-      this.number = number;
+    @Override
+    public CoordinatorMessage.Builder createRequest(int index) {
+      return CoordinatorMessage.newBuilder()
+          .setExpelRequest(
+              ExpelRequest.newBuilder()
+                  .setTarget(target)
+                  .addAllPartitions(partitions)
+                  .setPosition(sentPositions[index]));
     }
 
-    void sendRequest(int index) {
-      ExpelRequest request =
-          ExpelRequest.newBuilder()
-              .setTarget(target)
-              .addAllPartitions(partitions)
-              .setPosition(positions[index])
-              .build();
-      links
-          .get(index)
-          .call(
-              CoordinatorMessage.newBuilder().setExpelRequest(request),
-              reply -> handleReply(index, request, reply.getExpelReply()));
-    }
-
-    private void handleReply(int index, ExpelRequest request, ExpelReply reply) {
-      if (completed || reply.getCompleted()) {
-        complete();
+    @Override
+    public void handleReply(int index, CoordinatorMessage message) {
+      ExpelReply reply = message.getExpelReply();
+      if (reply.getCompleted()) {
+        runCallbacks();
         return;
       }
       long nowNanos = loop.getMonotonicNanos();
@@ -103,17 +80,13 @@ final class Expulsion implements QuorumQuery {
         positions[index] = reply.getPosition();
         expiryNanos[index] = nowNanos + reply.getRemainingMicros() * 1_000L;
       }
-      int majority = links.size() / 2 + 1;
-      if (reply.getPosition().equals(request.getPosition())) {
+      if (reply.getPosition().equals(sentPositions[index])) {
         stableExpiryNanos.add(expiryNanos[index]);
         if (stableExpiryNanos.size() >= majority) {
           stableExpiryNanos.sort(Comparator.comparingLong(expiry -> expiry - nowNanos));
           long delayNanos = Math.max(0, stableExpiryNanos.get(majority - 1) - nowNanos);
-          loop.schedule(Duration.ofNanos(delayNanos), Expulsion.this::complete);
+          loop.schedule(Duration.ofNanos(delayNanos), Expulsion.this::runCallbacks);
         }
-      }
-      if (++replyCount == majority && number == 1) {
-        sendRound();
       }
     }
   }
