@@ -53,7 +53,7 @@ final class Assigner {
     this.fleet = fleet;
     this.publisher = publisher;
     this.platform = platform;
-    autoscaler = new Autoscaler(fleetClock, settings);
+    autoscaler = new Autoscaler(fleetClock::getMicros, settings);
     controller = new FleetController(loop, clock, settings, fleet, platform);
     partitions = new PartitionAssigner(clock, settings, fleet, publisher);
   }

@@ -3,7 +3,6 @@ package io.spatefs.coordinator.autoscaler;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.runtime.FleetClock;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +45,7 @@ public final class Autoscaler {
     }
   }
 
-  private final FleetClock fleetClock;
+  private final LongSupplier clockMicros;
   private final FleetLimits configuredLimits;
   private final int targetRate;
   private final double targetUtilization;
@@ -59,8 +59,8 @@ public final class Autoscaler {
   private String reason = "configured minimum";
   private long actionMicros;
 
-  public Autoscaler(FleetClock fleetClock, Settings settings) {
-    this.fleetClock = fleetClock;
+  public Autoscaler(LongSupplier clockMicros, Settings settings) {
+    this.clockMicros = clockMicros;
     int minInstances = settings.getInt(Setting.MIN_INSTANCES, 1, MAX_FLEET_SIZE);
     int maxInstances = settings.getInt(Setting.MAX_INSTANCES, minInstances, MAX_FLEET_SIZE);
     configuredLimits =
@@ -75,7 +75,7 @@ public final class Autoscaler {
         Math.max(1, settings.getDuration(Setting.SCALE_IN_DELAY).dividedBy(SAMPLE_INTERVAL));
     maxCommitMicros = settings.getDuration(Setting.MAX_COMMIT_LATENCY).toMillis() * 1_000;
     desiredCount = minInstances;
-    actionMicros = fleetClock.getMicros();
+    actionMicros = clockMicros.getAsLong();
   }
 
   public int getDesiredCount() {
@@ -135,7 +135,7 @@ public final class Autoscaler {
     Demand demand = computeDemand(sample, instanceCount, coreCount);
     if (clampToLimits(demand.instanceCount) > desiredCount && isStoreBottleneck(sample)) {
       reason = "no scale-out, because the store is the bottleneck: " + demand.cause;
-      actionMicros = fleetClock.getMicros();
+      actionMicros = clockMicros.getAsLong();
       demand = new Demand(desiredCount, reason);
     }
     recentDemands.addFirst(demand);
@@ -220,7 +220,7 @@ public final class Autoscaler {
   private void resizeFleet(int instanceCount, String cause) {
     if (instanceCount != desiredCount) {
       reason = desiredCount + " -> " + instanceCount + " instances: " + cause;
-      actionMicros = fleetClock.getMicros();
+      actionMicros = clockMicros.getAsLong();
       desiredCount = instanceCount;
       LOGGER.info("Autoscaler: {}", reason);
     }

@@ -1,0 +1,124 @@
+package io.spatefs.coordinator.autoscaler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.FleetLimits;
+import io.spatefs.protocol.wire.FleetStatus;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class AutoscalerTest {
+  private static final int CORE_COUNT = 100;
+
+  private Autoscaler autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
+
+  @Test
+  void burstIsFollowedAheadOfTimeAndCheaply() {
+    int targetRate = 417;
+    autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS.with(Setting.TARGET_RATE, targetRate));
+    SplittableRandom random = new SplittableRandom(1);
+    double actualSum = 0;
+    double idealSum = 0;
+    for (double second = 0; second < 330; second += 0.5) {
+      double rate =
+          second >= 270 ? 3_000 : Math.clamp(3_000 + (second - 30) / 60 * 247_000, 3_000, 250_000);
+      addSamples(1, new FleetSample(rate * random.nextDouble(0.99, 1.01), 0, 0, 0, 0, 0));
+      double idealCount = Math.max(10, rate / targetRate);
+      if (second >= 36) {
+        assertThat((double) autoscaler.getDesiredCount())
+            .as("at %s s", second)
+            .isGreaterThanOrEqualTo(idealCount);
+      }
+      actualSum += autoscaler.getDesiredCount();
+      idealSum += idealCount;
+    }
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
+    assertThat(actualSum / idealSum).isLessThan(1.2);
+  }
+
+  @Test
+  void singleStepIsNotExtrapolated() {
+    addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+  }
+
+  @Test
+  void saturatedEventLoopsGrowTheFleetUpToTheCoreCount() {
+    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 0, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
+    assertThat(getReason()).contains("CPU");
+  }
+
+  @Test
+  void connectionsGrowTheFleet() {
+    addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0));
+
+    assertThat(getReason()).isEqualTo("10 -> 20 instances: 160000 connections");
+  }
+
+  @Test
+  void slowStoreDoesNotGrowTheFleet() {
+    addSamples(20, new FleetSample(900_000, 1e-5, 0.2, 0, 15_000, 400_000));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
+    assertThat(getReason()).contains("the store is the bottleneck");
+  }
+
+  @Test
+  void storeOutageDoesNotShrinkTheFleet() {
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0));
+    addSamples(200, new FleetSample(0, 0, 0, 0, 500, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+  }
+
+  @Test
+  void overrideAppliesAtOnceAndReachesTheNextAssigner() {
+    assertThat(autoscaler.overrideLimits(createLimits(501, 500))).isFalse();
+    assertThat(autoscaler.overrideLimits(createLimits(500, 500))).isTrue();
+    FleetStatus.Builder summary = FleetStatus.newBuilder();
+    autoscaler.addSummary(summary);
+
+    autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
+    autoscaler.adoptSummary(summary.build());
+    addSamples(100, new FleetSample(0, 0, 0, 0, 0, 0));
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(500);
+
+    assertThat(autoscaler.overrideLimits(createLimits(0, 0))).isTrue();
+    addSamples(1, new FleetSample(0, 0, 0, 0, 0, 0));
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
+  }
+
+  @Test
+  void maximumBelowMinimumIsRejected() {
+    assertThatThrownBy(
+            () -> new Autoscaler(() -> 0, Settings.DEFAULTS.with(Setting.MAX_INSTANCES, 4)))
+        .hasMessageContaining("autoscaler.instances.max is '4'; expected an integer from 10");
+  }
+
+  private void addSamples(int sampleCount, FleetSample sample) {
+    for (int index = 0; index < sampleCount; index++) {
+      autoscaler.addSample(sample, autoscaler.getDesiredCount(), CORE_COUNT);
+    }
+  }
+
+  private String getReason() {
+    FleetStatus.Builder summary = FleetStatus.newBuilder();
+    autoscaler.addSummary(summary);
+    return summary.getAutoscalerReason();
+  }
+
+  private static FleetLimits createLimits(int minInstances, int maxInstances) {
+    return FleetLimits.newBuilder()
+        .setMinInstances(minInstances)
+        .setMaxInstances(maxInstances)
+        .build();
+  }
+}
