@@ -1,0 +1,170 @@
+package io.spatefs.platform.invoker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.platform.InvokerPool;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs an invoker and a pool over real sockets, with {@code sleep} as the instance. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(60)
+class InvokerTest {
+  private static final InstanceCommand SLEEP =
+      (instanceId, _) -> List.of("sleep", Long.toString(100 + instanceId));
+
+  private final List<ProcessHandle> started = new ArrayList<>();
+  @TempDir Path directory;
+  private Settings settings;
+  private NettyRuntime invokerRuntime;
+  private Invoker invoker;
+  private NettyRuntime poolRuntime;
+  private InvokerPool pool;
+
+  @BeforeEach
+  void startPool() throws Exception {
+    ClusterSecret.generate().write(directory.resolve("secret"));
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      settings =
+          Settings.DEFAULTS
+              .with(Setting.SECRET_FILE, directory.resolve("secret"))
+              .with(Setting.INVOKER_CAPACITY, 2)
+              .with(Setting.INVOKER_ADDRESSES, "127.0.0.1:" + socket.getLocalPort());
+    }
+    startInvoker();
+    poolRuntime = NettyRuntime.createOperator(settings);
+    pool = new InvokerPool(poolRuntime, poolRuntime, settings);
+    poolRuntime.runAndWait(pool::start);
+    waitUntil(() -> pool.getCapacity() == 2);
+  }
+
+  @AfterEach
+  void stopProcesses() {
+    poolRuntime.close();
+    stopInvoker();
+    started.forEach(ProcessHandle::destroyForcibly);
+  }
+
+  @Test
+  void capacityIsEnforcedAndFreedByAnExit() throws Exception {
+    ProcessHandle first = startInstance(1);
+    startInstance(2);
+    assertThat(poolRuntime.callAndWait(() -> pool.startInstance(3))).isFalse();
+    assertThat(poolRuntime.callAndWait(pool::listInstances))
+        .extracting(InstanceProcess::getAddress)
+        .doesNotHaveDuplicates();
+
+    first.destroyForcibly();
+
+    waitUntil(() -> pool.listInstances().size() == 1);
+    assertThat(startInstance(3).isAlive()).isTrue();
+  }
+
+  @Test
+  void frozenInstanceIsStoppedAndOthersAreUntouched() throws Exception {
+    ProcessHandle frozen = startInstance(1);
+    ProcessHandle other = startInstance(2);
+
+    assertThat(signalInstance(1, InstanceSignal.STOP)).isTrue();
+    assertThat(signalInstance(99, InstanceSignal.KILL)).isFalse();
+    assertThat(signalInstance(2, InstanceSignal.SIGNAL_UNSPECIFIED)).isFalse();
+    poolRuntime.runAndWait(() -> pool.stopInstance(1));
+
+    waitUntil(() -> !frozen.isAlive());
+    assertThat(other.isAlive()).isTrue();
+  }
+
+  @Test
+  void restartedInvokerAdoptsItsInstances() throws Exception {
+    ProcessHandle instance = startInstance(1);
+
+    stopInvoker();
+    startInvoker();
+    startInstance(2);
+
+    assertThat(instance.isAlive()).isTrue();
+    assertThat(signalInstance(1, InstanceSignal.KILL)).isTrue();
+    waitUntil(() -> !instance.isAlive() && pool.listInstances().size() == 1);
+  }
+
+  @Test
+  void busyPortIsNotAssigned() throws IOException {
+    try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      PortRange ports = createPortRange(busy.getLocalPort() + " - " + busy.getLocalPort());
+
+      assertThatThrownBy(() -> ports.findFreePort(_ -> false)).hasMessageContaining("is in use");
+    }
+  }
+
+  @Test
+  void invalidPortRangeIsRejected() {
+    for (String range : List.of("9000", "9100-9000", "0-10", "1-70000")) {
+      assertThatThrownBy(() -> createPortRange(range))
+          .hasMessageContaining("invoker.port.range is '" + range + "'");
+    }
+  }
+
+  private PortRange createPortRange(String range) {
+    return new PortRange(settings.with(Setting.INVOKER_PORT_RANGE, range), getInvokerAddress());
+  }
+
+  private String getInvokerAddress() {
+    return settings.getAddress(Setting.INVOKER_ADDRESSES, 0);
+  }
+
+  private void startInvoker() throws IOException {
+    invokerRuntime = NettyRuntime.createOperator(settings);
+    invoker =
+        new Invoker(
+            invokerRuntime, invokerRuntime, settings, getInvokerAddress(), directory, SLEEP);
+    invokerRuntime.runAndWait(invoker::start);
+  }
+
+  private void stopInvoker() {
+    invokerRuntime.close();
+    invoker.close();
+  }
+
+  private ProcessHandle startInstance(long instanceId) throws InterruptedException {
+    waitUntil(() -> pool.startInstance(instanceId));
+    Supplier<Long> pid =
+        () ->
+            pool.listInstances().stream()
+                .filter(process -> process.getInstanceId() == instanceId)
+                .mapToLong(InstanceProcess::getPid)
+                .sum();
+    waitUntil(() -> pid.get() != 0);
+    started.add(ProcessHandle.of(poolRuntime.callAndWait(pid)).orElseThrow());
+    return started.getLast();
+  }
+
+  private boolean signalInstance(long instanceId, InstanceSignal signal) {
+    CompletableFuture<Boolean> delivered = new CompletableFuture<>();
+    poolRuntime.execute(() -> pool.signalInstance(instanceId, signal, delivered::complete));
+    return delivered.join();
+  }
+
+  private void waitUntil(Supplier<Boolean> condition) throws InterruptedException {
+    while (!poolRuntime.callAndWait(condition)) {
+      Thread.sleep(10);
+    }
+  }
+}
