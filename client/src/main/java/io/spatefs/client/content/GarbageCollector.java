@@ -38,8 +38,11 @@ public final class GarbageCollector {
         .getLocatorBuilder()
         .setPartition(partition);
     long deletedCount = 0;
-    ContentReply page;
-    while ((page = client.execute(request).getContent()).getGarbageCount() > 0) {
+    while (true) {
+      ContentReply page = client.execute(request).getContent();
+      if (page.getGarbageCount() == 0) {
+        return deletedCount;
+      }
       for (Garbage garbage : page.getGarbageList()) {
         for (ByteString key : garbage.getBlobKeysList()) {
           deletedCount += blobStore.deleteBlob(garbage.getFileId(), key) ? 1 : 0;
@@ -47,6 +50,5 @@ public final class GarbageCollector {
       }
       request.getContentBuilder().setCollectedEndIndex(page.getGarbageEndIndex());
     }
-    return deletedCount;
   }
 }

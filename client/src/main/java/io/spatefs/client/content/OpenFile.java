@@ -104,6 +104,11 @@ public final class OpenFile implements Closeable {
     }
   }
 
+  /** Fails with {@code NOT_FOUND} if the file was deleted or replaced. Publishes nothing. */
+  public synchronized void renewWriter() throws IOException {
+    requireWriter().renewExpiry();
+  }
+
   /** Continues from {@code snapshot} of the same file, unless that is an older version. */
   public synchronized void refresh(FileSnapshot snapshot) throws IOException {
     int order = Long.compare(snapshot.getVersion(), base.getVersion());
@@ -306,7 +311,8 @@ public final class OpenFile implements Closeable {
     return pendingEdit;
   }
 
-  private void releaseWriter() {
+  /** Ends writing without publishing. The writes stay readable until {@link #discardWrites}. */
+  public synchronized void releaseWriter() {
     if (writer != null) {
       contents.releaseWriter(writer);
       writer = null;

@@ -2,6 +2,7 @@ package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
@@ -64,6 +65,10 @@ final class WriterRegistration {
     return snapshot;
   }
 
+  void renewExpiry() throws SpateException {
+    updateRegistration(sendCommit(executor, null, reservedKeys).reply());
+  }
+
   void unregister(RequestExecutor releaseExecutor) throws SpateException {
     sendCommit(releaseExecutor, null, List.of());
   }
@@ -91,5 +96,15 @@ final class WriterRegistration {
         .getContentBuilder()
         .setLocator(reply.getLocator())
         .setWriter(reply.getContent().getWriters(0));
+  }
+
+  private static List<ByteString> generateReservedKeys() {
+    return List.of(generateKey(), generateKey());
+  }
+
+  private static ByteString generateKey() {
+    byte[] key = new byte[ExtentMap.KEY_BYTES];
+    RANDOM.nextBytes(key);
+    return ByteString.copyFrom(key);
   }
 }

@@ -23,6 +23,10 @@ final class Delete extends MutationTask {
     Name name = getEntryName(path);
     Attributes entry = driver.reader.getExisting(this, parent, name);
     requireExpectedId(entry);
+    if (request.hasExpectDirectory()) {
+      Replacement.requireCompatible(
+          request.getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE, entry, true);
+    }
     Permissions.requireRemovable(principal, parent, entry);
     if (entry.getType() != EntryType.DIRECTORY
         || (request.getRecursive() && principal.superuser())) {

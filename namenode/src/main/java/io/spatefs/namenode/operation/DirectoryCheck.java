@@ -121,7 +121,7 @@ final class DirectoryCheck {
       } else if (reply.getStatus() != Status.OK) {
         complete(reply.getStatus());
       } else if (reply.getEntryCount() > 0
-          && (remover == null || !Permissions.hasAccess(remover, range.directory, fullAccess))) {
+          && (remover == null || !remover.hasAccess(range.directory, fullAccess))) {
         complete(remover == null ? Status.NOT_EMPTY : Status.PERMISSION_DENIED);
       } else {
         if (reply.getPage().getHasMore()) {

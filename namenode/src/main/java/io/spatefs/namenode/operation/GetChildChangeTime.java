@@ -14,6 +14,7 @@ final class GetChildChangeTime extends ClientTask {
   @Override
   ClientReply.Builder execute() {
     Attributes directory = resolveDirectory();
+    requireExpectedId(directory);
     CachedDirectory cached = driver.reader.open(directory);
     long micros = cached.getChildChangeMicros();
     if (micros == CachedDirectory.UNKNOWN_TIME) {

@@ -19,7 +19,7 @@ final class OpenForRead extends ClientTask {
   ClientReply.Builder execute() {
     Attributes entry = driver.reader.getExisting(this, resolveParent(), getEntryName(path));
     requireExpectedId(entry);
-    boolean readable = Permissions.hasAccess(principal, entry, Permissions.READ);
+    boolean readable = principal.hasAccess(entry, Permissions.READ);
     return ClientReply.newBuilder()
         .setAttributes(StoredAttributes.removeContent(entry.toByteString()))
         .setContent(Contents.createReply(entry, readable));

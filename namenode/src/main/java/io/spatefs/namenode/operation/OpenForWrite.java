@@ -36,7 +36,7 @@ final class OpenForWrite extends MutationTask {
         "the file has a size but no contents, so it can only be truncated to 0");
     driver.writer.prepare(this, parent, name);
     Contents.disposeReplacedBlobs(getPartition(), file, opened, nowMicros);
-    boolean readable = Permissions.hasAccess(principal, file, Permissions.READ);
+    boolean readable = principal.hasAccess(file, Permissions.READ);
     Contents.putWriter(getPartition(), opened, content.getWriter(), readable, nowMicros);
     contentReply = Contents.createWriterReply(opened, parent, name);
     return driver.writer.put(this, parent, name, opened.build());

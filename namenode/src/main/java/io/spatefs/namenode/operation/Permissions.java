@@ -15,19 +15,7 @@ final class Permissions {
   private Permissions() {}
 
   static void requireAccess(Principal principal, Attributes attributes, int access) {
-    require(hasAccess(principal, attributes, access));
-  }
-
-  static boolean hasAccess(Principal principal, Attributes attributes, int access) {
-    int mode = attributes.getMode();
-    if (principal.superuser() || (mode & access * 0111) == access * 0111) {
-      return true;
-    }
-    int shift =
-        principal.user().equals(attributes.getOwner())
-            ? 6
-            : principal.groups().contains(attributes.getGroup()) ? 3 : 0;
-    return (mode >> shift & access) == access;
+    require(principal.hasAccess(attributes, access));
   }
 
   static boolean isOwner(Principal principal, Attributes attributes) {

@@ -46,7 +46,7 @@ final class SetAttributes extends MutationTask {
       return;
     }
     boolean owner = Permissions.isOwner(principal, current);
-    boolean writer = Permissions.hasAccess(principal, current, Permissions.WRITE);
+    boolean writer = principal.hasAccess(current, Permissions.WRITE);
     Permissions.require(
         owner || (writer && !request.hasMode() && !request.hasOwner() && !request.hasGroup()));
     Permissions.require(writer || !request.hasSize());

@@ -1,5 +1,6 @@
 package io.spatefs.protocol.runtime;
 
+import io.spatefs.protocol.wire.Attributes;
 import java.util.List;
 
 /**
@@ -10,4 +11,15 @@ import java.util.List;
  */
 public record Principal(String user, List<String> groups, boolean superuser, boolean server) {
   public static final Principal SERVER = new Principal("root", List.of("root"), true, true);
+
+  /** Returns whether the mode grants {@code access}, a sum of 4 (read), 2 (write) and 1. */
+  public boolean hasAccess(Attributes attributes, int access) {
+    int mode = attributes.getMode();
+    if (superuser || (mode & access * 0111) == access * 0111) {
+      return true;
+    }
+    int shift =
+        user.equals(attributes.getOwner()) ? 6 : groups.contains(attributes.getGroup()) ? 3 : 0;
+    return (mode >> shift & access) == access;
+  }
 }

@@ -1,0 +1,88 @@
+package io.spatefs.fuse;
+
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FuseSession;
+import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code spate mount}. */
+@Command(name = "mount", description = "Mounts the namespace, until it is unmounted or interrupted.")
+public final class MountCommand implements Callable<Integer> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MountCommand.class);
+
+  @Mixin ConfigOptions config = new ConfigOptions();
+
+  @Parameters(paramLabel = "DIR", description = "An existing directory.")
+  Path mountPoint = Path.of("");
+
+  // Saves a round trip per path component, but other clients' changes are seen late. Set it for
+  // input trees that nobody changes. See journal/mount.md.
+  @Option(names = "--cache-timeout", paramLabel = "DURATION", description = "Lets the kernel cache names and attributes, which gives up linearizability. Default: 0s.")
+  Duration cacheTimeout = Duration.ZERO;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isDirectory(mountPoint)) {
+      throw new IOException(mountPoint + " is not a directory; a dead mount there needs 'fusermount3 -u'");
+    }
+    Settings settings = config.loadSettings();
+    try (SpateClient client = SpateClient.connect(settings); FileContents contents = new FileContents(client, settings)) {
+      if (settings.getPath(Setting.CONTENT_DIRECTORY).toRealPath().startsWith(mountPoint.toRealPath())) {
+        throw new IOException("a mount at " + mountPoint + " would hide content.directory");
+      }
+      MountState mount = new MountState(contents, !cacheTimeout.isZero());
+      List<Object> handlers = List.of(new NamespaceCallbacks(mount), new AttributeCallbacks(mount), new FileCallbacks(mount), new DirectoryCallbacks(mount));
+      try (FuseSession session = new FuseSession(mountPoint.toRealPath(), handlers, MountCommand::mapError, cacheTimeout)) {
+        Runtime.getRuntime().addShutdownHook(new Thread(session::close));
+        System.out.println("mounted at " + mountPoint + " as " + client.getPrincipal().user());
+        session.serveRequests();
+      }
+    }
+    return 0;
+  }
+
+  private static Errno mapError(Throwable error) {
+    Errno errno = switch (error) {
+      case ErrnoException e -> e.getErrno();
+      case SpateException e -> mapStatus(e.getStatus());
+      case IllegalArgumentException _ -> Errno.EINVAL;
+      default -> Errno.EIO;
+    };
+    if (errno == Errno.EIO) {
+      LOGGER.warn("a request failed with EIO", error);
+    }
+    return errno;
+  }
+
+  private static Errno mapStatus(Status status) {
+    return switch (status) {
+      case NOT_FOUND -> Errno.ENOENT;
+      case ALREADY_EXISTS -> Errno.EEXIST;
+      case NOT_EMPTY -> Errno.ENOTEMPTY;
+      case NOT_DIRECTORY -> Errno.ENOTDIR;
+      case IS_DIRECTORY -> Errno.EISDIR;
+      case PERMISSION_DENIED -> Errno.EACCES;
+      case INVALID_PATH, INVALID_ARGUMENT -> Errno.EINVAL;
+      case ID_MISMATCH -> Errno.ESTALE;
+      default -> Errno.EIO;
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package io.spatefs.fuse;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.content.FileSnapshot;
+import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.fuse.libfuse.Stat;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The requests that look up, add, remove and move names. */
+final class NamespaceCallbacks {
+  private static final int RENAME_NOREPLACE = 1;
+
+  private final MountState mount;
+
+  NamespaceCallbacks(MountState mount) { this.mount = mount; }
+
+  @Callback(Member.LOOKUP)
+  void lookUpName(Request request, long parentId, String name) throws IOException {
+    replyWithEntry(request, parentId, name, Requests::openForRead);
+  }
+
+  @Callback(Member.FORGET)
+  void forgetInode(Request request, long id, long lookupCount) {
+    mount.inodes.forgetLookups(id, lookupCount);
+    request.replyNone();
+  }
+
+  @Callback(Member.MKNOD)
+  void createNode(Request request, long parentId, String name, int mode, long unusedDevice) throws IOException {
+    if ((mode & Stat.S_IFMT) != Stat.S_IFREG) {
+      throw new ErrnoException(Errno.EPERM);
+    }
+    replyWithEntry(request, parentId, name, path -> Requests.create(path, mode & ~Stat.S_IFMT, false));
+  }
+
+  @Callback(Member.MKDIR)
+  void createDirectory(Request request, long parentId, String name, int mode) throws IOException {
+    replyWithEntry(request, parentId, name, path -> Requests.mkdir(path, mode & ~Stat.S_IFMT));
+  }
+
+  @Callback(Member.SYMLINK)
+  void createSymlink(Request request, String target, long parentId, String name) throws IOException {
+    replyWithEntry(request, parentId, name, path -> Requests.createSymlink(path, target));
+  }
+
+  @Callback(Member.READLINK)
+  void readSymlink(Request request, long id) {
+    byte[] target = mount.inodes.getInode(id).getAttributes().getSymlinkTarget().getBytes(UTF_8);
+    request.replyBuffer(request.allocateBuffer(target.length).put(target));
+  }
+
+  @Callback(Member.LINK)
+  void refuseHardLink(Request request, long unusedId, long unusedParentId, String unusedName) throws IOException {
+    throw new ErrnoException(Errno.EPERM);
+  }
+
+  @Callback(Member.UNLINK)
+  void removeFile(Request request, long parentId, String name) throws IOException {
+    removeEntry(request, mount.createLink(parentId, name), false);
+  }
+
+  @Callback(Member.RMDIR)
+  void removeDirectory(Request request, long parentId, String name) throws IOException {
+    removeEntry(request, mount.createLink(parentId, name), true);
+  }
+
+  @Callback(Member.RENAME)
+  void renameEntry(Request request, long parentId, String name, long newParentId, String newName, int flags) throws IOException {
+    if ((flags & ~RENAME_NOREPLACE) != 0) {
+      throw new ErrnoException(Errno.EINVAL);
+    }
+    InodeTable.Link source = mount.createLink(parentId, name);
+    InodeTable.Link destination = mount.createLink(newParentId, newName);
+    mount.inodes.beginRename(source);
+    try {
+      ClientReply reply = mount.inodes.callWithPaths(List.of(source.parent(), destination.parent()),
+          paths -> mount.client.execute(Requests.rename(paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
+              .setExpectedParentId(parentId).setExpectedDestinationParentId(newParentId)));
+      mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
+    } finally {
+      mount.inodes.endRename(source);
+    }
+    request.replySuccess();
+  }
+
+  /** The kernel has checked the type, but another client may have replaced the entry since. */
+  private void removeEntry(Request request, InodeTable.Link link, boolean directory) throws IOException {
+    FileSnapshot removed = mount.executeOnLink(link, path -> Requests.delete(path, false).setExpectDirectory(directory));
+    mount.inodes.recordRemoval(removed.attributes().getId());
+    request.replySuccess();
+  }
+
+  private void replyWithEntry(Request request, long parentId, String name, Function<SpatePath, ClientRequest.Builder> operation) throws IOException {
+    InodeTable.Link link = mount.createLink(parentId, name);
+    long startVersion = mount.inodes.getVersion();
+    request.replyEntry(mount.registerEntry(link, mount.executeOnLink(link, operation), startVersion));
+  }
+}

@@ -1,0 +1,21 @@
+package io.spatefs.fuse.libfuse;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks a method that implements a member of {@code struct fuse_lowlevel_ops}. It has the member's
+ * parameters, with {@link Request}, {@link FileInfo}, {@link Stat} and {@link String} for pointers.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.METHOD)
+public @interface Callback {
+  Member value();
+
+  /** The leading members of the struct, in order. */
+  enum Member {
+    INIT, DESTROY, LOOKUP, FORGET, GETATTR, SETATTR, READLINK, MKNOD, MKDIR, UNLINK, RMDIR, SYMLINK, RENAME, LINK, OPEN, READ, WRITE, FLUSH, RELEASE, FSYNC, OPENDIR, READDIR, RELEASEDIR, FSYNCDIR, STATFS, SETXATTR, GETXATTR, LISTXATTR, REMOVEXATTR, ACCESS, CREATE
+  }
+}

@@ -1,0 +1,57 @@
+package io.spatefs.fuse.libfuse;
+
+import java.lang.foreign.MemorySegment;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+/** A {@code struct fuse_file_info}. */
+public record FileInfo(MemorySegment struct) {
+  private static final int SIZE = 40;
+  private static final int HANDLE_OFFSET = 16;
+  private static final int O_ACCMODE = 03;
+  private static final int O_WRONLY = 01;
+  private static final int O_EXCL = 0200;
+  private static final int O_TRUNC = 01000;
+  private static final int O_APPEND = 02000;
+
+  static FileInfo wrap(MemorySegment pointer) {
+    return new FileInfo(pointer.address() == 0 ? pointer : pointer.reinterpret(SIZE));
+  }
+
+  /** Returns false if the request was not made through a descriptor. */
+  public boolean isPresent() {
+    return struct.address() != 0;
+  }
+
+  public boolean isReadable() {
+    return (getFlags() & O_ACCMODE) != O_WRONLY;
+  }
+
+  public boolean isWritable() {
+    return (getFlags() & O_ACCMODE) != 0;
+  }
+
+  public boolean isExclusive() {
+    return (getFlags() & O_EXCL) != 0;
+  }
+
+  public boolean isTruncating() {
+    return (getFlags() & O_TRUNC) != 0;
+  }
+
+  public boolean isAppending() {
+    return (getFlags() & O_APPEND) != 0;
+  }
+
+  public long getHandle() {
+    return struct.get(JAVA_LONG, HANDLE_OFFSET);
+  }
+
+  public void setHandle(long handle) {
+    struct.set(JAVA_LONG, HANDLE_OFFSET, handle);
+  }
+
+  private int getFlags() {
+    return struct.get(JAVA_INT, 0);
+  }
+}

@@ -1,0 +1,165 @@
+package io.spatefs.fuse.libfuse;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+/**
+ * A mount served through the low-level API of libfuse, which identifies files by inode. With the
+ * path-based API, a descriptor follows the name when another client replaces the file.
+ */
+public final class FuseSession implements AutoCloseable {
+  private static final int MAX_THREAD_COUNT = 128;
+  private static final int CONNECTION_WANT_OFFSET = 24;
+  private static final int FUSE_CAP_AUTO_INVAL_DATA = 1 << 12;
+  private static final int FUSE_CAP_HANDLE_KILLPRIV = 1 << 20;
+
+  private final LibFuse library;
+  private final Function<Throwable, Errno> errorMapper;
+  private final double cacheSeconds;
+  private final MemorySegment session;
+  private boolean mounted;
+
+  /**
+   * Mounts a file system. Requests wait until {@link #serveRequests} runs.
+   *
+   * @param handlers objects with {@link Callback} methods
+   * @param errorMapper gives the reply to a request whose method threw
+   * @param cacheTimeout how long the kernel may cache names and attributes
+   */
+  public FuseSession(Path mountPoint, List<Object> handlers, Function<Throwable, Errno> errorMapper, Duration cacheTimeout) throws IOException {
+    String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
+    if (!platform.equals("Linux amd64")) {
+      throw new IOException("a mount needs Linux amd64; this is " + platform);
+    }
+    this.library = LibFuse.load();
+    this.errorMapper = errorMapper;
+    this.cacheSeconds = cacheTimeout.toMillis() / 1e3;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment operations = createOperationTable(handlers, arena);
+      // Without allow_other, the kernel refuses every user but the one who mounted.
+      MemorySegment arguments = encodeArguments(arena, "spate", "-ofsname=spate,subtype=spate,noatime");
+      session = library.fuseSessionNew(arguments, operations, operations.byteSize(), MemorySegment.NULL);
+      if (session.address() == 0 || library.fuseSessionMount(session, arena.allocateFrom(mountPoint.toString())) != 0) {
+        throw new IOException("cannot mount " + mountPoint + "; libfuse printed the cause");
+      }
+    }
+    mounted = true;
+  }
+
+  /** Serves requests until the file system is unmounted. */
+  public void serveRequests() throws IOException {
+    MemorySegment config = library.fuseLoopCfgCreate();
+    library.fuseLoopCfgSetMaxThreads(config, MAX_THREAD_COUNT);
+    int result = library.fuseSessionLoopMt312(session, config);
+    library.fuseLoopCfgDestroy(config);
+    if (result < 0) {
+      throw new IOException("the FUSE session failed with errno " + -result);
+    }
+  }
+
+  /** Unmounts. The session's memory is kept, because threads of libfuse may still be using it. */
+  @Override
+  public synchronized void close() {
+    if (mounted) {
+      mounted = false;
+      library.fuseSessionExit(session);
+      library.fuseSessionUnmount(session);
+    }
+  }
+
+  private MemorySegment createOperationTable(List<Object> handlers, Arena arena) {
+    MemorySegment table = arena.allocate(ADDRESS, Callback.Member.values().length);
+    MethodHandle initialize = bindMethod("initializeConnection", MemorySegment.class, MemorySegment.class);
+    table.setAtIndex(ADDRESS, Callback.Member.INIT.ordinal(),
+        Linker.nativeLinker().upcallStub(initialize, FunctionDescriptor.ofVoid(ADDRESS, ADDRESS), Arena.global()));
+    MethodHandle dispatch = bindMethod("dispatchRequest", Object.class, Method.class, Object[].class);
+    for (Object handler : handlers) {
+      for (Method method : handler.getClass().getDeclaredMethods()) {
+        Callback callback = method.getAnnotation(Callback.class);
+        if (callback != null) {
+          method.setAccessible(true);
+          FunctionDescriptor descriptor = NativeLibrary.describeFunction(method);
+          MethodHandle target = MethodHandles.insertArguments(dispatch, 0, handler, method)
+              .asCollector(Object[].class, method.getParameterCount()).asType(descriptor.toMethodType());
+          table.setAtIndex(ADDRESS, callback.value().ordinal(), Linker.nativeLinker().upcallStub(target, descriptor, Arena.global()));
+        }
+      }
+    }
+    return table;
+  }
+
+  private MethodHandle bindMethod(String name, Class<?>... parameterTypes) {
+    try {
+      return MethodHandles.lookup().bind(this, name, MethodType.methodType(void.class, parameterTypes));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(name, e);
+    }
+  }
+
+  /** Stops the kernel from fetching attributes on every read, and has it clear set-id bits. */
+  void initializeConnection(MemorySegment unusedUserData, MemorySegment connection) {
+    MemorySegment want = connection.reinterpret(CONNECTION_WANT_OFFSET + Integer.BYTES).asSlice(CONNECTION_WANT_OFFSET);
+    want.set(JAVA_INT, 0, want.get(JAVA_INT, 0) & ~(FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV));
+  }
+
+  void dispatchRequest(Object handler, Method method, Object[] arguments) {
+    try (Arena arena = Arena.ofConfined()) {
+      Request request = new Request(library, (MemorySegment) arguments[0], arena, cacheSeconds);
+      arguments[0] = request;
+      try {
+        Class<?>[] types = method.getParameterTypes();
+        for (int index = 1; index < arguments.length; index++) {
+          if (arguments[index] instanceof MemorySegment pointer) {
+            arguments[index] = decodePointer(pointer, types[index]);
+          }
+        }
+        method.invoke(handler, arguments);
+      } catch (Throwable e) {
+        // An exception that reached native code would abort the JVM.
+        request.replyError(errorMapper.apply(e instanceof InvocationTargetException thrown ? thrown.getTargetException() : e));
+      }
+    }
+  }
+
+  private static Object decodePointer(MemorySegment pointer, Class<?> type) throws ErrnoException {
+    if (type == String.class) {
+      // ISO 8859-1 preserves the bytes; decoding as UTF-8 would replace invalid ones.
+      String raw = pointer.reinterpret(Integer.MAX_VALUE).getString(0, StandardCharsets.ISO_8859_1);
+      ByteString bytes = ByteString.copyFrom(raw, StandardCharsets.ISO_8859_1);
+      if (!bytes.isValidUtf8()) {
+        throw new ErrnoException(Errno.EILSEQ);
+      }
+      return bytes.toStringUtf8();
+    }
+    if (type == FileInfo.class) {
+      return FileInfo.wrap(pointer);
+    }
+    return type == Stat.class ? Stat.decode(pointer) : pointer;
+  }
+
+  /** Returns a {@code struct fuse_args}. */
+  private static MemorySegment encodeArguments(Arena arena, String... arguments) {
+    MemorySegment vector = arena.allocate(ADDRESS, arguments.length + 1L);
+    for (int index = 0; index < arguments.length; index++) {
+      vector.setAtIndex(ADDRESS, index, arena.allocateFrom(arguments[index]));
+    }
+    return arena.allocateFrom(JAVA_LONG, arguments.length, vector.address(), 0);
+  }
+}

@@ -1,0 +1,102 @@
+package io.spatefs.fuse.libfuse;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+/** A request of the kernel. Exactly one reply method must be called, and it must be the last use. */
+public final class Request {
+  private static final int ENTRY_SIZE = 176;
+  private static final int ENTRY_STAT_OFFSET = 16;
+  private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
+  private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
+  private static final long BLOCK_BYTES = 4096;
+
+  private final LibFuse library;
+  private final MemorySegment pointer;
+  private final Arena arena;
+  private final double cacheSeconds;
+
+  Request(LibFuse library, MemorySegment pointer, Arena arena, double cacheSeconds) {
+    this.library = library;
+    this.pointer = pointer;
+    this.arena = arena;
+    this.cacheSeconds = cacheSeconds;
+  }
+
+  /** Returns a native buffer that lives as long as the request. */
+  public ByteBuffer allocateBuffer(long size) {
+    return arena.allocate(size).asByteBuffer();
+  }
+
+  /** Appends a directory entry to {@code buffer}, and returns whether it fit. */
+  public boolean addDirectoryEntry(ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
+    MemorySegment stat = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
+    stat.set(JAVA_LONG, Stat.INODE_OFFSET, inode);
+    stat.set(JAVA_INT, Stat.MODE_OFFSET, mode);
+    long size = library.fuseAddDirentry(pointer, MemorySegment.ofBuffer(buffer), buffer.remaining(), arena.allocateFrom(name), stat, nextOffset);
+    if (size > buffer.remaining()) {
+      return false;
+    }
+    buffer.position(buffer.position() + (int) size);
+    return true;
+  }
+
+  public void replySuccess() {
+    library.fuseReplyErr(pointer, 0);
+  }
+
+  public void replyNone() {
+    library.fuseReplyNone(pointer);
+  }
+
+  void replyError(Errno errno) {
+    library.fuseReplyErr(pointer, errno.getNumber());
+  }
+
+  public void replyEntry(Stat stat) {
+    library.fuseReplyEntry(pointer, encodeEntry(stat));
+  }
+
+  public void replyCreate(Stat stat, FileInfo file) {
+    library.fuseReplyCreate(pointer, encodeEntry(stat), file.struct());
+  }
+
+  public void replyAttributes(Stat stat) {
+    MemorySegment struct = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
+    stat.encode(struct);
+    library.fuseReplyAttr(pointer, struct, cacheSeconds);
+  }
+
+  public void replyOpen(FileInfo file) {
+    library.fuseReplyOpen(pointer, file.struct());
+  }
+
+  public void replyWrite(long byteCount) {
+    library.fuseReplyWrite(pointer, byteCount);
+  }
+
+  /** Replies with the bytes before the position of a buffer from {@link #allocateBuffer}. */
+  public void replyBuffer(ByteBuffer buffer) {
+    library.fuseReplyBuf(pointer, MemorySegment.ofBuffer(buffer.flip()), buffer.limit());
+  }
+
+  public void replyCapacity(long totalBytes, long freeBytes, int maxNameBytes) {
+    long freeBlocks = freeBytes / BLOCK_BYTES;
+    // struct statvfs. The zeros are inode counts, the file system id, flags and padding.
+    library.fuseReplyStatfs(pointer, arena.allocateFrom(JAVA_LONG,
+        new long[] {BLOCK_BYTES, BLOCK_BYTES, totalBytes / BLOCK_BYTES, freeBlocks, freeBlocks, 0, 0, 0, 0, 0, maxNameBytes, 0, 0, 0}));
+  }
+
+  private MemorySegment encodeEntry(Stat stat) {
+    MemorySegment entry = arena.allocate(ENTRY_SIZE, Long.BYTES);
+    entry.set(JAVA_LONG, 0, stat.inode());
+    stat.encode(entry.asSlice(ENTRY_STAT_OFFSET));
+    entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, cacheSeconds);
+    entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, cacheSeconds);
+    return entry;
+  }
+}

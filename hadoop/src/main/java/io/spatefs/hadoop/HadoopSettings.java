@@ -1,0 +1,40 @@
+package io.spatefs.hadoop;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+
+/** Derives Spate's settings from a URI and a Hadoop configuration. */
+final class HadoopSettings {
+  private static final String PREFIX = "fs.spate.";
+  private static final String CONFIG_KEY = PREFIX + "config";
+
+  private HadoopSettings() {}
+
+  /** The authority of {@code uri} is empty, the name of a cluster, or a coordinator's address. */
+  static Settings load(URI uri, Configuration configuration) throws IOException {
+    String authority = uri.getAuthority();
+    boolean named = authority != null && uri.getPort() < 0;
+    String key = named ? CONFIG_KEY + "." + authority : CONFIG_KEY;
+    String file = configuration.getTrimmed(key, named ? null : System.getenv("SPATE_CONFIG"));
+    Settings settings = file == null ? Settings.DEFAULTS : Settings.load(Path.of(file));
+    for (Setting setting : Setting.values()) {
+      String value = configuration.getTrimmed(PREFIX + setting.getKey());
+      if (value != null) {
+        settings = settings.with(setting, value);
+      }
+    }
+    List<String> coordinators = settings.isSet(Setting.COORDINATOR_ADDRESSES) ? settings.getAddresses(Setting.COORDINATOR_ADDRESSES) : List.of();
+    if (authority != null && !named && !coordinators.contains(authority)) {
+      return settings.with(Setting.COORDINATOR_ADDRESSES, authority);
+    }
+    if (coordinators.isEmpty()) {
+      throw new IOException(uri + " needs " + key + " to name a client.properties file");
+    }
+    return settings;
+  }
+}

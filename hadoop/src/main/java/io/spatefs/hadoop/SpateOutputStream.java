@@ -1,0 +1,80 @@
+package io.spatefs.hadoop;
+
+import io.spatefs.client.content.OpenFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.apache.hadoop.fs.FSExceptionMessages;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathIOException;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.Syncable;
+
+/** Appends to a file. {@link #hflush}, {@link #hsync} and {@link #close} publish durably. */
+final class SpateOutputStream extends OutputStream implements Syncable, StreamCapabilities {
+  private static final int BUFFER_BYTES = 32 << 10;
+
+  private final Path path;
+  private final OpenFile file;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private boolean closed;
+
+  SpateOutputStream(Path path, OpenFile file) {
+    this.path = path;
+    this.file = file;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+    if (closed) {
+      throw new PathIOException(path.toString(), FSExceptionMessages.STREAM_IS_CLOSED);
+    }
+    if (length > buffer.remaining()) {
+      flush();
+    }
+    if (length > buffer.remaining()) {
+      file.append(ByteBuffer.wrap(bytes, offset, length));
+    } else {
+      buffer.put(bytes, offset, length);
+    }
+  }
+
+  @Override
+  public synchronized void flush() throws IOException {
+    if (!closed) {
+      file.append(buffer.duplicate().flip());
+      buffer.clear();
+    }
+  }
+
+  @Override
+  public void hflush() throws IOException {
+    hsync();
+  }
+
+  @Override
+  public void hsync() throws IOException {
+    flush();
+    HadoopErrors.runTranslated(path, file::publish);
+  }
+
+  @Override
+  public boolean hasCapability(String capability) {
+    return "hsync".equalsIgnoreCase(capability) || "hflush".equalsIgnoreCase(capability);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    try {
+      flush();
+    } finally {
+      closed = true;
+      HadoopErrors.runTranslated(path, file::close);
+    }
+  }
+}
