@@ -13,7 +13,9 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.jspecify.annotations.Nullable;
 
-/** Expands a glob. Hadoop's own globber takes a name such as {@code t08:15} for a URI and throws. */
+/**
+ * Expands a glob. Hadoop's own globber takes a name such as {@code t08:15} for a URI and throws.
+ */
 final class GlobMatcher {
   private final SpateFileSystem fileSystem;
   private final PathFilter filter;
@@ -26,19 +28,26 @@ final class GlobMatcher {
   }
 
   /** Returns null if {@code pattern} is a missing path without wildcards. */
-  static FileStatus @Nullable [] findMatches(SpateFileSystem fileSystem, Path pattern, PathFilter filter) throws IOException {
+  static FileStatus @Nullable [] findMatches(
+      SpateFileSystem fileSystem, Path pattern, PathFilter filter) throws IOException {
     GlobMatcher matcher = new GlobMatcher(fileSystem, filter);
     List<String> alternatives = GlobExpander.expand(pattern.toUri().getPath());
     for (String alternative : alternatives) {
-      Path absolute = fileSystem.makeQualified(new Path(null, null, alternative.isEmpty() ? Path.CUR_DIR : alternative));
-      List<String> components = Arrays.stream(absolute.toUri().getPath().split("/")).filter(name -> !name.isEmpty()).toList();
+      Path absolute =
+          fileSystem.makeQualified(
+              new Path(null, null, alternative.isEmpty() ? Path.CUR_DIR : alternative));
+      List<String> components =
+          Arrays.stream(absolute.toUri().getPath().split("/"))
+              .filter(name -> !name.isEmpty())
+              .toList();
       for (String component : components) {
         matcher.hasWildcard |= new GlobFilter(component).hasPattern();
       }
       matcher.addMatches(SpatePath.ROOT, components);
     }
     return matcher.matches.isEmpty() && !matcher.hasWildcard && alternatives.size() == 1
-        ? null : matcher.matches.stream().sorted().toArray(FileStatus[]::new);
+        ? null
+        : matcher.matches.stream().sorted().toArray(FileStatus[]::new);
   }
 
   private void addMatches(SpatePath path, List<String> components) throws IOException {
@@ -53,7 +62,8 @@ final class GlobMatcher {
     }
   }
 
-  private void addChildMatches(SpatePath directory, String component, List<String> rest) throws IOException {
+  private void addChildMatches(SpatePath directory, String component, List<String> rest)
+      throws IOException {
     GlobFilter glob = new GlobFilter(component);
     if (!glob.hasPattern()) {
       addMatches(directory.resolve(component.replaceAll("\\\\(.)", "$1")), rest);

@@ -1,5 +1,7 @@
 package io.spatefs.hadoop;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spatefs.client.SpateException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -10,7 +12,6 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.CallableRaisingIOE;
-import static java.util.Objects.requireNonNull;
 
 /** Turns failures into the exceptions that HDFS throws. */
 final class HadoopErrors {
@@ -31,10 +32,12 @@ final class HadoopErrors {
   }
 
   static void runTranslated(Path path, Action action) throws IOException {
-    callTranslated(path, () -> {
-      action.run();
-      return true;
-    });
+    callTranslated(
+        path,
+        () -> {
+          action.run();
+          return true;
+        });
   }
 
   /** For an operation that adds an entry, where a file among the ancestors is a distinct error. */
@@ -55,7 +58,8 @@ final class HadoopErrors {
       return failure;
     }
     return switch (e.getStatus()) {
-      case NOT_FOUND, NOT_DIRECTORY, IS_DIRECTORY, ID_MISMATCH -> attachCause(new FileNotFoundException(e.getMessage()), e);
+      case NOT_FOUND, NOT_DIRECTORY, IS_DIRECTORY, ID_MISMATCH ->
+          attachCause(new FileNotFoundException(e.getMessage()), e);
       case ALREADY_EXISTS -> attachCause(new FileAlreadyExistsException(e.getMessage()), e);
       case PERMISSION_DENIED -> attachCause(new AccessControlException(e.getMessage()), e);
       case NOT_EMPTY -> new PathIsNotEmptyDirectoryException(path.toString());

@@ -28,7 +28,10 @@ final class HadoopSettings {
         settings = settings.with(setting, value);
       }
     }
-    List<String> coordinators = settings.isSet(Setting.COORDINATOR_ADDRESSES) ? settings.getAddresses(Setting.COORDINATOR_ADDRESSES) : List.of();
+    List<String> coordinators =
+        settings.isSet(Setting.COORDINATOR_ADDRESSES)
+            ? settings.getAddresses(Setting.COORDINATOR_ADDRESSES)
+            : List.of();
     if (authority != null && !named && !coordinators.contains(authority)) {
       return settings.with(Setting.COORDINATOR_ADDRESSES, authority);
     }

@@ -1,5 +1,9 @@
 package io.spatefs.hadoop;
 
+import static io.spatefs.hadoop.HadoopErrors.callCreating;
+import static io.spatefs.hadoop.HadoopErrors.callTranslated;
+import static io.spatefs.hadoop.HadoopErrors.runTranslated;
+
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -43,16 +47,17 @@ import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
-import static io.spatefs.hadoop.HadoopErrors.callCreating;
-import static io.spatefs.hadoop.HadoopErrors.callTranslated;
-import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
 /** The Hadoop file system for {@code spate://}, with the semantics of HDFS. */
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize in place of a constructor.
 public final class SpateFileSystem extends FileSystem {
   static final String SCHEME = "spate";
 
-  private static final Set<String> CAPABILITIES = Set.of(CommonPathCapabilities.FS_APPEND, CommonPathCapabilities.FS_PERMISSIONS, CommonPathCapabilities.FS_TRUNCATE);
+  private static final Set<String> CAPABILITIES =
+      Set.of(
+          CommonPathCapabilities.FS_APPEND,
+          CommonPathCapabilities.FS_PERMISSIONS,
+          CommonPathCapabilities.FS_TRUNCATE);
   private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
 
   private URI uri;
@@ -79,26 +84,40 @@ public final class SpateFileSystem extends FileSystem {
   }
 
   @Override
-  public String getScheme() { return SCHEME; }
+  public String getScheme() {
+    return SCHEME;
+  }
 
   @Override
-  public URI getUri() { return uri; }
+  public URI getUri() {
+    return uri;
+  }
 
   /** Returns null: there are no delegation tokens, and an authority need not be a host name. */
   @Override
-  public @Nullable String getCanonicalServiceName() { return null; }
+  public @Nullable String getCanonicalServiceName() {
+    return null;
+  }
 
   @Override
-  public Path getHomeDirectory() { return toHadoopPath(SpatePath.parse("/user/" + client.getPrincipal().user())); }
+  public Path getHomeDirectory() {
+    return toHadoopPath(SpatePath.parse("/user/" + client.getPrincipal().user()));
+  }
 
   @Override
-  public Path getWorkingDirectory() { return workingDirectory; }
+  public Path getWorkingDirectory() {
+    return workingDirectory;
+  }
 
   @Override
-  public void setWorkingDirectory(Path directory) { workingDirectory = makeQualified(directory); }
+  public void setWorkingDirectory(Path directory) {
+    workingDirectory = makeQualified(directory);
+  }
 
   @Override
-  public long getDefaultBlockSize() { return HdfsOperations.BLOCK_SIZE; }
+  public long getDefaultBlockSize() {
+    return HdfsOperations.BLOCK_SIZE;
+  }
 
   @Override
   public boolean hasPathCapability(Path path, String capability) throws IOException {
@@ -108,7 +127,8 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public FsStatus getStatus(Path path) throws IOException {
     BlobStore.Capacity capacity = contents.getBlobStore().getCapacity();
-    return new FsStatus(capacity.totalBytes(), capacity.totalBytes() - capacity.freeBytes(), capacity.freeBytes());
+    return new FsStatus(
+        capacity.totalBytes(), capacity.totalBytes() - capacity.freeBytes(), capacity.freeBytes());
   }
 
   @Override
@@ -125,7 +145,8 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
     SpatePath directory = toSpatePath(path);
-    Iterator<DirectoryEntry> entries = callTranslated(path, () -> operations.list(directory)).iterator();
+    Iterator<DirectoryEntry> entries =
+        callTranslated(path, () -> operations.list(directory)).iterator();
     return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
@@ -141,10 +162,15 @@ public final class SpateFileSystem extends FileSystem {
   }
 
   @Override
-  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path, PathFilter filter) throws IOException {
+  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path, PathFilter filter)
+      throws IOException {
     return RemoteIterators.mappingRemoteIterator(
-        RemoteIterators.filteringRemoteIterator(listStatusIterator(path), status -> filter.accept(status.getPath())),
-        status -> new LocatedFileStatus(status, status.isFile() ? getFileBlockLocations(status, 0, status.getLen()) : null));
+        RemoteIterators.filteringRemoteIterator(
+            listStatusIterator(path), status -> filter.accept(status.getPath())),
+        status ->
+            new LocatedFileStatus(
+                status,
+                status.isFile() ? getFileBlockLocations(status, 0, status.getLen()) : null));
   }
 
   @Override
@@ -160,8 +186,14 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public ContentSummary getContentSummary(Path path) throws IOException {
-    HdfsOperations.Summary summary = callTranslated(path, () -> operations.summarize(toSpatePath(path)));
-    return new ContentSummary.Builder().directoryCount(summary.directoryCount()).fileCount(summary.fileCount()).length(summary.length()).spaceConsumed(summary.length()).build();
+    HdfsOperations.Summary summary =
+        callTranslated(path, () -> operations.summarize(toSpatePath(path)));
+    return new ContentSummary.Builder()
+        .directoryCount(summary.directoryCount())
+        .fileCount(summary.fileCount())
+        .length(summary.length())
+        .spaceConsumed(summary.length())
+        .build();
   }
 
   /** Checks the token's identity, where the inherited method would check the local user's. */
@@ -176,30 +208,77 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public FSDataInputStream open(Path path, int bufferSize) throws IOException {
     OpenFile file = callTranslated(path, () -> contents.openForRead(toSpatePath(path).toString()));
-    return new FSDataInputStream(new BufferedFSInputStream(new SpateInputStream(file, statistics), Math.max(bufferSize, MIN_READ_BUFFER_BYTES)));
+    return new FSDataInputStream(
+        new BufferedFSInputStream(
+            new SpateInputStream(file, statistics), Math.max(bufferSize, MIN_READ_BUFFER_BYTES)));
   }
 
   @Override
-  public FSDataOutputStream create(Path path, @Nullable FsPermission permission, boolean overwrite, int bufferSize, short replication, long blockSize, Progressable progress) throws IOException {
-    return createStream(path, callCreating(path, () -> operations.create(toSpatePath(path), applyUmask(permission, 0666), overwrite, applyUmask(null, 0777))));
+  public FSDataOutputStream create(
+      Path path,
+      @Nullable FsPermission permission,
+      boolean overwrite,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress)
+      throws IOException {
+    return createStream(
+        path,
+        callCreating(
+            path,
+            () ->
+                operations.create(
+                    toSpatePath(path),
+                    applyUmask(permission, 0666),
+                    overwrite,
+                    applyUmask(null, 0777))));
   }
 
   @Override
-  public FSDataOutputStream create(Path path, FsPermission permission, EnumSet<CreateFlag> flags, int bufferSize, short replication, long blockSize, Progressable progress, Options.ChecksumOpt checksum) throws IOException {
+  public FSDataOutputStream create(
+      Path path,
+      FsPermission permission,
+      EnumSet<CreateFlag> flags,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress,
+      Options.ChecksumOpt checksum)
+      throws IOException {
     return flags.contains(CreateFlag.APPEND) && (exists(path) || !flags.contains(CreateFlag.CREATE))
         ? append(path)
-        : create(path, permission, flags.contains(CreateFlag.OVERWRITE), bufferSize, replication, blockSize, progress);
+        : create(
+            path,
+            permission,
+            flags.contains(CreateFlag.OVERWRITE),
+            bufferSize,
+            replication,
+            blockSize,
+            progress);
   }
 
   @Override
-  public FSDataOutputStream createNonRecursive(Path path, FsPermission permission, EnumSet<CreateFlag> flags, int bufferSize, short replication, long blockSize, Progressable progress) throws IOException {
-    ClientRequest.Builder request = Requests.create(toSpatePath(path), applyUmask(permission, 0666), flags.contains(CreateFlag.OVERWRITE));
+  public FSDataOutputStream createNonRecursive(
+      Path path,
+      FsPermission permission,
+      EnumSet<CreateFlag> flags,
+      int bufferSize,
+      short replication,
+      long blockSize,
+      Progressable progress)
+      throws IOException {
+    ClientRequest.Builder request =
+        Requests.create(
+            toSpatePath(path), applyUmask(permission, 0666), flags.contains(CreateFlag.OVERWRITE));
     return createStream(path, callCreating(path, () -> contents.openForWrite(request)));
   }
 
   @Override
-  public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
-    return createStream(path, callTranslated(path, () -> contents.openForWrite(toSpatePath(path).toString())));
+  public FSDataOutputStream append(Path path, int bufferSize, Progressable progress)
+      throws IOException {
+    return createStream(
+        path, callTranslated(path, () -> contents.openForWrite(toSpatePath(path).toString())));
   }
 
   @Override
@@ -210,22 +289,29 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public boolean mkdirs(Path path, @Nullable FsPermission permission) throws IOException {
-    return callCreating(path, () -> {
-      operations.mkdirs(toSpatePath(path), applyUmask(permission, 0777));
-      return true;
-    });
+    return callCreating(
+        path,
+        () -> {
+          operations.mkdirs(toSpatePath(path), applyUmask(permission, 0777));
+          return true;
+        });
   }
 
   @Override
   public boolean rename(Path source, Path destination) throws IOException {
-    return callTranslated(source, () -> operations.rename(toSpatePath(source), toSpatePath(destination)));
+    return callTranslated(
+        source, () -> operations.rename(toSpatePath(source), toSpatePath(destination)));
   }
 
   /** Renames to exactly {@code destination}. Overwriting is atomic. */
   @Override
   public void rename(Path source, Path destination, Options.Rename... options) throws IOException {
     boolean overwrite = Arrays.asList(options).contains(Options.Rename.OVERWRITE);
-    callCreating(destination, () -> client.execute(Requests.rename(toSpatePath(source), toSpatePath(destination), overwrite)));
+    callCreating(
+        destination,
+        () ->
+            client.execute(
+                Requests.rename(toSpatePath(source), toSpatePath(destination), overwrite)));
   }
 
   @Override
@@ -235,11 +321,16 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public void setPermission(Path path, FsPermission permission) throws IOException {
-    callTranslated(path, () -> client.execute(Requests.setAttributes(toSpatePath(path)).setMode(permission.toShort())));
+    callTranslated(
+        path,
+        () ->
+            client.execute(
+                Requests.setAttributes(toSpatePath(path)).setMode(permission.toShort())));
   }
 
   @Override
-  public void setOwner(Path path, @Nullable String owner, @Nullable String group) throws IOException {
+  public void setOwner(Path path, @Nullable String owner, @Nullable String group)
+      throws IOException {
     runTranslated(path, () -> operations.setOwner(toSpatePath(path), owner, group));
   }
 
@@ -251,7 +342,8 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public void close() throws IOException {
     // Either is null if initialize failed.
-    try (SpateClient unusedClient = client; FileContents unusedContents = contents) {
+    try (SpateClient unusedClient = client;
+        FileContents unusedContents = contents) {
       super.close();
     }
   }
@@ -272,8 +364,28 @@ public final class SpateFileSystem extends FileSystem {
   private FileStatus createStatus(SpatePath path, Attributes attributes) {
     boolean file = attributes.getType() == EntryType.FILE;
     long mtimeMillis = HdfsOperations.getMtimeMillis(attributes);
-    return new FileStatus(file ? attributes.getSize() : 0, attributes.getType() == EntryType.DIRECTORY, file ? 1 : 0, file ? HdfsOperations.BLOCK_SIZE : 0, mtimeMillis, mtimeMillis,
-        new FsPermission((short) attributes.getMode()), attributes.getOwner(), attributes.getGroup(),
-        attributes.getType() == EntryType.SYMLINK ? new Path(null, null, attributes.getSymlinkTarget()) : null, toHadoopPath(path));
+    return new FileStatus(
+        file ? attributes.getSize() : 0,
+        attributes.getType() == EntryType.DIRECTORY,
+        file ? 1 : 0,
+        file ? HdfsOperations.BLOCK_SIZE : 0,
+        mtimeMillis,
+        mtimeMillis,
+        new FsPermission((short) attributes.getMode()),
+        attributes.getOwner(),
+        attributes.getGroup(),
+        attributes.getType() == EntryType.SYMLINK
+            ? new Path(null, null, attributes.getSymlinkTarget())
+            : null,
+        toHadoopPath(path));
+  }
+
+  private FSDataOutputStream createStream(Path path, OpenFile file) {
+    return new FSDataOutputStream(new SpateOutputStream(path, file), statistics, file.getSize());
+  }
+
+  private int applyUmask(@Nullable FsPermission permission, int defaultMode) {
+    return (permission == null ? defaultMode : permission.toShort())
+        & ~FsPermission.getUMask(getConf()).toShort();
   }
 }

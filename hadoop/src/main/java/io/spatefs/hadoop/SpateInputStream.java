@@ -24,7 +24,8 @@ final class SpateInputStream extends FSInputStream {
   public synchronized void seek(long target) throws IOException {
     requireOpen();
     if (target < 0 || target > file.getSize()) {
-      throw new EOFException("cannot seek to " + target + " in a file of " + file.getSize() + " bytes");
+      throw new EOFException(
+          "cannot seek to " + target + " in a file of " + file.getSize() + " bytes");
     }
     position = target;
   }
