@@ -1,9 +1,10 @@
 package io.spatefs.fuse;
 
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.BlobStore;
-import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FileInfo;
@@ -13,6 +14,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 
 /** The requests that read and change attributes. */
@@ -26,7 +28,9 @@ final class AttributeCallbacks {
 
   private final MountState mount;
 
-  AttributeCallbacks(MountState mount) { this.mount = mount; }
+  AttributeCallbacks(MountState mount) {
+    this.mount = mount;
+  }
 
   @Callback(Member.GETATTR)
   void getAttributes(Request request, long id, FileInfo descriptor) throws IOException {
@@ -39,7 +43,8 @@ final class AttributeCallbacks {
   }
 
   @Callback(Member.SETATTR)
-  void setAttributes(Request request, long id, Stat values, int fields, FileInfo descriptor) throws IOException {
+  void setAttributes(Request request, long id, Stat values, int fields, FileInfo descriptor)
+      throws IOException {
     Inode inode = mount.inodes.getInode(id);
     if ((fields & SET_SIZE) != 0) {
       truncateFile(inode, values.size(), descriptor);
@@ -48,7 +53,13 @@ final class AttributeCallbacks {
     inode.publishWrites();
     ClientRequest changes = encodeChanges(values, fields);
     if (!changes.equals(ClientRequest.getDefaultInstance()) && !inode.isUnlinked()) {
-      mount.executeOnInode(inode, path -> Requests.setAttributes(path).mergeFrom(changes));
+      try {
+        mount.executeOnInode(inode, path -> Requests.setAttributes(path).mergeFrom(changes));
+      } catch (OperationFailedException e) {
+        throw e.getStatus() == Status.PERMISSION_DENIED && !changes.getMtimeNow()
+            ? new ErrnoException(Errno.EPERM)
+            : e;
+      }
     }
     request.replyAttributes(mount.fetchStat(inode));
   }
@@ -57,8 +68,10 @@ final class AttributeCallbacks {
   void checkAccess(Request request, long id, int mask) throws IOException {
     Attributes attributes = mount.inodes.getInode(id).getAttributes();
     // Even a superuser executes only a file with an execute bit.
-    boolean executable = attributes.getType() == EntryType.DIRECTORY || (attributes.getMode() & 0111) != 0;
-    if (!mount.client.getPrincipal().hasAccess(attributes, mask) || ((mask & 1) != 0 && !executable)) {
+    boolean executable =
+        attributes.getType() == EntryType.DIRECTORY || (attributes.getMode() & 0111) != 0;
+    if (!mount.client.getPrincipal().hasAccess(attributes, mask)
+        || ((mask & 1) != 0 && !executable)) {
       throw new ErrnoException(Errno.EACCES);
     }
     request.replySuccess();
@@ -84,11 +97,20 @@ final class AttributeCallbacks {
   }
 
   private ClientRequest encodeChanges(Stat values, int fields) {
-    ClientRequest.Builder changes = ClientRequest.newBuilder().setMtimeNow((fields & SET_MTIME_NOW) != 0);
-    if ((fields & SET_MODE) != 0) { changes.setMode(values.mode() & ~Stat.S_IFMT); }
-    if ((fields & SET_UID) != 0) { changes.setOwner(mount.users.getName(values.uid())); }
-    if ((fields & SET_GID) != 0) { changes.setGroup(mount.groups.getName(values.gid())); }
-    if ((fields & SET_MTIME) != 0) { changes.setMtimeMicros(values.mtimeMicros()); }
+    ClientRequest.Builder changes =
+        ClientRequest.newBuilder().setMtimeNow((fields & SET_MTIME_NOW) != 0);
+    if ((fields & SET_MODE) != 0) {
+      changes.setMode(values.mode() & ~Stat.S_IFMT);
+    }
+    if ((fields & SET_UID) != 0) {
+      changes.setOwner(mount.users.getName(values.uid()));
+    }
+    if ((fields & SET_GID) != 0) {
+      changes.setGroup(mount.groups.getName(values.gid()));
+    }
+    if ((fields & SET_MTIME) != 0) {
+      changes.setMtimeMicros(values.mtimeMicros());
+    }
     return changes.build();
   }
 }

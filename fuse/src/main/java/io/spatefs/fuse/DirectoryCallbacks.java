@@ -1,9 +1,11 @@
 package io.spatefs.fuse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
-import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.FileInfo;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.protocol.Messages;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
 
 /** The requests on open directories. Memory per directory is bounded by two pages. */
 final class DirectoryCallbacks {
@@ -27,7 +28,9 @@ final class DirectoryCallbacks {
   private final Map<Long, Cursor> cursors = new ConcurrentHashMap<>();
   private final AtomicLong lastHandle = new AtomicLong();
 
-  DirectoryCallbacks(MountState mount) { this.mount = mount; }
+  DirectoryCallbacks(MountState mount) {
+    this.mount = mount;
+  }
 
   @Callback(Member.OPENDIR)
   void openDirectory(Request request, long id, FileInfo descriptor) throws IOException {
@@ -40,7 +43,8 @@ final class DirectoryCallbacks {
 
   /** An offset is an index in the listing. The kernel may ask again for part of the last reply. */
   @Callback(Member.READDIR)
-  void readDirectory(Request request, long id, long size, long offset, FileInfo descriptor) throws IOException {
+  void readDirectory(Request request, long id, long size, long offset, FileInfo descriptor)
+      throws IOException {
     Cursor cursor = requireNonNull(cursors.get(descriptor.getHandle()));
     if (offset < cursor.windowOffset || (offset == 0 && cursor.started)) {
       cursor = new Cursor(mount.inodes.getInode(id));
@@ -66,11 +70,14 @@ final class DirectoryCallbacks {
       this.directory = directory;
       Attributes attributes = directory.getAttributes();
       window.add(new DirectoryEntry(".", attributes));
-      window.add(new DirectoryEntry("..", attributes.toBuilder().setId(mount.inodes.getParentId(directory)).build()));
+      window.add(
+          new DirectoryEntry(
+              "..", attributes.toBuilder().setId(mount.inodes.getParentId(directory)).build()));
       page = fetchPage(path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE));
     }
 
-    synchronized ByteBuffer encodeEntries(Request request, long size, long startOffset) throws IOException {
+    synchronized ByteBuffer encodeEntries(Request request, long size, long startOffset)
+        throws IOException {
       started = true;
       while (startOffset >= windowOffset + window.size() && page.getHasMore()) {
         windowOffset += window.size();
@@ -80,15 +87,23 @@ final class DirectoryCallbacks {
       ByteBuffer buffer = request.allocateBuffer(size);
       for (long offset = startOffset; offset < windowOffset + window.size(); offset++) {
         DirectoryEntry entry = window.get((int) (offset - windowOffset));
-        if (!request.addDirectoryEntry(buffer, entry.name(), entry.attributes().getId(), MountState.getTypeBits(entry.attributes()), offset + 1)) {
+        if (!request.addDirectoryEntry(
+            buffer,
+            entry.name(),
+            entry.attributes().getId(),
+            MountState.getTypeBits(entry.attributes()),
+            offset + 1)) {
           break;
         }
       }
       return buffer;
     }
 
-    private ListingPage fetchPage(Function<SpatePath, ClientRequest.Builder> listRequest) throws IOException {
-      ListingPage fetched = Messages.parse(ListingPage.parser(), mount.executeOnInode(directory, listRequest).getPage());
+    private ListingPage fetchPage(Function<SpatePath, ClientRequest.Builder> listRequest)
+        throws IOException {
+      ListingPage fetched =
+          Messages.parse(
+              ListingPage.parser(), mount.executeOnInode(directory, listRequest).getPage());
       for (int index = 0; index < fetched.getNamesCount(); index++) {
         window.add(DirectoryEntry.decode(fetched, index));
       }

@@ -14,7 +14,11 @@ final class IdentityMap {
   private final AccountDatabase database;
   private final String ownName;
   private final int ownId;
-  private final LoadingCache<String, Integer> idsByName = CacheBuilder.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofMinutes(5)).build(CacheLoader.from(this::findId));
+  private final LoadingCache<String, Integer> idsByName =
+      CacheBuilder.newBuilder()
+          .maximumSize(10_000)
+          .expireAfterWrite(Duration.ofMinutes(5))
+          .build(CacheLoader.from(this::findId));
 
   /** {@code ownName}, from the token, appears as {@code ownId}, of the user who mounted. */
   IdentityMap(AccountDatabase database, String ownName, long ownId) {

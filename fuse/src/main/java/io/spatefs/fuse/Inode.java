@@ -1,14 +1,19 @@
 package io.spatefs.fuse;
 
+import static java.util.Objects.requireNonNull;
+
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.client.core.Link;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** An entry that the kernel knows. All its descriptors share one {@link OpenFile}. */
 final class Inode {
@@ -31,24 +36,37 @@ final class Inode {
     this.snapshot = snapshot;
   }
 
-  long getId() { return id; }
+  long getId() {
+    return id;
+  }
 
-  boolean isUnlinked() { return unlinked; }
+  boolean isUnlinked() {
+    return unlinked;
+  }
 
-  void setUnlinked(boolean value) { unlinked = value; }
+  void setUnlinked(boolean value) {
+    unlinked = value;
+  }
 
-  synchronized FileSnapshot getSnapshot() { return snapshot; }
+  synchronized FileSnapshot getSnapshot() {
+    return snapshot;
+  }
 
   /** Returns the last known attributes, with the size of unpublished writes. */
   synchronized Attributes getAttributes() {
-    return file == null ? snapshot.attributes() : snapshot.attributes().toBuilder().setSize(file.getSize()).build();
+    return file == null
+        ? snapshot.attributes()
+        : snapshot.attributes().toBuilder().setSize(file.getSize()).build();
   }
 
-  synchronized OpenFile getFile() { return requireNonNull(file); }
+  synchronized OpenFile getFile() {
+    return requireNonNull(file);
+  }
 
   /** Replies can overtake one another, so an older snapshot is ignored. */
   synchronized void updateSnapshot(FileSnapshot candidate) throws IOException {
-    if (candidate.attributes().getCtimeMicros() >= snapshot.attributes().getCtimeMicros() && candidate.getVersion() >= snapshot.getVersion()) {
+    if (candidate.attributes().getCtimeMicros() >= snapshot.attributes().getCtimeMicros()
+        && candidate.getVersion() >= snapshot.getVersion()) {
       snapshot = candidate;
       if (file != null) {
         file.refresh(candidate);
@@ -63,7 +81,8 @@ final class Inode {
     openCount++;
   }
 
-  synchronized void openForWrite(FileContents contents, ClientRequest.Builder request) throws IOException {
+  synchronized void openForWrite(FileContents contents, ClientRequest.Builder request)
+      throws IOException {
     if (file == null) {
       addWriter(contents.openForWrite(request.setExpectedId(id)));
     } else {
@@ -82,9 +101,24 @@ final class Inode {
     updateSnapshot(opened.getSnapshot());
   }
 
+  /** Asks the server, because another client may have moved the file before it was replaced. */
+  synchronized void detectUnlink() {
+    try {
+      if (writerCount > 0) {
+        getFile().renewWriter();
+      }
+    } catch (IOException e) {
+      unlinked = e instanceof SpateException failure && failure.getStatus() == Status.NOT_FOUND;
+    }
+  }
+
   synchronized void publishWrites() throws IOException {
     if (writerCount > 0 && !unlinked) {
-      getFile().publish();
+      try {
+        getFile().publish();
+      } catch (OperationFailedException e) {
+        throw e.getStatus() == Status.NOT_FOUND ? new ErrnoException(Errno.ESTALE) : e;
+      }
       updateSnapshot(getFile().getSnapshot());
     }
   }

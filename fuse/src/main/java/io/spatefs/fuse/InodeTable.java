@@ -1,5 +1,7 @@
 package io.spatefs.fuse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileSnapshot;
@@ -16,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the kernel's node ids, which are entry ids, to the paths that Spate's operations take. */
 final class InodeTable {
@@ -38,11 +40,17 @@ final class InodeTable {
     inodes.put(RecordKeys.ROOT_ID, new Inode(root));
   }
 
-  synchronized Inode getInode(long id) { return requireNonNull(inodes.get(id)); }
+  synchronized Inode getInode(long id) {
+    return requireNonNull(inodes.get(id));
+  }
 
-  synchronized long getParentId(Inode inode) { return inode.link == null ? inode.getId() : inode.link.parent().getId(); }
+  synchronized long getParentId(Inode inode) {
+    return inode.link == null ? inode.getId() : inode.link.parent().getId();
+  }
 
-  synchronized long getVersion() { return version; }
+  synchronized long getVersion() {
+    return version;
+  }
 
   /** Counts a lookup whose request was sent when {@link #getVersion} was {@code startVersion}. */
   synchronized Inode addLookup(Link link, FileSnapshot snapshot, long startVersion) {
@@ -53,6 +61,11 @@ final class InodeTable {
       inode.setUnlinked(false);
     }
     return inode;
+  }
+
+  /** Counts a descriptor as a lookup, because a forget request can overtake its release. */
+  synchronized void retainInode(Inode inode) {
+    inode.lookupCount++;
   }
 
   synchronized void forgetLookups(long id, long count) {
@@ -76,23 +89,25 @@ final class InodeTable {
     pendingRenames.put(source, new CompletableFuture<>());
   }
 
-  synchronized void recordRename(long id, Link destination) {
+  /** Returns the other inode that was last seen at {@code destination}, if any. */
+  synchronized @Nullable Inode recordRename(long id, Link destination) {
     Inode replaced = inodesByLink.get(destination);
-    if (replaced != null && replaced.getId() != id) {
-      recordRemoval(replaced.getId());
-    }
+
     Inode inode = inodes.get(id);
     if (inode != null) {
       inode.linkVersion = ++version;
       moveInode(inode, destination);
     }
+    return replaced == inode ? null : replaced;
   }
 
   synchronized void endRename(Link source) {
     requireNonNull(pendingRenames.remove(source)).complete(true);
   }
 
-  /** Runs {@code operation} on the paths of {@code targets}; again if a rename here changed them. */
+  /**
+   * Runs {@code operation} on the paths of {@code targets}; again if a rename here changed them.
+   */
   <T> T callWithPaths(List<Inode> targets, PathOperation<T> operation) throws IOException {
     while (true) {
       List<SpatePath> paths = getPaths(targets);
@@ -111,20 +126,33 @@ final class InodeTable {
   }
 
   static boolean isStalePath(SpateException failure) {
-    return EnumSet.of(Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.ID_MISMATCH).contains(failure.getStatus());
+    return EnumSet.of(Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.ID_MISMATCH)
+        .contains(failure.getStatus());
   }
 
   private synchronized List<SpatePath> getPaths(List<Inode> targets) {
-    return targets.stream().map(inode -> SpatePath.parse(listLinks(inode).stream().map(Link::name).collect(Collectors.joining("/", "/", "")))).toList();
+    return targets.stream()
+        .map(
+            inode ->
+                SpatePath.parse(
+                    listLinks(inode).stream()
+                        .map(Link::name)
+                        .collect(Collectors.joining("/", "/", ""))))
+        .toList();
   }
 
   private synchronized List<CompletableFuture<Boolean>> findPendingRenames(List<Inode> targets) {
-    return targets.stream().flatMap(inode -> listLinks(inode).stream()).flatMap(link -> Stream.ofNullable(pendingRenames.get(link))).toList();
+    return targets.stream()
+        .flatMap(inode -> listLinks(inode).stream())
+        .flatMap(link -> Stream.ofNullable(pendingRenames.get(link)))
+        .toList();
   }
 
   private void moveInode(Inode inode, Link link) {
     // A late reply from before another client's renames could close a cycle.
-    if (link.equals(inode.link) || link.parent() == inode || listLinks(link.parent()).stream().anyMatch(ancestor -> ancestor.parent() == inode)) {
+    if (link.equals(inode.link)
+        || link.parent() == inode
+        || listLinks(link.parent()).stream().anyMatch(ancestor -> ancestor.parent() == inode)) {
       return;
     }
     inodesByLink.remove(inode.link, inode);

@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code spate mount}. */
-@Command(name = "mount", description = "Mounts the namespace, until it is unmounted or interrupted.")
+@Command(
+    name = "mount",
+    description = "Mounts the namespace, until it is unmounted or interrupted.")
 public final class MountCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(MountCommand.class);
 
@@ -35,22 +37,38 @@ public final class MountCommand implements Callable<Integer> {
 
   // Saves a round trip per path component, but other clients' changes are seen late. Set it for
   // input trees that nobody changes. See journal/mount.md.
-  @Option(names = "--cache-timeout", paramLabel = "DURATION", description = "Lets the kernel cache names and attributes, which gives up linearizability. Default: 0s.")
+  @Option(
+      names = "--cache-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Lets the kernel cache names and attributes, which gives up linearizability. Default: 0s.")
   Duration cacheTimeout = Duration.ZERO;
 
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(mountPoint)) {
-      throw new IOException(mountPoint + " is not a directory; a dead mount there needs 'fusermount3 -u'");
+      throw new IOException(
+          mountPoint + " is not a directory; a dead mount there needs 'fusermount3 -u'");
     }
     Settings settings = config.loadSettings();
-    try (SpateClient client = SpateClient.connect(settings); FileContents contents = new FileContents(client, settings)) {
-      if (settings.getPath(Setting.CONTENT_DIRECTORY).toRealPath().startsWith(mountPoint.toRealPath())) {
+    try (SpateClient client = SpateClient.connect(settings);
+        FileContents contents = new FileContents(client, settings)) {
+      if (settings
+          .getPath(Setting.CONTENT_DIRECTORY)
+          .toRealPath()
+          .startsWith(mountPoint.toRealPath())) {
         throw new IOException("a mount at " + mountPoint + " would hide content.directory");
       }
       MountState mount = new MountState(contents, !cacheTimeout.isZero());
-      List<Object> handlers = List.of(new NamespaceCallbacks(mount), new AttributeCallbacks(mount), new FileCallbacks(mount), new DirectoryCallbacks(mount));
-      try (FuseSession session = new FuseSession(mountPoint.toRealPath(), handlers, MountCommand::mapError, cacheTimeout)) {
+      List<Object> handlers =
+          List.of(
+              new NamespaceCallbacks(mount),
+              new AttributeCallbacks(mount),
+              new FileCallbacks(mount),
+              new DirectoryCallbacks(mount));
+      try (FuseSession session =
+          new FuseSession(
+              mountPoint.toRealPath(), handlers, MountCommand::mapError, cacheTimeout)) {
         Runtime.getRuntime().addShutdownHook(new Thread(session::close));
         System.out.println("mounted at " + mountPoint + " as " + client.getPrincipal().user());
         session.serveRequests();
@@ -60,12 +78,13 @@ public final class MountCommand implements Callable<Integer> {
   }
 
   private static Errno mapError(Throwable error) {
-    Errno errno = switch (error) {
-      case ErrnoException e -> e.getErrno();
-      case SpateException e -> mapStatus(e.getStatus());
-      case IllegalArgumentException _ -> Errno.EINVAL;
-      default -> Errno.EIO;
-    };
+    Errno errno =
+        switch (error) {
+          case ErrnoException e -> e.getErrno();
+          case SpateException e -> mapStatus(e.getStatus());
+          case IllegalArgumentException _ -> Errno.EINVAL;
+          default -> Errno.EIO;
+        };
     if (errno == Errno.EIO) {
       LOGGER.warn("a request failed with EIO", error);
     }

@@ -1,5 +1,7 @@
 package io.spatefs.fuse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.security.auth.module.UnixSystem;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
@@ -19,7 +21,6 @@ import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** What the callbacks of one mount share. */
 final class MountState {
@@ -38,11 +39,16 @@ final class MountState {
     this.contents = contents;
     this.kernelCaching = kernelCaching;
     client = contents.getClient();
-    inodes = new InodeTable(FileSnapshot.decode(client.execute(Requests.openForRead(SpatePath.ROOT))));
+    inodes =
+        new InodeTable(FileSnapshot.decode(client.execute(Requests.openForRead(SpatePath.ROOT))));
     Principal principal = client.getPrincipal();
     UnixSystem process = new UnixSystem();
     users = new IdentityMap(AccountDatabase.USERS, principal.user(), process.getUid());
-    groups = new IdentityMap(AccountDatabase.GROUPS, principal.groups().stream().findFirst().orElse(principal.user()), process.getGid());
+    groups =
+        new IdentityMap(
+            AccountDatabase.GROUPS,
+            principal.groups().stream().findFirst().orElse(principal.user()),
+            process.getGid());
   }
 
   InodeTable.Link createLink(long parentId, String name) throws ErrnoException {
@@ -53,26 +59,45 @@ final class MountState {
   }
 
   /** Runs a request on a name, which fails if the parent's path now leads to another directory. */
-  FileSnapshot executeOnLink(InodeTable.Link link, Function<SpatePath, ClientRequest.Builder> request) throws IOException {
-    return callOnLink(link, path -> FileSnapshot.decode(client.execute(request.apply(path).setExpectedParentId(link.parent().getId()))));
+  FileSnapshot executeOnLink(
+      InodeTable.Link link, Function<SpatePath, ClientRequest.Builder> request) throws IOException {
+    return callOnLink(
+        link,
+        path ->
+            FileSnapshot.decode(
+                client.execute(request.apply(path).setExpectedParentId(link.parent().getId()))));
   }
 
   <T> T callOnLink(InodeTable.Link link, InodeOperation<T> operation) throws IOException {
-    return inodes.callWithPaths(List.of(link.parent()), paths -> operation.execute(paths.getFirst().resolve(link.name())));
+    return inodes.callWithPaths(
+        List.of(link.parent()), paths -> operation.execute(paths.getFirst().resolve(link.name())));
   }
 
   /** Runs a request on exactly {@code inode}. */
-  ClientReply executeOnInode(Inode inode, Function<SpatePath, ClientRequest.Builder> request) throws IOException {
-    return callOnInode(inode, path -> client.execute(request.apply(path).setExpectedId(inode.getId())));
+  ClientReply executeOnInode(Inode inode, Function<SpatePath, ClientRequest.Builder> request)
+      throws IOException {
+    return callOnInode(
+        inode, path -> client.execute(request.apply(path).setExpectedId(inode.getId())));
   }
 
-  /** Fails with {@code ESTALE}, which makes the kernel look the path up again, if the inode left it. */
+  /**
+   * Fails with {@code ESTALE}, which makes the kernel look the path up again, if the inode left it.
+   */
   <T> T callOnInode(Inode inode, InodeOperation<T> operation) throws IOException {
     try {
       return inodes.callWithPaths(List.of(inode), paths -> operation.execute(paths.getFirst()));
     } catch (OperationFailedException e) {
       throw InodeTable.isStalePath(e) ? new ErrnoException(Errno.ESTALE) : e;
     }
+  }
+
+  void openForWrite(Inode inode, boolean truncate) throws IOException {
+    callOnInode(
+        inode,
+        path -> {
+          inode.openForWrite(contents, Requests.openForWrite(path, truncate));
+          return inode;
+        });
   }
 
   /** Fetches the inode's attributes. One that has left its path keeps the last ones, for fstat. */
@@ -86,7 +111,8 @@ final class MountState {
   }
 
   /** Counts a lookup of {@code snapshot}, and returns the attributes for the reply. */
-  Stat registerEntry(InodeTable.Link link, FileSnapshot snapshot, long startVersion) throws IOException {
+  Stat registerEntry(InodeTable.Link link, FileSnapshot snapshot, long startVersion)
+      throws IOException {
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
     inode.updateSnapshot(snapshot);
     // Without caching, stat always sends a separate request for the attributes.
@@ -94,8 +120,14 @@ final class MountState {
   }
 
   Stat createStat(Attributes attributes) {
-    return new Stat(attributes.getId(), getTypeBits(attributes) | attributes.getMode(), users.getId(attributes.getOwner()), groups.getId(attributes.getGroup()),
-        attributes.getSize(), attributes.getMtimeMicros(), attributes.getCtimeMicros());
+    return new Stat(
+        attributes.getId(),
+        getTypeBits(attributes) | attributes.getMode(),
+        users.getId(attributes.getOwner()),
+        groups.getId(attributes.getGroup()),
+        attributes.getSize(),
+        attributes.getMtimeMicros(),
+        attributes.getCtimeMicros());
   }
 
   static int getTypeBits(Attributes attributes) {
@@ -113,8 +145,13 @@ final class MountState {
       return createStat(attributes);
     }
     long changeMicros = executeOnInode(inode, Requests::getChildChangeTime).getChildChangeMicros();
-    return createStat(attributes.toBuilder()
-        .setMtimeMicros(changeMicros > attributes.getMtimeSetMicros() ? changeMicros : attributes.getMtimeMicros())
-        .setCtimeMicros(Math.max(changeMicros, attributes.getCtimeMicros())).build());
+    return createStat(
+        attributes.toBuilder()
+            .setMtimeMicros(
+                changeMicros > attributes.getMtimeSetMicros()
+                    ? changeMicros
+                    : attributes.getMtimeMicros())
+            .setCtimeMicros(Math.max(changeMicros, attributes.getCtimeMicros()))
+            .build());
   }
 }

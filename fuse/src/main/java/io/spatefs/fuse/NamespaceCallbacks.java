@@ -1,9 +1,11 @@
 package io.spatefs.fuse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
-import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Request;
@@ -14,7 +16,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The requests that look up, add, remove and move names. */
 final class NamespaceCallbacks {
@@ -22,7 +23,9 @@ final class NamespaceCallbacks {
 
   private final MountState mount;
 
-  NamespaceCallbacks(MountState mount) { this.mount = mount; }
+  NamespaceCallbacks(MountState mount) {
+    this.mount = mount;
+  }
 
   @Callback(Member.LOOKUP)
   void lookUpName(Request request, long parentId, String name) throws IOException {
@@ -36,11 +39,13 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.MKNOD)
-  void createNode(Request request, long parentId, String name, int mode, long unusedDevice) throws IOException {
+  void createNode(Request request, long parentId, String name, int mode, long unusedDevice)
+      throws IOException {
     if ((mode & Stat.S_IFMT) != Stat.S_IFREG) {
       throw new ErrnoException(Errno.EPERM);
     }
-    replyWithEntry(request, parentId, name, path -> Requests.create(path, mode & ~Stat.S_IFMT, false));
+    replyWithEntry(
+        request, parentId, name, path -> Requests.create(path, mode & ~Stat.S_IFMT, false));
   }
 
   @Callback(Member.MKDIR)
@@ -49,7 +54,8 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.SYMLINK)
-  void createSymlink(Request request, String target, long parentId, String name) throws IOException {
+  void createSymlink(Request request, String target, long parentId, String name)
+      throws IOException {
     replyWithEntry(request, parentId, name, path -> Requests.createSymlink(path, target));
   }
 
@@ -60,8 +66,8 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.LINK)
-  void refuseHardLink(Request request, long unusedId, long unusedParentId, String unusedName) throws IOException {
-    throw new ErrnoException(Errno.EPERM);
+  void refuseHardLink(Request request, long unusedId, long unusedParentId, String unusedName) {
+    request.replyError(Errno.EPERM);
   }
 
   @Callback(Member.UNLINK)
@@ -75,34 +81,56 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.RENAME)
-  void renameEntry(Request request, long parentId, String name, long newParentId, String newName, int flags) throws IOException {
+  void renameEntry(
+      Request request, long parentId, String name, long newParentId, String newName, int flags)
+      throws IOException {
     if ((flags & ~RENAME_NOREPLACE) != 0) {
       throw new ErrnoException(Errno.EINVAL);
     }
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
+    Inode replaced;
     mount.inodes.beginRename(source);
     try {
-      ClientReply reply = mount.inodes.callWithPaths(List.of(source.parent(), destination.parent()),
-          paths -> mount.client.execute(Requests.rename(paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
-              .setExpectedParentId(parentId).setExpectedDestinationParentId(newParentId)));
-      mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
+      ClientReply reply =
+          mount.inodes.callWithPaths(
+              List.of(source.parent(), destination.parent()),
+              paths ->
+                  mount.client.execute(
+                      Requests.rename(
+                              paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
+                          .setExpectedParentId(parentId)
+                          .setExpectedDestinationParentId(newParentId)));
+      replaced =
+          mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
     } finally {
       mount.inodes.endRename(source);
+    }
+    if (replaced != null) {
+      replaced.detectUnlink();
     }
     request.replySuccess();
   }
 
   /** The kernel has checked the type, but another client may have replaced the entry since. */
-  private void removeEntry(Request request, InodeTable.Link link, boolean directory) throws IOException {
-    FileSnapshot removed = mount.executeOnLink(link, path -> Requests.delete(path, false).setExpectDirectory(directory));
+  private void removeEntry(Request request, InodeTable.Link link, boolean directory)
+      throws IOException {
+    FileSnapshot removed =
+        mount.executeOnLink(
+            link, path -> Requests.delete(path, false).setExpectDirectory(directory));
     mount.inodes.recordRemoval(removed.attributes().getId());
     request.replySuccess();
   }
 
-  private void replyWithEntry(Request request, long parentId, String name, Function<SpatePath, ClientRequest.Builder> operation) throws IOException {
+  private void replyWithEntry(
+      Request request,
+      long parentId,
+      String name,
+      Function<SpatePath, ClientRequest.Builder> operation)
+      throws IOException {
     InodeTable.Link link = mount.createLink(parentId, name);
     long startVersion = mount.inodes.getVersion();
-    request.replyEntry(mount.registerEntry(link, mount.executeOnLink(link, operation), startVersion));
+    request.replyEntry(
+        mount.registerEntry(link, mount.executeOnLink(link, operation), startVersion));
   }
 }

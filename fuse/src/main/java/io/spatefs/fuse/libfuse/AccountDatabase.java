@@ -1,17 +1,20 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 /** The host's users or groups, through the C library so that LDAP and other NSS sources count. */
 public enum AccountDatabase {
-  USERS, GROUPS;
+  USERS,
+  GROUPS;
 
-  private static final LibC LIBC = NativeLibrary.bindFunctions(LibC.class, Linker.nativeLinker().defaultLookup());
+  private static final LibC LIBC =
+      NativeLibrary.bindFunctions(LibC.class, Linker.nativeLinker().defaultLookup());
 
   // struct passwd and struct group both start with the name, the password and the id.
   private static final int RECORD_SIZE = 48;
@@ -21,14 +24,30 @@ public enum AccountDatabase {
   private static final int BUFFER_SIZE = 1 << 20;
 
   interface LibC {
-    int getpwnamR(long nameAddress, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
-    int getgrnamR(long nameAddress, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
-    int getpwuidR(int id, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
-    int getgrgidR(int id, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
+    int getpwnamR(
+        long nameAddress,
+        MemorySegment record,
+        MemorySegment buffer,
+        long size,
+        MemorySegment result);
+
+    int getgrnamR(
+        long nameAddress,
+        MemorySegment record,
+        MemorySegment buffer,
+        long size,
+        MemorySegment result);
+
+    int getpwuidR(
+        int id, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
+
+    int getgrgidR(
+        int id, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
   }
 
   private interface Query<K> {
-    int findRecord(K key, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
+    int findRecord(
+        K key, MemorySegment record, MemorySegment buffer, long size, MemorySegment result);
   }
 
   private record Account(String name, int id) {}
@@ -49,10 +68,14 @@ public enum AccountDatabase {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment record = arena.allocate(RECORD_SIZE, Long.BYTES);
       MemorySegment result = arena.allocate(ADDRESS);
-      if (query.findRecord(key, record, arena.allocate(BUFFER_SIZE), BUFFER_SIZE, result) != 0 || result.get(ADDRESS, 0).address() == 0) {
+      if (query.findRecord(key, record, arena.allocate(BUFFER_SIZE), BUFFER_SIZE, result) != 0
+          || result.get(ADDRESS, 0).address() == 0) {
         return Optional.empty();
       }
-      return Optional.of(new Account(record.get(ADDRESS, 0).reinterpret(BUFFER_SIZE).getString(0), record.get(JAVA_INT, ID_OFFSET)));
+      return Optional.of(
+          new Account(
+              record.get(ADDRESS, 0).reinterpret(BUFFER_SIZE).getString(0),
+              record.get(JAVA_INT, ID_OFFSET)));
     }
   }
 }

@@ -1,8 +1,9 @@
 package io.spatefs.fuse.libfuse;
 
-import java.lang.foreign.MemorySegment;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
 
 /** A {@code struct fuse_file_info}. */
 public record FileInfo(MemorySegment struct) {

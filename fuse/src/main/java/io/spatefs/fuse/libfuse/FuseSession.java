@@ -1,5 +1,9 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -16,9 +20,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 /**
  * A mount served through the low-level API of libfuse, which identifies files by inode. With the
@@ -43,7 +44,12 @@ public final class FuseSession implements AutoCloseable {
    * @param errorMapper gives the reply to a request whose method threw
    * @param cacheTimeout how long the kernel may cache names and attributes
    */
-  public FuseSession(Path mountPoint, List<Object> handlers, Function<Throwable, Errno> errorMapper, Duration cacheTimeout) throws IOException {
+  public FuseSession(
+      Path mountPoint,
+      List<Object> handlers,
+      Function<Throwable, Errno> errorMapper,
+      Duration cacheTimeout)
+      throws IOException {
     String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
     if (!platform.equals("Linux amd64")) {
       throw new IOException("a mount needs Linux amd64; this is " + platform);
@@ -54,9 +60,12 @@ public final class FuseSession implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment operations = createOperationTable(handlers, arena);
       // Without allow_other, the kernel refuses every user but the one who mounted.
-      MemorySegment arguments = encodeArguments(arena, "spate", "-ofsname=spate,subtype=spate,noatime");
-      session = library.fuseSessionNew(arguments, operations, operations.byteSize(), MemorySegment.NULL);
-      if (session.address() == 0 || library.fuseSessionMount(session, arena.allocateFrom(mountPoint.toString())) != 0) {
+      MemorySegment arguments =
+          encodeArguments(arena, "spate", "-ofsname=spate,subtype=spate,noatime");
+      session =
+          library.fuseSessionNew(arguments, operations, operations.byteSize(), MemorySegment.NULL);
+      if (session.address() == 0
+          || library.fuseSessionMount(session, arena.allocateFrom(mountPoint.toString())) != 0) {
         throw new IOException("cannot mount " + mountPoint + "; libfuse printed the cause");
       }
     }
@@ -86,19 +95,29 @@ public final class FuseSession implements AutoCloseable {
 
   private MemorySegment createOperationTable(List<Object> handlers, Arena arena) {
     MemorySegment table = arena.allocate(ADDRESS, Callback.Member.values().length);
-    MethodHandle initialize = bindMethod("initializeConnection", MemorySegment.class, MemorySegment.class);
-    table.setAtIndex(ADDRESS, Callback.Member.INIT.ordinal(),
-        Linker.nativeLinker().upcallStub(initialize, FunctionDescriptor.ofVoid(ADDRESS, ADDRESS), Arena.global()));
-    MethodHandle dispatch = bindMethod("dispatchRequest", Object.class, Method.class, Object[].class);
+    MethodHandle initialize =
+        bindMethod("initializeConnection", MemorySegment.class, MemorySegment.class);
+    table.setAtIndex(
+        ADDRESS,
+        Callback.Member.INIT.ordinal(),
+        Linker.nativeLinker()
+            .upcallStub(initialize, FunctionDescriptor.ofVoid(ADDRESS, ADDRESS), Arena.global()));
+    MethodHandle dispatch =
+        bindMethod("dispatchRequest", Object.class, Method.class, Object[].class);
     for (Object handler : handlers) {
       for (Method method : handler.getClass().getDeclaredMethods()) {
         Callback callback = method.getAnnotation(Callback.class);
         if (callback != null) {
           method.setAccessible(true);
           FunctionDescriptor descriptor = NativeLibrary.describeFunction(method);
-          MethodHandle target = MethodHandles.insertArguments(dispatch, 0, handler, method)
-              .asCollector(Object[].class, method.getParameterCount()).asType(descriptor.toMethodType());
-          table.setAtIndex(ADDRESS, callback.value().ordinal(), Linker.nativeLinker().upcallStub(target, descriptor, Arena.global()));
+          MethodHandle target =
+              MethodHandles.insertArguments(dispatch, 0, handler, method)
+                  .asCollector(Object[].class, method.getParameterCount())
+                  .asType(descriptor.toMethodType());
+          table.setAtIndex(
+              ADDRESS,
+              callback.value().ordinal(),
+              Linker.nativeLinker().upcallStub(target, descriptor, Arena.global()));
         }
       }
     }
@@ -107,7 +126,8 @@ public final class FuseSession implements AutoCloseable {
 
   private MethodHandle bindMethod(String name, Class<?>... parameterTypes) {
     try {
-      return MethodHandles.lookup().bind(this, name, MethodType.methodType(void.class, parameterTypes));
+      return MethodHandles.lookup()
+          .bind(this, name, MethodType.methodType(void.class, parameterTypes));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(name, e);
     }
@@ -115,8 +135,14 @@ public final class FuseSession implements AutoCloseable {
 
   /** Stops the kernel from fetching attributes on every read, and has it clear set-id bits. */
   void initializeConnection(MemorySegment unusedUserData, MemorySegment connection) {
-    MemorySegment want = connection.reinterpret(CONNECTION_WANT_OFFSET + Integer.BYTES).asSlice(CONNECTION_WANT_OFFSET);
-    want.set(JAVA_INT, 0, want.get(JAVA_INT, 0) & ~(FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV));
+    MemorySegment want =
+        connection
+            .reinterpret(CONNECTION_WANT_OFFSET + Integer.BYTES)
+            .asSlice(CONNECTION_WANT_OFFSET);
+    want.set(
+        JAVA_INT,
+        0,
+        want.get(JAVA_INT, 0) & ~(FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_HANDLE_KILLPRIV));
   }
 
   void dispatchRequest(Object handler, Method method, Object[] arguments) {
@@ -133,7 +159,9 @@ public final class FuseSession implements AutoCloseable {
         method.invoke(handler, arguments);
       } catch (Throwable e) {
         // An exception that reached native code would abort the JVM.
-        request.replyError(errorMapper.apply(e instanceof InvocationTargetException thrown ? thrown.getTargetException() : e));
+        request.replyError(
+            errorMapper.apply(
+                e instanceof InvocationTargetException thrown ? thrown.getTargetException() : e));
       }
     }
   }

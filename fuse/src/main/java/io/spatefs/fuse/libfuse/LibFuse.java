@@ -11,10 +11,12 @@ import java.util.NoSuchElementException;
 interface LibFuse {
   /** Throws if no suitable library is installed. Version 3.17 changed the library's name. */
   static LibFuse load() throws IOException {
-    IOException failure = new IOException("cannot load libfuse 3.12 or later; install the package fuse3");
+    IOException failure =
+        new IOException("cannot load libfuse 3.12 or later; install the package fuse3");
     for (String name : List.of("libfuse3.so.3", "libfuse3.so.4")) {
       try {
-        return NativeLibrary.bindFunctions(LibFuse.class, SymbolLookup.libraryLookup(name, Arena.global()));
+        return NativeLibrary.bindFunctions(
+            LibFuse.class, SymbolLookup.libraryLookup(name, Arena.global()));
       } catch (IllegalArgumentException | NoSuchElementException e) {
         failure.addSuppressed(e);
       }
@@ -22,22 +24,49 @@ interface LibFuse {
     throw failure;
   }
 
-  MemorySegment fuseSessionNew(MemorySegment arguments, MemorySegment operations, long operationsSize, MemorySegment userData);
+  MemorySegment fuseSessionNew(
+      MemorySegment arguments,
+      MemorySegment operations,
+      long operationsSize,
+      MemorySegment userData);
+
   int fuseSessionMount(MemorySegment session, MemorySegment mountPoint);
+
   MemorySegment fuseLoopCfgCreate();
+
   void fuseLoopCfgSetMaxThreads(MemorySegment config, int threadCount);
+
   void fuseLoopCfgDestroy(MemorySegment config);
+
   int fuseSessionLoopMt312(MemorySegment session, MemorySegment config);
+
   void fuseSessionExit(MemorySegment session);
+
   void fuseSessionUnmount(MemorySegment session);
+
   int fuseReplyErr(MemorySegment request, int errno);
+
   void fuseReplyNone(MemorySegment request);
+
   int fuseReplyEntry(MemorySegment request, MemorySegment entry);
+
   int fuseReplyCreate(MemorySegment request, MemorySegment entry, MemorySegment fileInfo);
+
   int fuseReplyAttr(MemorySegment request, MemorySegment stat, double timeoutSeconds);
+
   int fuseReplyOpen(MemorySegment request, MemorySegment fileInfo);
+
   int fuseReplyWrite(MemorySegment request, long byteCount);
+
   int fuseReplyBuf(MemorySegment request, MemorySegment buffer, long size);
+
   int fuseReplyStatfs(MemorySegment request, MemorySegment statvfs);
-  long fuseAddDirentry(MemorySegment request, MemorySegment buffer, long size, MemorySegment name, MemorySegment stat, long nextOffset);
+
+  long fuseAddDirentry(
+      MemorySegment request,
+      MemorySegment buffer,
+      long size,
+      MemorySegment name,
+      MemorySegment stat,
+      long nextOffset);
 }

@@ -1,5 +1,11 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
+
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
@@ -12,16 +18,22 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.util.Objects.requireNonNull;
 
-/** Binds Java interfaces to C functions: the method {@code fuseReplyErr} calls {@code fuse_reply_err}. */
+/**
+ * Binds Java interfaces to C functions: the method {@code fuseReplyErr} calls {@code
+ * fuse_reply_err}.
+ */
 final class NativeLibrary {
   private static final Map<Class<?>, MemoryLayout> LAYOUTS =
-      Map.of(int.class, JAVA_INT, long.class, JAVA_LONG, double.class, JAVA_DOUBLE, MemorySegment.class, ADDRESS);
+      Map.of(
+          int.class,
+          JAVA_INT,
+          long.class,
+          JAVA_LONG,
+          double.class,
+          JAVA_DOUBLE,
+          MemorySegment.class,
+          ADDRESS);
 
   private NativeLibrary() {}
 
@@ -30,18 +42,30 @@ final class NativeLibrary {
     Map<Method, MethodHandle> handles = new HashMap<>();
     for (Method method : functions.getMethods()) {
       String symbol = method.getName().replaceAll("[A-Z]|\\d+", "_$0").toLowerCase(Locale.ROOT);
-      MethodHandle handle = Linker.nativeLinker().downcallHandle(library.findOrThrow(symbol), describeFunction(method));
-      handles.put(method, handle.asType(handle.type().generic()).asSpreader(Object[].class, method.getParameterCount()));
+      MethodHandle handle =
+          Linker.nativeLinker()
+              .downcallHandle(library.findOrThrow(symbol), describeFunction(method));
+      handles.put(
+          method,
+          handle
+              .asType(handle.type().generic())
+              .asSpreader(Object[].class, method.getParameterCount()));
     }
     return functions.cast(
-        Proxy.newProxyInstance(functions.getClassLoader(), new Class<?>[] {functions},
+        Proxy.newProxyInstance(
+            functions.getClassLoader(),
+            new Class<?>[] {functions},
             (_, method, arguments) -> requireNonNull(handles.get(method)).invokeExact(arguments)));
   }
 
   static FunctionDescriptor describeFunction(Method method) {
-    MemoryLayout[] parameters = Arrays.stream(method.getParameterTypes())
-        .map(type -> LAYOUTS.getOrDefault(type, ADDRESS)).toArray(MemoryLayout[]::new);
+    MemoryLayout[] parameters =
+        Arrays.stream(method.getParameterTypes())
+            .map(type -> LAYOUTS.getOrDefault(type, ADDRESS))
+            .toArray(MemoryLayout[]::new);
     MemoryLayout result = LAYOUTS.get(method.getReturnType());
-    return result == null ? FunctionDescriptor.ofVoid(parameters) : FunctionDescriptor.of(result, parameters);
+    return result == null
+        ? FunctionDescriptor.ofVoid(parameters)
+        : FunctionDescriptor.of(result, parameters);
   }
 }

@@ -1,13 +1,16 @@
 package io.spatefs.fuse.libfuse;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-/** A request of the kernel. Exactly one reply method must be called, and it must be the last use. */
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+
+/**
+ * A request of the kernel. Exactly one reply method must be called, and it must be the last use.
+ */
 public final class Request {
   private static final int ENTRY_SIZE = 176;
   private static final int ENTRY_STAT_OFFSET = 16;
@@ -33,11 +36,19 @@ public final class Request {
   }
 
   /** Appends a directory entry to {@code buffer}, and returns whether it fit. */
-  public boolean addDirectoryEntry(ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
+  public boolean addDirectoryEntry(
+      ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
     MemorySegment stat = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
     stat.set(JAVA_LONG, Stat.INODE_OFFSET, inode);
     stat.set(JAVA_INT, Stat.MODE_OFFSET, mode);
-    long size = library.fuseAddDirentry(pointer, MemorySegment.ofBuffer(buffer), buffer.remaining(), arena.allocateFrom(name), stat, nextOffset);
+    long size =
+        library.fuseAddDirentry(
+            pointer,
+            MemorySegment.ofBuffer(buffer),
+            buffer.remaining(),
+            arena.allocateFrom(name),
+            stat,
+            nextOffset);
     if (size > buffer.remaining()) {
       return false;
     }
@@ -53,7 +64,7 @@ public final class Request {
     library.fuseReplyNone(pointer);
   }
 
-  void replyError(Errno errno) {
+  public void replyError(Errno errno) {
     library.fuseReplyErr(pointer, errno.getNumber());
   }
 
@@ -87,8 +98,26 @@ public final class Request {
   public void replyCapacity(long totalBytes, long freeBytes, int maxNameBytes) {
     long freeBlocks = freeBytes / BLOCK_BYTES;
     // struct statvfs. The zeros are inode counts, the file system id, flags and padding.
-    library.fuseReplyStatfs(pointer, arena.allocateFrom(JAVA_LONG,
-        new long[] {BLOCK_BYTES, BLOCK_BYTES, totalBytes / BLOCK_BYTES, freeBlocks, freeBlocks, 0, 0, 0, 0, 0, maxNameBytes, 0, 0, 0}));
+    library.fuseReplyStatfs(
+        pointer,
+        arena.allocateFrom(
+            JAVA_LONG,
+            new long[] {
+              BLOCK_BYTES,
+              BLOCK_BYTES,
+              totalBytes / BLOCK_BYTES,
+              freeBlocks,
+              freeBlocks,
+              0,
+              0,
+              0,
+              0,
+              0,
+              maxNameBytes,
+              0,
+              0,
+              0
+            }));
   }
 
   private MemorySegment encodeEntry(Stat stat) {

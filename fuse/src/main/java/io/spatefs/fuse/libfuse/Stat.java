@@ -1,13 +1,15 @@
 package io.spatefs.fuse.libfuse;
 
-import java.lang.foreign.MemorySegment;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
 /** The fields of a {@code struct stat} that vary. The inode number is also the FUSE node id. */
-public record Stat(long inode, int mode, int uid, int gid, long size, long mtimeMicros, long ctimeMicros) {
+public record Stat(
+    long inode, int mode, int uid, int gid, long size, long mtimeMicros, long ctimeMicros) {
   public static final int S_IFMT = 0170000;
   public static final int S_IFDIR = 0040000;
   public static final int S_IFREG = 0100000;
@@ -32,8 +34,14 @@ public record Stat(long inode, int mode, int uid, int gid, long size, long mtime
 
   static Stat decode(MemorySegment pointer) {
     MemorySegment struct = pointer.reinterpret(STRUCT_SIZE);
-    return new Stat(struct.get(JAVA_LONG, INODE_OFFSET), struct.get(JAVA_INT, MODE_OFFSET), struct.get(JAVA_INT, UID_OFFSET),
-        struct.get(JAVA_INT, GID_OFFSET), struct.get(JAVA_LONG, SIZE_OFFSET), decodeTime(struct, MTIME_OFFSET), decodeTime(struct, CTIME_OFFSET));
+    return new Stat(
+        struct.get(JAVA_LONG, INODE_OFFSET),
+        struct.get(JAVA_INT, MODE_OFFSET),
+        struct.get(JAVA_INT, UID_OFFSET),
+        struct.get(JAVA_INT, GID_OFFSET),
+        struct.get(JAVA_LONG, SIZE_OFFSET),
+        decodeTime(struct, MTIME_OFFSET),
+        decodeTime(struct, CTIME_OFFSET));
   }
 
   void encode(MemorySegment struct) {
@@ -52,7 +60,9 @@ public record Stat(long inode, int mode, int uid, int gid, long size, long mtime
   }
 
   private static long decodeTime(MemorySegment struct, long offset) {
-    return TimeUnit.MICROSECONDS.convert(Duration.ofSeconds(struct.get(JAVA_LONG, offset), struct.get(JAVA_LONG, offset + Long.BYTES)));
+    return TimeUnit.MICROSECONDS.convert(
+        Duration.ofSeconds(
+            struct.get(JAVA_LONG, offset), struct.get(JAVA_LONG, offset + Long.BYTES)));
   }
 
   private static void encodeTime(MemorySegment struct, long offset, long micros) {
