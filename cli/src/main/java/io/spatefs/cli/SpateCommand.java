@@ -1,6 +1,8 @@
 package io.spatefs.cli;
 
 import io.spatefs.coordinator.CoordinatorCommand;
+import io.spatefs.fuse.MountCommand;
+import io.spatefs.gateway.GatewayCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
@@ -26,6 +28,9 @@ public final class SpateCommand {
     // Clusters and the namespace.
 
     // Adapters.
+    subcommands.put("mount", MountCommand.class);
+    subcommands.put("gateway", GatewayCommand.class);
+    subcommands.put("collector", CollectorCommand.class);
 
     // Administration.
 

@@ -1,0 +1,122 @@
+package io.spatefs.gateway;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** A stateless WebHDFS server, with a virtual thread per request. */
+public final class Gateway implements AutoCloseable {
+  private static final int BACKLOG = 1024;
+  private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
+
+  private final UserClients clients;
+  private final HttpServer server;
+
+  static {
+    // The headers and the body are separate writes, which Nagle's algorithm delays by 40 ms.
+    System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "4096");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxIdleConnections", "4096");
+  }
+
+  /** Starts serving, over TLS unless {@code tlsContext} is null. */
+  public Gateway(Settings settings, InetSocketAddress address, @Nullable SSLContext tlsContext)
+      throws IOException {
+    clients = new UserClients(settings);
+    try {
+      server =
+          tlsContext == null
+              ? HttpServer.create(address, BACKLOG)
+              : HttpsServer.create(address, BACKLOG);
+    } catch (IOException e) {
+      clients.close();
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+    if (server instanceof HttpsServer secureServer) {
+      secureServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
+    }
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/", this::handleExchange);
+    server.start();
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    clients.close();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    WebHdfsResponse response = new WebHdfsResponse(exchange);
+    try {
+      WebHdfsRequest request = new WebHdfsRequest(exchange);
+      String token = getToken(request);
+      try (UserClients.UserClient client = clients.borrowClient(token)) {
+        executeAsUser(request, response, client, IdempotencyKey.parseHeader(request, token));
+      }
+    } catch (IOException | RuntimeException e) {
+      response.sendError(e);
+    }
+    // Not in a finally block: closing would mark a truncated chunked body as complete.
+    exchange.close();
+  }
+
+  private static void executeAsUser(
+      WebHdfsRequest request,
+      WebHdfsResponse response,
+      UserClients.UserClient client,
+      @Nullable IdempotencyKey key)
+      throws IOException {
+    if (!client.isVerified()) {
+      client.verifyToken();
+    }
+    FileContents contents = client.getContents();
+    try {
+      new WebHdfsCall(
+              request,
+              response,
+              key == null
+                  ? contents
+                  : contents.withRequestIds(key.sessionId(), key.timestampMicros()))
+          .execute();
+    } catch (OperationFailedException e) {
+      if (e.getStatus() == Status.PERMISSION_DENIED) {
+        client.verifyToken();
+      }
+      // Most clients read the error only after they have sent the whole body.
+      request.getBody().transferTo(OutputStream.nullOutputStream());
+      throw e;
+    }
+  }
+
+  private static String getToken(WebHdfsRequest request) {
+    if (request.findString("doas") != null) {
+      throw new UnsupportedOperationException("doas is not supported; use that user's token");
+    }
+    Matcher bearer =
+        BEARER.matcher(Objects.requireNonNullElse(request.findHeader("Authorization"), ""));
+    String token = bearer.matches() ? bearer.group(1) : request.findString("delegation");
+    if (token == null) {
+      throw new SecurityException(
+          "send a token as 'Authorization: Bearer TOKEN' or as the parameter delegation");
+    }
+    return token.strip();
+  }
+}

@@ -1,0 +1,140 @@
+package io.spatefs.gateway;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
+import io.spatefs.protocol.SpatePath;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The decoded path and parameters of a request. Invalid values throw IllegalArgumentException. */
+final class WebHdfsRequest {
+  private static final String PATH_PREFIX = "/webhdfs/v1";
+
+  private final HttpExchange exchange;
+  private final SpatePath path;
+
+  /** By lower-case name: WebHDFS ignores the case of names. */
+  private final Map<String, String> parameters = new HashMap<>();
+
+  WebHdfsRequest(HttpExchange exchange) {
+    this.exchange = exchange;
+    String rawPath = exchange.getRequestURI().getRawPath() + "/";
+    if (!rawPath.startsWith(PATH_PREFIX + "/")) {
+      throw new IllegalArgumentException("the URL path must start with " + PATH_PREFIX);
+    }
+    // A plus sign means a space only in the query.
+    path =
+        SpatePath.parse(
+            decodeComponent(rawPath.substring(PATH_PREFIX.length()).replace("+", "%2B")));
+    for (String pair :
+        Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "").split("&")) {
+      String[] fields = pair.split("=", 2);
+      if (fields.length == 2 && !fields[1].isEmpty()) {
+        parameters.put(
+            decodeComponent(fields[0]).toLowerCase(Locale.ROOT), decodeComponent(fields[1]));
+      }
+    }
+  }
+
+  SpatePath getPath() {
+    return path;
+  }
+
+  /** Returns the method and the operation, such as {@code GET OPEN}. */
+  String getOperation() {
+    return exchange.getRequestMethod() + " " + getString("op").toUpperCase(Locale.ROOT);
+  }
+
+  @Nullable String findHeader(String name) {
+    return exchange.getRequestHeaders().getFirst(name);
+  }
+
+  @Nullable String findString(String name) {
+    return parameters.get(name);
+  }
+
+  String getString(String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw new IllegalArgumentException("the parameter " + name + " is missing");
+    }
+    return value;
+  }
+
+  boolean getBoolean(String name) {
+    return Boolean.parseBoolean(getMatching(name, "false", "(?i)true|false", "true or false"));
+  }
+
+  int getPermission(String defaultValue) {
+    return Integer.parseInt(
+        getMatching("permission", defaultValue, "0?[0-7]{1,4}", "an octal mode"), 8);
+  }
+
+  long getLong(String name, long defaultValue, long min) {
+    Long value = Longs.tryParse(parameters.getOrDefault(name, Long.toString(defaultValue)));
+    if (value == null || value < min) {
+      throw createError(name, "an integer of at least " + min);
+    }
+    return value;
+  }
+
+  InputStream getBody() {
+    return exchange.getRequestBody();
+  }
+
+  /** Returns false for the first of the two steps of an upload. */
+  boolean hasData() {
+    String length = findHeader("Content-Length");
+    return getBoolean("data")
+        || findHeader("Transfer-Encoding") != null
+        || (length != null && !length.equals("0"));
+  }
+
+  /** Returns the URL of the second step. It keeps the escapes of this one unchanged. */
+  String getDataUrl() {
+    String host = findHeader("Host");
+    if (host == null) {
+      throw new IllegalArgumentException("the header Host is missing");
+    }
+    URI uri = exchange.getRequestURI();
+    return (exchange instanceof HttpsExchange ? "https://" : "http://")
+        + host
+        + uri.getRawPath()
+        + "?"
+        + uri.getRawQuery()
+        + "&data=true";
+  }
+
+  String getMatching(String name, String defaultValue, String pattern, String expected) {
+    String value = parameters.getOrDefault(name, defaultValue);
+    if (!value.matches(pattern)) {
+      throw createError(name, expected);
+    }
+    return value;
+  }
+
+  private IllegalArgumentException createError(String name, String expected) {
+    return new IllegalArgumentException(
+        name + " is '" + parameters.get(name) + "'; expected " + expected);
+  }
+
+  /** Decodes to bytes first, because decoding as UTF-8 would replace invalid ones. */
+  private static String decodeComponent(String encoded) {
+    ByteString bytes =
+        ByteString.copyFrom(
+            URLDecoder.decode(encoded, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
+    if (!bytes.isValidUtf8()) {
+      throw new IllegalArgumentException("the URL is not valid UTF-8");
+    }
+    return bytes.toStringUtf8();
+  }
+}

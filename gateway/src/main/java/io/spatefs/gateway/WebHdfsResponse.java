@@ -1,0 +1,134 @@
+package io.spatefs.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.sun.net.httpserver.HttpExchange;
+import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends the replies of WebHDFS. */
+final class WebHdfsResponse {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WebHdfsResponse.class);
+
+  /** A listing that fails midway must not be completed into valid JSON. */
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .build();
+
+  private static final long CHUNKED = 0;
+  private static final long NO_BODY = -1;
+
+  private final HttpExchange exchange;
+
+  private record ErrorType(int statusCode, String className) {}
+
+  WebHdfsResponse(HttpExchange exchange) {
+    this.exchange = exchange;
+    exchange.getResponseHeaders().set("Cache-Control", "no-store");
+    exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+  }
+
+  void sendEmpty(int statusCode) throws IOException {
+    exchange.sendResponseHeaders(statusCode, NO_BODY);
+  }
+
+  void sendRedirect(String url) throws IOException {
+    exchange.getResponseHeaders().set("Location", url);
+    sendEmpty(307);
+  }
+
+  void sendJson(String key, Object value) throws IOException {
+    sendJson(HttpURLConnection.HTTP_OK, Map.of(key, value));
+  }
+
+  private void sendJson(int statusCode, Object document) throws IOException {
+    byte[] body = MAPPER.writeValueAsBytes(document);
+    startBody(statusCode, "application/json", body.length).write(body);
+  }
+
+  /** Serializes the iterators in {@code value} as they advance. */
+  void streamJson(String key, Object value) throws IOException {
+    MAPPER.writeValue(
+        startBody(HttpURLConnection.HTTP_OK, "application/json", CHUNKED), Map.of(key, value));
+  }
+
+  OutputStream startDownload(long length) throws IOException {
+    return startBody(
+        HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : length);
+  }
+
+  /** If the body has started, throws so that the connection ends without completing it. */
+  void sendError(Exception error) throws IOException {
+    if (exchange.getResponseCode() != -1) {
+      throw new IOException("the reply failed midway", error);
+    }
+    ErrorType type = classifyError(error);
+    String message = String.valueOf(error.getMessage());
+    switch (type.statusCode) {
+      case HttpURLConnection.HTTP_UNAUTHORIZED ->
+          exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      case HttpURLConnection.HTTP_UNAVAILABLE ->
+          exchange.getResponseHeaders().set("Retry-After", "1");
+      // python-hdfs recognizes the error by these words.
+      case HttpURLConnection.HTTP_NOT_FOUND -> message = "File does not exist: " + message;
+      case HttpURLConnection.HTTP_INTERNAL_ERROR -> LOGGER.warn("a request failed", error);
+      default -> {}
+    }
+    String simpleName = type.className.substring(type.className.lastIndexOf('.') + 1);
+    sendJson(
+        type.statusCode,
+        Map.of(
+            "RemoteException",
+            Map.of("exception", simpleName, "javaClassName", type.className, "message", message)));
+  }
+
+  private OutputStream startBody(int statusCode, String contentType, long length)
+      throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", contentType);
+    exchange.sendResponseHeaders(statusCode, length);
+    return exchange.getResponseBody();
+  }
+
+  private ErrorType classifyError(Exception error) {
+    return switch (error) {
+      case UncheckedIOException e -> classifyError(requireNonNull(e.getCause()));
+      case SpateException e -> classifyStatus(e.getStatus());
+      case IllegalArgumentException _ -> classifyStatus(Status.INVALID_ARGUMENT);
+      case UnsupportedOperationException _ ->
+          new ErrorType(400, "java.lang.UnsupportedOperationException");
+      case SecurityException _ -> new ErrorType(401, "java.lang.SecurityException");
+      default -> new ErrorType(500, "java.io.IOException");
+    };
+  }
+
+  private ErrorType classifyStatus(Status status) {
+    return switch (status) {
+      case INVALID_PATH, INVALID_ARGUMENT ->
+          new ErrorType(400, "java.lang.IllegalArgumentException");
+      case NOT_FOUND, ID_MISMATCH -> new ErrorType(404, "java.io.FileNotFoundException");
+      case NOT_DIRECTORY ->
+          exchange.getRequestMethod().equals("GET")
+              ? classifyStatus(Status.NOT_FOUND)
+              : new ErrorType(403, "org.apache.hadoop.fs.ParentNotDirectoryException");
+      case IS_DIRECTORY -> new ErrorType(403, "org.apache.hadoop.fs.PathIsDirectoryException");
+      case ALREADY_EXISTS -> new ErrorType(403, "org.apache.hadoop.fs.FileAlreadyExistsException");
+      case NOT_EMPTY -> new ErrorType(403, "org.apache.hadoop.fs.PathIsNotEmptyDirectoryException");
+      case PERMISSION_DENIED ->
+          new ErrorType(403, "org.apache.hadoop.security.AccessControlException");
+      case OUTCOME_UNKNOWN -> new ErrorType(504, OutcomeUnknownException.class.getName());
+      default -> new ErrorType(503, "org.apache.hadoop.ipc.RetriableException");
+    };
+  }
+}
