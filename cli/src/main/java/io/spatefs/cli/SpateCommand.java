@@ -1,5 +1,6 @@
 package io.spatefs.cli;
 
+import io.spatefs.bench.command.BenchCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
 import io.spatefs.fuse.MountCommand;
 import io.spatefs.gateway.GatewayCommand;
@@ -37,6 +38,7 @@ public final class SpateCommand {
     // Security.
 
     // Load generation.
+    subcommands.put("bench", BenchCommand.class);
 
     // Fault injection.
 

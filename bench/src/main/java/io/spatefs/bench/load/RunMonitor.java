@@ -5,7 +5,6 @@ import io.spatefs.bench.report.Report;
 import io.spatefs.bench.report.ServerUsage;
 import io.spatefs.bench.target.ServerSample;
 import io.spatefs.bench.target.Target;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,7 @@ public final class RunMonitor implements AutoCloseable {
   private final List<Long> storeReadCounts = new ArrayList<>();
   private @Nullable ServerSample firstSample;
   private volatile @Nullable ServerSample lastSample;
-  private Duration generatorCpuAtStart = getGeneratorCpu();
+  private long startCpuMicros = readGeneratorCpuMicros();
   private int progressCount;
 
   /**
@@ -54,7 +53,7 @@ public final class RunMonitor implements AutoCloseable {
   public Report createReport(Map<String, Object> conditions) {
     double durationSeconds = Math.max(0, System.nanoTime() - recorder.getStartNanos()) / 1e9;
     close();
-    Duration generatorCpu = getGeneratorCpu().minus(generatorCpuAtStart);
+    long generatorCpuMicros = readGeneratorCpuMicros() - startCpuMicros;
     ServerSample first = firstSample;
     ServerSample last = target.sampleServers();
     Map<String, Double> cpuSeconds = new TreeMap<>();
@@ -67,7 +66,7 @@ public final class RunMonitor implements AutoCloseable {
                       role, (micros - first.cpuMicrosByRole().getOrDefault(role, 0L)) / 1e6));
     }
     Map<String, Object> allConditions = new TreeMap<>(conditions);
-    allConditions.put("generator_cpu_seconds", generatorCpu.toMillis() / 1e3);
+    allConditions.put("generator_cpu_seconds", generatorCpuMicros / 1e6);
     allConditions.put(
         "start_time",
         Instant.now().minusNanos(System.nanoTime() - recorder.getStartNanos()).toString());
@@ -106,7 +105,7 @@ public final class RunMonitor implements AutoCloseable {
     // CPU time counted from a later sample would be too low, so it stays unknown instead.
     if (second == 0) {
       firstSample = sample;
-      generatorCpuAtStart = getGeneratorCpu();
+      startCpuMicros = readGeneratorCpuMicros();
     }
     if (sample != null) {
       addSample(sample, second);
@@ -137,7 +136,7 @@ public final class RunMonitor implements AutoCloseable {
         recent.writes().getPercentileMillis(99));
   }
 
-  private static Duration getGeneratorCpu() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  private static long readGeneratorCpuMicros() {
+    return ServerSample.readCpuMicros(ProcessHandle.current());
   }
 }

@@ -59,13 +59,7 @@ final class WorkerPool {
   /** Starts the load. The result has the dispatch delays, once every operation is recorded. */
   CompletableFuture<Latencies> start(LatencyRecorder recorder) {
     this.recorder = recorder;
-    clientLoop
-        .loop()
-        .execute(
-            () -> {
-              scheduleAt(-plan.warmup().toNanos(), this::startArrivals);
-              scheduleAt(durationNanos + clientPlan.timeout().toNanos(), this::abandonOperations);
-            });
+    clientLoop.loop().execute(() -> scheduleAt(-plan.warmup().toNanos(), this::startArrivals));
     return finished;
   }
 
@@ -73,7 +67,7 @@ final class WorkerPool {
     if (plan.profile().isSaturating()) {
       activeCount = workers.size();
       workers.forEach(worker -> worker.addArrival(System.nanoTime()));
-      endArrivals();
+      scheduleAt(durationNanos, this::endArrivals);
     } else {
       dispatchArrivals(
           new ArrivalProcess(plan, (double) workers.size() / plan.workerCount(), random));
@@ -114,6 +108,7 @@ final class WorkerPool {
 
   private void endArrivals() {
     arrivalsEnded = true;
+    scheduleAt(durationNanos + clientPlan.timeout().toNanos(), this::abandonOperations);
     finishIfIdle();
   }
 

@@ -10,6 +10,7 @@ import io.spatefs.bench.setup.SetupExecutor;
 import io.spatefs.bench.target.ClientLoop;
 import io.spatefs.bench.target.Target;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -95,7 +96,10 @@ public final class Replay {
   }
 
   private TraceReader openReader() throws IOException {
-    return new TraceReader(plan.traceFile(), !plan.closedLoop());
+    return new TraceReader(
+        plan.traceFile().toString(),
+        new FileInputStream(plan.traceFile().toFile()),
+        !plan.closedLoop());
   }
 
   private long validateTrace() throws IOException {

@@ -11,9 +11,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.InputStream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +40,7 @@ final class TraceReader implements AutoCloseable {
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .readerFor(JsonNode.class);
 
-  private final Path file;
+  private final String fileName;
   private final boolean timesRequired;
   private final CheckedInputStream input;
   private final JsonParser parser;
@@ -49,10 +48,10 @@ final class TraceReader implements AutoCloseable {
   private boolean timedPhase;
   private long lastTimeMicros;
 
-  TraceReader(Path file, boolean timesRequired) throws IOException {
-    this.file = file;
+  TraceReader(String fileName, InputStream bytes, boolean timesRequired) throws IOException {
+    this.fileName = fileName;
     this.timesRequired = timesRequired;
-    input = new CheckedInputStream(new FileInputStream(file.toFile()), new CRC32C());
+    input = new CheckedInputStream(bytes, new CRC32C());
     parser = OBJECTS.createParser(input);
   }
 
@@ -128,6 +127,6 @@ final class TraceReader implements AutoCloseable {
   }
 
   private IllegalArgumentException createError(long lineNumber, String message, Exception cause) {
-    return new IllegalArgumentException(file + ", line " + lineNumber + ": " + message, cause);
+    return new IllegalArgumentException(fileName + ", line " + lineNumber + ": " + message, cause);
   }
 }

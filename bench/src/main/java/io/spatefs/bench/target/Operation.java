@@ -2,7 +2,9 @@ package io.spatefs.bench.target;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.spatefs.bench.report.OperationKind;
+import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,15 @@ public record Operation(
 
   public static Operation ofRecursiveDelete(SpatePath path) {
     return new Operation(OperationKind.DELETE, path, null, true, null, null, false);
+  }
+
+  /** Returns the mode of the entry that a create, mkdir or mkdirs makes. */
+  public int getCreationMode() {
+    return Objects.requireNonNullElse(
+        mode,
+        kind == OperationKind.CREATE
+            ? Requests.DEFAULT_FILE_MODE
+            : Requests.DEFAULT_DIRECTORY_MODE);
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class BuiltInWorkload implements Workload {
 
   private ReadSource reads;
   private double coldFraction;
+  private long coldEntryCount;
 
   public BuiltInWorkload(WorkloadType type, Layout layout) {
     this.type = type;
@@ -44,7 +45,7 @@ public final class BuiltInWorkload implements Workload {
    * Redirects reads of inputs to {@code source}, so that it gets {@code fraction} of all
    * operations.
    */
-  public void addColdReads(ReadSource source, double fraction) {
+  public void addColdReads(ImportedNamespace source, double fraction) {
     checkArgument(
         fraction > 0 && fraction <= type.getInputFraction(),
         "--cold-fraction is %s; expected 0 to %s for workload %s",
@@ -53,6 +54,7 @@ public final class BuiltInWorkload implements Workload {
         type);
     reads = inputFiles.mixWith(source, fraction / type.getInputFraction());
     coldFraction = fraction;
+    coldEntryCount = source.namespace().getEntryCount();
   }
 
   @Override
@@ -118,12 +120,21 @@ public final class BuiltInWorkload implements Workload {
   @Override
   public Map<String, Object> getConditions() {
     return Map.of(
-        "workload", type.toString(),
-        "root", layout.root().toString(),
-        "shared_directory_count", layout.directoryCount(),
-        "files_per_directory", layout.filesPerDirectory(),
-        "depth", layout.depth(),
-        "zipf_exponent", layout.zipfExponent(),
-        "cold_fraction", coldFraction);
+        "workload",
+        type.toString(),
+        "root",
+        layout.root().toString(),
+        "shared_directory_count",
+        layout.directoryCount(),
+        "files_per_directory",
+        layout.filesPerDirectory(),
+        "depth",
+        layout.depth(),
+        "zipf_exponent",
+        layout.zipfExponent(),
+        "cold_fraction",
+        coldFraction,
+        "cold_entry_count",
+        coldEntryCount);
   }
 }

@@ -1,0 +1,107 @@
+package io.spatefs.bench.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
+import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Alternately kills and freezes one random instance, through the cluster's own invokers. */
+public final class FaultInjector implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+  private static final Duration FREEZE_DURATION = Duration.ofSeconds(20);
+
+  /** One signal that an instance received, at {@code second} of the run. */
+  public record Fault(int second, InstanceSignal signal, String address) {}
+
+  private final ControlClient control;
+  private final long intervalSeconds;
+  private final SplittableRandom random;
+  private final ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(1);
+  private final Set<Long> frozenInstanceIds = ConcurrentHashMap.newKeySet();
+  private final List<Fault> faults = new CopyOnWriteArrayList<>();
+  private final Thread shutdownHook = new Thread(this::resumeAllInstances);
+
+  public FaultInjector(Settings settings, Duration interval, long seed) {
+    checkArgument(interval.toSeconds() >= 1, "--fault-interval must be at least 1s");
+    control = new ControlClient(settings);
+    intervalSeconds = interval.toSeconds();
+    random = new SplittableRandom(seed);
+    scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Starts a fault in the background if one is due at this second of the run. */
+  public void handleProgress(Progress progress) {
+    if (progress.second() % intervalSeconds == 0) {
+      scheduler.execute(() -> injectFault(progress.second()));
+    }
+  }
+
+  public List<Fault> getFaults() {
+    return List.copyOf(faults);
+  }
+
+  @Override
+  public void close() {
+    resumeAllInstances();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    control.close();
+  }
+
+  private void injectFault(int second) {
+    try {
+      List<InstanceStatus> candidates =
+          control.getStatus().getInstancesList().stream()
+              .filter(
+                  instance ->
+                      instance.getState() == InstanceState.ACTIVE
+                          && instance.getAssignedPartitionCount() > 0)
+              .toList();
+      if (candidates.isEmpty()) {
+        return;
+      }
+      InstanceStatus instance = candidates.get(random.nextInt(candidates.size()));
+      InstanceSignal signal = faults.size() % 2 == 0 ? InstanceSignal.KILL : InstanceSignal.STOP;
+      if (signal == InstanceSignal.STOP) {
+        frozenInstanceIds.add(instance.getInstanceId());
+        scheduler.schedule(
+            () -> resumeInstance(instance.getInstanceId()),
+            FREEZE_DURATION.toMillis(),
+            TimeUnit.MILLISECONDS);
+      }
+      if (control.signalInstance(instance.getInstanceId(), signal)) {
+        faults.add(new Fault(second, signal, instance.getAddress()));
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot inject a fault: {}", e.getMessage());
+    }
+  }
+
+  private void resumeAllInstances() {
+    scheduler.close();
+    frozenInstanceIds.forEach(this::resumeInstance);
+  }
+
+  private void resumeInstance(long instanceId) {
+    try {
+      control.signalInstance(instanceId, InstanceSignal.CONT);
+      frozenInstanceIds.remove(instanceId);
+    } catch (IOException e) {
+      LOGGER.warn("cannot resume a frozen instance: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.spatefs.bench.target;
+
+import com.google.common.collect.Maps;
+import io.spatefs.bench.report.Latencies;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
+import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.CoordinatorStatus;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
+import io.spatefs.protocol.wire.RoutingRequest;
+import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreMessage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the counters of a Spate cluster with the cluster secret. */
+final class ClusterObserver implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterObserver.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration ROUND_TRIP_PROBE_DURATION = Duration.ofMillis(300);
+
+  private record ProcessKey(String role, String address, long pid) {}
+
+  private final Settings settings;
+  private final ControlClient control;
+  private final NettyRuntime runtime;
+  private final RpcClient rpc;
+
+  /** Keeps the last value of a process that has exited, so that the sums never fall. */
+  private final Map<ProcessKey, Long> cpuMicros = new HashMap<>();
+
+  ClusterObserver(Settings settings) {
+    this.settings = settings;
+    control = new ControlClient(settings);
+    runtime = NettyRuntime.createOperator(settings);
+    rpc = new RpcClient(runtime, runtime);
+  }
+
+  synchronized @Nullable ServerSample sampleServers() {
+    FleetStatus fleet;
+    try {
+      fleet = control.getStatus();
+    } catch (IOException e) {
+      LOGGER.warn("cannot read the fleet status: {}", e.getMessage());
+      return null;
+    }
+    for (CoordinatorStatus coordinator : fleet.getCoordinatorsList()) {
+      cpuMicros.put(
+          new ProcessKey("coordinator", coordinator.getAddress(), coordinator.getPid()),
+          coordinator.getProcessCpuMicros());
+    }
+    sampleStoreNodes();
+    Map<String, Long> cpuMicrosByRole = new HashMap<>();
+    cpuMicros.forEach((process, micros) -> cpuMicrosByRole.merge(process.role, micros, Long::sum));
+    cpuMicrosByRole.put(
+        "namenode",
+        fleet.getTotals().getProcessCpuMicros()
+            + fleet.getInstancesList().stream()
+                .mapToLong(ClusterObserver::readUnreportedCpuMicros)
+                .sum());
+    return new ServerSample(
+        fleet.getInstancesCount() + fleet.getStartingInstanceCount(),
+        fleet.getTotals().getStoreReadCount(),
+        cpuMicrosByRole);
+  }
+
+  /** Returns the median time of a minimal call to a namenode, or 0 if none answers. */
+  double measureRoundTripMillis() throws IOException {
+    List<InstanceStatus> instances =
+        control.getStatus().getInstancesList().stream()
+            .filter(instance -> instance.getState() == InstanceState.ACTIVE)
+            .limit(4)
+            .toList();
+    Latencies latencies = new Latencies();
+    long endNanos = System.nanoTime() + ROUND_TRIP_PROBE_DURATION.toNanos();
+    for (int index = 0; !instances.isEmpty() && System.nanoTime() - endNanos < 0; index++) {
+      Envelope.Builder request =
+          Envelope.newBuilder().setRoutingRequest(RoutingRequest.newBuilder().setAddressCount(1));
+      long startNanos = System.nanoTime();
+      if (callServer(instances.get(index % instances.size()).getAddress(), request)
+          .join()
+          .isPresent()) {
+        latencies.recordMicros((System.nanoTime() - startNanos) / 1000);
+      }
+    }
+    return latencies.getPercentileMillis(50);
+  }
+
+  @Override
+  public void close() {
+    control.close();
+    runtime.close();
+  }
+
+  private void sampleStoreNodes() {
+    StoreMessage request =
+        StoreMessage.newBuilder().setAdminRequest(StoreAdminRequest.getDefaultInstance()).build();
+    Maps.toMap(
+            settings.getAddresses(Setting.STORE_ADDRESSES),
+            address -> callServer(address, Envelope.newBuilder().setStore(request)))
+        .forEach(
+            (address, reply) ->
+                reply
+                    .join()
+                    .map(envelope -> envelope.getStore().getStatus())
+                    .ifPresent(
+                        node ->
+                            cpuMicros.put(
+                                new ProcessKey("store", address, node.getPid()),
+                                node.getProcessCpuNanos() / 1000)));
+  }
+
+  private CompletableFuture<Optional<Envelope>> callServer(
+      String address, Envelope.Builder request) {
+    CompletableFuture<Optional<Envelope>> result = new CompletableFuture<>();
+    runtime.execute(
+        () ->
+            rpc.call(
+                address,
+                request,
+                CALL_TIMEOUT,
+                reply -> result.complete(Optional.ofNullable(reply))));
+    return result;
+  }
+
+  /** A load report is up to half a second old, but a local process can be read directly. */
+  private static long readUnreportedCpuMicros(InstanceStatus instance) {
+    if (!instance.getAddress().startsWith("127.")) {
+      return 0;
+    }
+    return ProcessHandle.of(instance.getPid())
+        .map(
+            process ->
+                Math.max(
+                    0,
+                    ServerSample.readCpuMicros(process)
+                        - instance.getReport().getProcessCpuMicros()))
+        .orElse(0L);
+  }
+}
