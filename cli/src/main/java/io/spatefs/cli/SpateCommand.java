@@ -7,6 +7,7 @@ import io.spatefs.gateway.GatewayCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.store.StoreCommand;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class SpateCommand {
     // Fault injection.
 
     // Store role.
+    subcommands.put("store", StoreCommand.class);
 
     // Control roles.
     subcommands.put("coordinator", CoordinatorCommand.class);

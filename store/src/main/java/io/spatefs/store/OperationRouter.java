@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * shard's replicas are asked for their leader instead, and the write moves if that has changed.
  */
 final class OperationRouter {
-  /** With {@link #MAX_REQUEST_BYTES} and a Raft message's overhead, this fits a 16 MiB frame. */
-  static final int MAX_OPERATION_BYTES = 12 << 20;
 
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
@@ -151,10 +149,8 @@ final class OperationRouter {
     void sendCall(Call call) {
       StoreOperation operation = call.operation.setId(++lastOperationId).build();
       call.sentBytes = operation.getSerializedSize();
-      if (call.sentBytes > MAX_OPERATION_BYTES) {
-        String error =
-            "operation on partition %d has %d bytes; the limit is %d"
-                .formatted(operation.getPartition(), call.sentBytes, MAX_OPERATION_BYTES);
+      if (call.sentBytes > PartitionRules.MAX_OPERATION_BYTES) {
+        String error = PartitionRules.describeOversizedOperation(operation);
         loop.execute(() -> call.callback.accept(StoreResult.newBuilder().setError(error).build()));
         return;
       }

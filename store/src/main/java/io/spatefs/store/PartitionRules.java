@@ -6,9 +6,13 @@ import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.StoreOperation;
 
 /** The epoch and sequence rules (S2) that every store implementation applies. */
 public final class PartitionRules {
+  /** Leaves room in a 16 MiB frame for the operations that are batched with the largest one. */
+  public static final int MAX_OPERATION_BYTES = 12 << 20;
+
   public static final ReadResult FENCED_READ = ReadResult.newBuilder().setFenced(true).build();
 
   /** What a store does with a commit. */
@@ -65,6 +69,11 @@ public final class PartitionRules {
     return state.getEpoch() == read.getEpoch() && state.getSequence() >= read.getMinSequence()
         ? ReadAction.SERVE
         : ReadAction.RETRY;
+  }
+
+  public static String describeOversizedOperation(StoreOperation operation) {
+    return "operation on partition %d has %d bytes; the limit is %d"
+        .formatted(operation.getPartition(), operation.getSerializedSize(), MAX_OPERATION_BYTES);
   }
 
   /** Returns whether {@code [key, endKey)} can hold no key. */

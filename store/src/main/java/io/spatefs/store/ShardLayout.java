@@ -4,6 +4,7 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ShardRoute;
+import io.spatefs.protocol.wire.StoreIdentity;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,10 @@ public record ShardLayout(int partitionCount, int shardCount) {
     int partitionCount =
         settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
     return new ShardLayout(partitionCount, settings.getInt(Setting.SHARD_COUNT, 1, partitionCount));
+  }
+
+  public static ShardLayout fromIdentity(StoreIdentity identity) {
+    return new ShardLayout(identity.getPartitionCount(), identity.getShardCount());
   }
 
   public int getShard(int partition) {

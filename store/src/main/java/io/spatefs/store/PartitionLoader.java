@@ -1,0 +1,162 @@
+package io.spatefs.store;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.disk.TableFileWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bulk-loads rows into one claimed partition. Blocking; one thread uses it at a time.
+ *
+ * <p>Each run of ascending keys is compressed here into table files that replicas ingest as they
+ * are. Short runs become ordinary commits, so any order is correct and sorted order is fast. Rows
+ * overwrite existing ones, and become durable in the order in which they were added.
+ */
+public final class PartitionLoader implements AutoCloseable {
+  /** Uncompressed sizes. A smaller file would cost more than inserting its rows. */
+  private static final int MIN_FILE_BYTES = 512 << 10;
+
+  private static final int MAX_FILE_BYTES = 6 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 12;
+
+  private final StoreAdmin admin;
+  private final int partition;
+  private final List<Mutation> bufferedRows = new ArrayList<>();
+  private PartitionState previousState;
+  private final PartitionState claimedState;
+  private ByteString header;
+  private long sequence;
+  private @Nullable TableFileWriter fileWriter;
+  private @Nullable CompletableFuture<StoreResult> inflightCommit;
+  private Table lastTable = Table.NAMESPACE;
+  private ByteString lastKey = ByteString.EMPTY;
+  private boolean sorted = true;
+  private int unsentBytes;
+
+  PartitionLoader(StoreAdmin admin, int partition) {
+    this.admin = admin;
+    this.partition = partition;
+    Holder claimant =
+        Holder.newBuilder()
+            .setInstanceId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
+            .setGeneration(1)
+            .build();
+    PartitionState state = admin.executeOperation(createOperation().setReadState(true)).getState();
+    do {
+      previousState = state;
+      state =
+          admin
+              .executeOperation(
+                  createOperation()
+                      .setClaim(
+                          StoreOperation.Claim.newBuilder()
+                              .setExpectedEpoch(state.getEpoch())
+                              .setClaimant(claimant)))
+              .getState();
+    } while (!state.getOwner().equals(claimant));
+    claimedState = state;
+    header = state.getHeader();
+  }
+
+  /** Returns the owner that the claim fenced. A live namenode may still serve cached rows. */
+  public Holder getPreviousOwner() {
+    return previousState.getOwner();
+  }
+
+  /** Returns the header at the time of the claim, or of the last {@link #commitHeader}. */
+  public ByteString getHeader() {
+    return header;
+  }
+
+  public void addRow(Table table, ByteString key, ByteString value) {
+    boolean ascending =
+        unsentBytes == 0 || (table == lastTable && !PartitionRules.isEmptyRange(lastKey, key));
+    if (!ascending && fileWriter != null) {
+      sendRows();
+    } else {
+      sorted &= ascending;
+    }
+    lastTable = table;
+    lastKey = key;
+    unsentBytes += key.size() + value.size() + ROW_OVERHEAD_BYTES;
+    if (fileWriter != null) {
+      fileWriter.addRow(key, value);
+    } else {
+      bufferedRows.add(Mutation.newBuilder().setTable(table).setKey(key).setValue(value).build());
+    }
+    if (unsentBytes >= (sorted ? MAX_FILE_BYTES : MIN_FILE_BYTES)) {
+      sendRows();
+    } else if (unsentBytes >= MIN_FILE_BYTES && fileWriter == null) {
+      TableFileWriter writer = new TableFileWriter(partition);
+      fileWriter = writer;
+      bufferedRows.forEach(row -> writer.addRow(row.getKey(), row.getValue()));
+      bufferedRows.clear();
+    }
+  }
+
+  /** Returns once all added rows are durable. {@code newHeader} is written with the last ones. */
+  public void commitHeader(ByteString newHeader) {
+    header = newHeader;
+    sendRows();
+    awaitCommit();
+  }
+
+  private void sendRows() {
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setPartition(partition)
+            .setEpoch(claimedState.getEpoch())
+            .setSequence(++sequence)
+            .setHeader(header)
+            .addAllMutations(bufferedRows);
+    StoreOperation.Builder operation =
+        fileWriter == null
+            ? createOperation().setCommit(commit)
+            : createOperation()
+                .setIngest(
+                    StoreOperation.Ingest.newBuilder()
+                        .setCommit(commit)
+                        .setTable(lastTable)
+                        .setTableFile(fileWriter.finishFile()));
+    discardRows();
+    awaitCommit();
+    inflightCommit = admin.submitOperation(operation);
+  }
+
+  private void awaitCommit() {
+    if (inflightCommit != null && !admin.awaitSuccess(inflightCommit).getDurable()) {
+      throw new StoreException(
+          "another process claimed partition " + partition + " during the load");
+    }
+  }
+
+  private StoreOperation.Builder createOperation() {
+    return StoreOperation.newBuilder().setPartition(partition);
+  }
+
+  private void discardRows() {
+    if (fileWriter != null) {
+      fileWriter.close();
+      fileWriter = null;
+    }
+    bufferedRows.clear();
+    unsentBytes = 0;
+    sorted = true;
+  }
+
+  /** Rows added since the last {@link #commitHeader} may or may not have been stored. */
+  @Override
+  public void close() {
+    discardRows();
+  }
+}

@@ -1,0 +1,153 @@
+package io.spatefs.store;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
+import io.spatefs.protocol.wire.StoreNodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/** Plans and drives online moves of replicas. An interrupted command can simply be repeated. */
+public final class ReplicaMover {
+  private static final int MAX_CONCURRENT_MOVES = 4;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final StoreAdmin admin;
+  private final Consumer<String> progressListener;
+
+  public ReplicaMover(StoreAdmin admin, Consumer<String> progressListener) {
+    this.admin = admin;
+    this.progressListener = progressListener;
+  }
+
+  /** Moves every replica of {@code source}, which may be dead, to {@code target}. */
+  public void replaceNode(String source, String target) {
+    List<MoveReplica> moves = new ArrayList<>();
+    for (ShardView shard :
+        admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT).shards()) {
+      if (shard.getVoterAddresses().contains(source)) {
+        if (shard.getVoterAddresses().contains(target)) {
+          throw new StoreException(
+              "store node %s already has a replica of shard %d".formatted(target, shard.shard()));
+        }
+        moves.add(createMove(shard.shard(), source, target));
+      }
+    }
+    if (moves.isEmpty()) {
+      throw new StoreException("no shard has a replica on " + source);
+    }
+    executeMoves(moves, target);
+  }
+
+  /** Moves an even share of the replicas, and of the preferred leaders, to {@code target}. */
+  public void addNode(String target) {
+    StoreStatus status = admin.waitUntil(StoreStatus::isHealthy, AVAILABILITY_TIMEOUT);
+    executeMoves(
+        planAddition(status.shards().stream().map(ShardView::getVoterAddresses).toList(), target),
+        target);
+  }
+
+  /** {@code placement} has the addresses of each shard's voters, the preferred leader first. */
+  static List<MoveReplica> planAddition(List<List<String>> placement, String target) {
+    List<List<String>> voters = placement.stream().<List<String>>map(ArrayList::new).toList();
+    List<MoveReplica> moves = new ArrayList<>();
+    while (true) {
+      Multiset<String> replicaCounts = HashMultiset.create(Iterables.concat(voters));
+      Multiset<String> leaderCounts =
+          HashMultiset.create(voters.stream().map(List::getFirst).toList());
+      // Moving a preferred leader helps if its node leads at least two shards more than the target.
+      ToIntFunction<MoveReplica> leaderGain =
+          move ->
+              voters.get(move.getShard()).getFirst().equals(move.getSourceAddress())
+                  ? 2 * (leaderCounts.count(move.getSourceAddress()) - leaderCounts.count(target))
+                      - 3
+                  : 0;
+      Optional<MoveReplica> best =
+          IntStream.range(0, voters.size())
+              .filter(shard -> !voters.get(shard).contains(target))
+              .boxed()
+              .flatMap(
+                  shard ->
+                      voters.get(shard).stream().map(source -> createMove(shard, source, target)))
+              .filter(
+                  move ->
+                      replicaCounts.count(move.getSourceAddress())
+                          > replicaCounts.count(target) + 1)
+              .max(
+                  Comparator.<MoveReplica>comparingInt(
+                          move -> replicaCounts.count(move.getSourceAddress()))
+                      .thenComparingInt(leaderGain));
+      if (best.isEmpty()) {
+        return moves;
+      }
+      moves.add(best.get());
+      Collections.replaceAll(
+          voters.get(best.get().getShard()), best.get().getSourceAddress(), target);
+    }
+  }
+
+  private static MoveReplica createMove(int shard, String source, String target) {
+    return MoveReplica.newBuilder()
+        .setShard(shard)
+        .setSourceAddress(source)
+        .setTargetAddress(target)
+        .build();
+  }
+
+  private void executeMoves(List<MoveReplica> moves, String target) {
+    List<MoveReplica> remaining = new ArrayList<>(moves);
+    progressListener.accept("moving %d replicas to %s".formatted(moves.size(), target));
+    while (!remaining.isEmpty()) {
+      StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
+      checkTarget(target, status);
+      for (MoveReplica move : remaining.stream().limit(MAX_CONCURRENT_MOVES).toList()) {
+        ShardView shard = status.shards().get(move.getShard());
+        if (shard.isConfigurationStable()
+            && !shard.getVoterAddresses().contains(move.getSourceAddress())) {
+          remaining.remove(move);
+          progressListener.accept(
+              "shard %d is now on %s".formatted(move.getShard(), shard.getVoterAddresses()));
+        } else {
+          admin.sendRequest(
+              shard.findLeader().orElseThrow().getAddress(),
+              StoreAdminRequest.newBuilder().setMoveReplica(move).build());
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  private void checkTarget(String target, StoreStatus status) {
+    StoreNodeStatus node =
+        admin.sendRequiredRequest(target, StoreAdminRequest.getDefaultInstance());
+    String leader = status.shards().getFirst().findLeader().orElseThrow().getAddress();
+    if (!StoreStatus.isCompatible(
+        Objects.requireNonNull(status.nodes().get(leader)).getIdentity(),
+        target,
+        node.getIdentity())) {
+      throw new StoreException(
+          "store node "
+              + target
+              + " belongs to another cluster, or was started with another address, partition.count or store.shard.count");
+    }
+    for (ReplicaStatus replica : node.getReplicasList()) {
+      if (replica.getRole() == ReplicaStatus.Role.FAILED) {
+        throw new StoreException(
+            "shard %d failed on %s: %s".formatted(replica.getShard(), target, replica.getDetail()));
+      }
+    }
+  }
+}

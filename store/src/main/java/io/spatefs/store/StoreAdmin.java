@@ -1,0 +1,140 @@
+package io.spatefs.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreNodeStatus;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+
+/** The operator's blocking, thread-safe store client. It authenticates by the cluster secret. */
+public final class StoreAdmin implements AutoCloseable {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
+
+  private final List<String> addresses;
+  private final int partitionCount;
+  private final NettyRuntime runtime;
+  private final StatusPoller poller;
+  private final OperationRouter router;
+
+  public StoreAdmin(Settings settings) {
+    addresses = settings.getAddresses(Setting.STORE_ADDRESSES);
+    partitionCount = ShardLayout.fromSettings(settings).partitionCount();
+    runtime = NettyRuntime.createOperator(settings);
+    poller = new StatusPoller(runtime, runtime, STATUS_TIMEOUT);
+    router = new OperationRouter(runtime, runtime, settings);
+  }
+
+  /** Polls every node. Takes two seconds if one of them is frozen. */
+  public StoreStatus getStatus() {
+    return poller.pollNodes(addresses, StoreAdminRequest.getDefaultInstance());
+  }
+
+  /**
+   * Returns the first status that satisfies {@code condition}, such as {@link
+   * StoreStatus#isHealthy}.
+   *
+   * @throws StoreException with the store's problems, after {@code timeout}
+   */
+  public StoreStatus waitUntil(Predicate<StoreStatus> condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      StoreStatus status = getStatus();
+      if (condition.test(status)) {
+        return status;
+      }
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new StoreException(
+            "the store is not ready after %d s: %s"
+                .formatted(timeout.toSeconds(), String.join("; ", status.describeProblems())));
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /** Lets the recovering replicas of a node trust their disk. An old copy would lose commits. */
+  public void vouchForDisk(String address) {
+    sendRequiredRequest(address, StoreAdminRequest.newBuilder().setVouch(true).build());
+  }
+
+  StoreNodeStatus sendRequiredRequest(String address, StoreAdminRequest request) {
+    return sendRequest(address, request)
+        .orElseThrow(() -> new StoreException("store node " + address + " does not answer"));
+  }
+
+  Optional<StoreNodeStatus> sendRequest(String address, StoreAdminRequest request) {
+    return poller.sendRequest(address, request).join();
+  }
+
+  /** Pins a state of the whole store that has every commit acknowledged before this call. */
+  public StoreCut openCut() {
+    return StoreCut.open(this);
+  }
+
+  /** Shares the cut that has {@code token}. Its creator must keep it open. */
+  public StoreCut attachCut(String token) {
+    return StoreCut.attach(this, token);
+  }
+
+  /** Claims {@code partition}, which fences its current owner, and returns a loader for it. */
+  public PartitionLoader openLoader(int partition) {
+    return new PartitionLoader(this, partition);
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  EventLoop getLoop() {
+    return runtime;
+  }
+
+  CompletableFuture<StoreResult> submitOperation(StoreOperation.Builder operation) {
+    var future = new CompletableFuture<StoreResult>();
+    runtime.runAndWait(() -> router.submitOperation(operation, future::complete));
+    return future;
+  }
+
+  /** Returns a result that may be an error. */
+  StoreResult awaitResult(CompletableFuture<StoreResult> future) {
+    try {
+      return Uninterruptibles.getUninterruptibly(future, OPERATION_TIMEOUT);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new StoreException(
+          "no result from the store after %d s: %s"
+              .formatted(
+                  OPERATION_TIMEOUT.toSeconds(),
+                  String.join("; ", getStatus().describeProblems())));
+    }
+  }
+
+  StoreResult awaitSuccess(CompletableFuture<StoreResult> future) {
+    StoreResult result = awaitResult(future);
+    if (result.hasError()) {
+      throw new StoreException(result.getError());
+    }
+    return result;
+  }
+
+  /** Retries {@code operation} until it has a definite result, and throws if that is an error. */
+  public StoreResult executeOperation(StoreOperation.Builder operation) {
+    return awaitSuccess(submitOperation(operation));
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+}

@@ -1,0 +1,115 @@
+package io.spatefs.store;
+
+import io.spatefs.protocol.config.ConfigOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code spate store}: runs a store node, and administers the store. */
+@Command(name = "store", description = "Run a store node, or administer the store.")
+public final class StoreCommand {
+  @Command(name = "run", description = "Run a store node until it is terminated.")
+  void runNode(
+      @Mixin ConfigOptions config,
+      @Option(
+              names = "--address",
+              required = true,
+              paramLabel = "HOST:PORT",
+              description = "The node's address, as other processes reach it.")
+          String address,
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = "Data directory. An empty one is formatted.")
+          Path dataDirectory)
+      throws InterruptedException {
+    StoreNode node = StoreNode.start(config.loadSettings(), address, dataDirectory);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    LoggerFactory.getLogger(StoreCommand.class).info("Store node listening on {}", address);
+    Thread.currentThread().join();
+  }
+
+  @Command(
+      name = "status",
+      description = "Show every replica. The exit status is 0 if all shards are healthy.")
+  int printStatus(
+      @Mixin ConfigOptions config,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              description = "First wait up to this long for all shards to be healthy.")
+          @Nullable Duration timeout) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      StoreStatus status =
+          timeout == null ? admin.getStatus() : admin.waitUntil(StoreStatus::isHealthy, timeout);
+      String format = "%5s  %-24s %-10s %6s %12s %10s %8s%n";
+      System.out.printf(format, "SHARD", "NODE", "ROLE", "TERM", "APPLIED", "TABLE MiB", "LOG MiB");
+      for (ShardView shard : status.shards()) {
+        shard
+            .replicas()
+            .forEach(
+                (member, replica) ->
+                    System.out.printf(
+                        format,
+                        shard.shard(),
+                        member.getAddress(),
+                        replica.getRole(),
+                        replica.getTerm(),
+                        replica.getAppliedIndex(),
+                        replica.getTableBytes() >> 20,
+                        replica.getLogBytes() >> 20));
+      }
+      status.describeProblems().forEach(System.out::println);
+      return status.isHealthy() ? 0 : 1;
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Move an even share of the replicas to a running node, online.")
+  void addNode(
+      @Mixin ConfigOptions config,
+      @Parameters(paramLabel = "NEW", description = "HOST:PORT of the new node.") String target) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      new ReplicaMover(admin, System.out::println).addNode(target);
+    }
+  }
+
+  @Command(
+      name = "replace",
+      description = "Move all replicas of a dead or live node to a running node, online.")
+  void replaceNode(
+      @Mixin ConfigOptions config,
+      @Parameters(
+              index = "0",
+              paramLabel = "OLD",
+              description = "HOST:PORT of the node to replace.")
+          String source,
+      @Parameters(index = "1", paramLabel = "NEW", description = "HOST:PORT of the new node.")
+          String target) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      new ReplicaMover(admin, System.out::println).replaceNode(source, target);
+    }
+  }
+
+  @Command(
+      name = "vouch",
+      description = {
+        "Let a restarted node serve without hearing from a lost replica.",
+        "If its disk is an old copy, acknowledged writes can be lost."
+      })
+  void vouchForDisk(
+      @Mixin ConfigOptions config,
+      @Parameters(paramLabel = "NODE", description = "HOST:PORT of the recovering node.")
+          String address) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      admin.vouchForDisk(address);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.spatefs.store;
+
+import com.google.common.io.Closer;
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.store.disk.DataDirectory;
+import io.spatefs.store.disk.RocksOptions;
+import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.RaftTransport;
+import io.spatefs.store.replica.NodeSupervisor;
+import io.spatefs.store.replica.ReplicaSet;
+import io.spatefs.store.replica.ReplicatedBackend;
+import io.spatefs.store.server.StoreServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.NativeLibraryLoader;
+
+/** A running store node: one listener, and the shard replicas of one data directory. */
+public final class StoreNode implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_QUEUED_READS = 32_768;
+
+  /** Closes in the reverse order of registration. */
+  private final Closer resources = Closer.create();
+
+  private StoreNode() {}
+
+  /** Returns once the node listens. Its replicas then recover in the background. */
+  public static StoreNode start(Settings settings, String address, Path dataDirectory) {
+    StoreNode node = new StoreNode();
+    try {
+      node.openResources(settings, address, dataDirectory);
+      return node;
+    } catch (IOException e) {
+      node.close();
+      throw new UncheckedIOException("cannot open data directory " + dataDirectory + ": " + e, e);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void openResources(Settings settings, String address, Path dataDirectory)
+      throws IOException {
+    List<String> addresses = settings.getAddresses(Setting.STORE_ADDRESSES);
+    checkAddresses(address, addresses);
+    StoreTuning tuning = StoreTuning.fromSettings(settings);
+    ShardLayout layout = ShardLayout.fromSettings(settings);
+    NettyRuntime listenerRuntime = NettyRuntime.createServer(settings);
+    resources.register(listenerRuntime::close);
+    // Responses to Raft requests can make JRaft read its log, so they have their own loop.
+    NettyRuntime peerRuntime = NettyRuntime.createServer(settings);
+    resources.register(peerRuntime::close);
+    // JRaft refuses to install a snapshot below a path that is not canonical.
+    Path root = dataDirectory.toFile().getCanonicalFile().toPath();
+    DataDirectory directory = DataDirectory.open(root, layout, address);
+    resources.register(directory::close);
+    // By default every killed process would leave a copy of the library in the temporary directory.
+    NativeLibraryLoader.getInstance().loadLibrary(root.toString());
+    RocksOptions rocksOptions = new RocksOptions(tuning.cacheBytes());
+    resources.register(rocksOptions::close);
+
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    ExecutorService blockingExecutor =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            createThreadFactory("store-blocking-"),
+            new ThreadPoolExecutor.DiscardPolicy());
+    resources.register(blockingExecutor::shutdown);
+    NodeContext context =
+        new NodeContext(
+            tuning,
+            directory,
+            rocksOptions,
+            listenerRuntime,
+            new RaftTransport(peerRuntime, peerRuntime),
+            createReadPool("store-read-", Math.clamp(2L * coreCount, 4, 16)),
+            createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
+            blockingExecutor);
+    ReplicaSet replicas = new ReplicaSet(context);
+    resources.register(replicas::close);
+    var supervisor =
+        new NodeSupervisor(
+            context, replicas, new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT), addresses);
+    resources.register(supervisor::close);
+    listenerRuntime.listen(
+        address,
+        new StoreServer(listenerRuntime, new ReplicatedBackend(context, replicas, supervisor)));
+    supervisor.start();
+  }
+
+  private static void checkAddresses(String address, List<String> addresses) {
+    if (!address.matches("[^\\s:]+:\\d{1,5}") || address.startsWith("0.0.0.0:")) {
+      throw new ConfigurationException(
+          "store address is '"
+              + address
+              + "'; expected host:port, with a host name or an IPv4 address that other nodes can reach");
+    }
+    if (addresses.size() < ShardLayout.REPLICA_COUNT
+        || Set.copyOf(addresses).size() < addresses.size()) {
+      throw new ConfigurationException(
+          "store.addresses is %s; expected at least %d addresses, all distinct"
+              .formatted(addresses, ShardLayout.REPLICA_COUNT));
+    }
+  }
+
+  private Executor createReadPool(String namePrefix, int threadCount) {
+    ExecutorService pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_READS),
+            createThreadFactory(namePrefix));
+    resources.register(pool::close);
+    return pool;
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+
+  /** Hands over the leadership of its shards, and stops. */
+  @Override
+  public void close() {
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

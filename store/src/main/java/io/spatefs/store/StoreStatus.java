@@ -1,0 +1,95 @@
+package io.spatefs.store;
+
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreIdentity;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreNodeStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The result of one status poll of the store.
+ *
+ * @param nodes the nodes that answered, by address
+ * @param shards by shard number; empty if no node answered
+ */
+public record StoreStatus(
+    Map<String, StoreNodeStatus> nodes, List<String> unreachableAddresses, List<ShardView> shards) {
+  public static StoreStatus fromNodes(
+      Map<String, StoreNodeStatus> nodes, List<String> unreachableAddresses) {
+    int shardCount =
+        nodes.values().stream()
+            .mapToInt(node -> node.getIdentity().getShardCount())
+            .max()
+            .orElse(0);
+    List<ShardView> shards =
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> new ShardView(shard, new LinkedHashMap<>()))
+            .toList();
+    for (StoreNodeStatus node : nodes.values()) {
+      for (ReplicaStatus replica : node.getReplicasList()) {
+        if (replica.getRole() != ReplicaStatus.Role.FAILED) {
+          shards.get(replica.getShard()).replicas().put(node.getIdentity().getMember(), replica);
+        }
+      }
+    }
+    return new StoreStatus(nodes, unreachableAddresses, shards);
+  }
+
+  /** Returns whether {@code other}, reached at {@code address}, may share shards with a node. */
+  public static boolean isCompatible(StoreIdentity own, String address, StoreIdentity other) {
+    return other.getMember().getAddress().equals(address)
+        && ShardLayout.fromIdentity(other).equals(ShardLayout.fromIdentity(own))
+        && (!own.hasCluster()
+            || !other.hasCluster()
+            || own.getCluster().getId() == other.getCluster().getId());
+  }
+
+  public Optional<StoreMember> findMember(String address) {
+    return Optional.ofNullable(nodes.get(address)).map(node -> node.getIdentity().getMember());
+  }
+
+  /** Returns whether every shard has a leader. */
+  public boolean isAvailable() {
+    return !shards.isEmpty() && shards.stream().allMatch(shard -> shard.findLeader().isPresent());
+  }
+
+  /** Returns whether every shard would stay available after the loss of any one node. */
+  public boolean isHealthy() {
+    return !shards.isEmpty() && shards.stream().allMatch(ShardView::isHealthy);
+  }
+
+  /** Returns one line for each node, shard and replica that is not in service. */
+  public List<String> describeProblems() {
+    List<String> problems = new ArrayList<>();
+    unreachableAddresses.forEach(
+        address -> problems.add("store node " + address + " does not answer"));
+    nodes.forEach(
+        (address, node) -> {
+          if (!node.getIdentity().hasCluster()) {
+            problems.add(
+                "store node %s waits for every node of store.addresses to start with %s"
+                    .formatted(address, ShardLayout.fromIdentity(node.getIdentity())));
+          }
+          node.getReplicasList().stream()
+              .filter(replica -> !replica.getDetail().isEmpty())
+              .forEach(
+                  replica ->
+                      problems.add(
+                          "shard %d on %s is %s: %s"
+                              .formatted(
+                                  replica.getShard(),
+                                  address,
+                                  replica.getRole(),
+                                  replica.getDetail())));
+        });
+    shards.stream()
+        .filter(shard -> shard.findLeader().isEmpty())
+        .forEach(shard -> problems.add("shard " + shard.shard() + " has no leader"));
+    return problems;
+  }
+}

@@ -1,0 +1,84 @@
+package io.spatefs.store.disk;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+
+/** The RocksDB options and the block cache that all shards of a node share. */
+public final class RocksOptions implements AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int BLOCK_BYTES = 8 << 10;
+  private static final int MEMTABLE_BYTES = 32 << 20;
+  private static final int MAX_OPEN_FILES = 1024;
+
+  /** Spreads write-back, so that a log fsync does not queue behind a whole table file. */
+  private static final int BYTES_PER_SYNC = 1 << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final LRUCache blockCache;
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final DBOptions databaseOptions;
+  private final ColumnFamilyOptions tableOptions;
+
+  public RocksOptions(long cacheBytes) {
+    blockCache = new LRUCache(cacheBytes, -1, false, 0.5);
+    databaseOptions =
+        new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8))
+            .setBytesPerSync(BYTES_PER_SYNC)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxManifestFileSize(8 << 20)
+            .setStatsDumpPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+    // Partitioned indexes and filters keep memory bounded however large the data is.
+    BlockBasedTableConfig tableFormat =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setBlockSize(BLOCK_BYTES)
+            .setFormatVersion(6)
+            .setFilterPolicy(bloomFilter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    tableOptions =
+        new ColumnFamilyOptions()
+            .setTableFormatConfig(tableFormat)
+            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setMaxWriteBufferNumber(4)
+            .setLevelCompactionDynamicLevelBytes(true)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+  }
+
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  ColumnFamilyOptions getTableOptions() {
+    return tableOptions;
+  }
+
+  @Override
+  public void close() {
+    tableOptions.close();
+    databaseOptions.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+}

@@ -1,0 +1,173 @@
+package io.spatefs.store.disk;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionRules;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The rows of one replica, in RocksDB, with one column family per {@link Table}.
+ *
+ * <p>The Raft log is the only write-ahead log, so the database is always rebuilt from a checkpoint.
+ * One thread writes; any thread may read.
+ */
+public final class RowDatabase implements AutoCloseable {
+  private final Path directory;
+  private final RocksDB database;
+
+  /** By {@link Table#getNumber}. */
+  private final List<ColumnFamilyHandle> tables = new ArrayList<>();
+
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteBatch batch = new WriteBatch();
+
+  /** Replaces {@code directory} with {@code checkpointFiles}, which may be none, and opens it. */
+  public RowDatabase(RocksOptions options, Path directory, List<Path> checkpointFiles)
+      throws IOException, RocksDBException {
+    this.directory = directory;
+    DurableFiles.deleteDirectory(directory);
+    Files.createDirectories(directory);
+    for (Path file : checkpointFiles) {
+      if (file.toString().endsWith(".sst")) {
+        Files.createLink(directory.resolve(file.getFileName()), file);
+      } else {
+        Files.copy(file, directory.resolve(file.getFileName()));
+      }
+    }
+    List<ColumnFamilyDescriptor> descriptors =
+        Stream.of("default", "outcomes")
+            .map(
+                name ->
+                    new ColumnFamilyDescriptor(
+                        name.getBytes(StandardCharsets.UTF_8), options.getTableOptions()))
+            .toList();
+    database =
+        RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, tables);
+  }
+
+  /** Buffers the mutations of {@code commit} until {@link #writeBatch}. */
+  public void addToBatch(Commit commit) throws RocksDBException {
+    for (Mutation mutation : commit.getMutationsList()) {
+      ColumnFamilyHandle table = tables.get(mutation.getTableValue());
+      byte[] key = RowKeys.encodeKey(commit.getPartition(), mutation.getKey());
+      if (mutation.hasValue()) {
+        batch.put(table, key, mutation.getValue().toByteArray());
+      } else if (!mutation.hasEndKey()) {
+        batch.delete(table, key);
+      } else if (!PartitionRules.isEmptyRange(mutation.getKey(), mutation.getEndKey())) {
+        batch.deleteRange(
+            table, key, RowKeys.encodeKey(commit.getPartition(), mutation.getEndKey()));
+      }
+    }
+  }
+
+  /** Makes the buffered mutations visible atomically. */
+  public void writeBatch() throws RocksDBException {
+    database.write(writeOptions, batch);
+    batch.clear();
+  }
+
+  /** Adds the rows of a file from {@link TableFileWriter} atomically. */
+  public void ingestFile(Table table, ByteString content) throws IOException, RocksDBException {
+    Path file = directory.resolve("ingest");
+    // RocksDB links the file, so an existing one must never be overwritten in place.
+    Files.write(file, content.toByteArray(), StandardOpenOption.CREATE_NEW);
+    try (var options =
+        new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+      database.ingestExternalFile(tables.get(table.getNumber()), List.of(file.toString()), options);
+    }
+    Files.deleteIfExists(file);
+  }
+
+  /** Reads from {@code snapshot}, bypassing the block cache, or from the current state. */
+  public ReadResult readRows(Read read, @Nullable Snapshot snapshot) throws RocksDBException {
+    ColumnFamilyHandle table = tables.get(read.getTableValue());
+    byte[] key = RowKeys.encodeKey(read.getPartition(), read.getKey());
+    ReadResult.Builder result = ReadResult.newBuilder();
+    try (ReadOptions options = new ReadOptions()) {
+      if (snapshot != null) {
+        options.setSnapshot(snapshot).setFillCache(false);
+      }
+      if (read.getLimit() == 0) {
+        byte[] value = database.get(table, options, key);
+        if (value != null) {
+          result.addValues(UnsafeByteOperations.unsafeWrap(value));
+        }
+      } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
+        try (Slice end = new Slice(RowKeys.encodeKey(read.getPartition(), read.getEndKey()));
+            RocksIterator rows = database.newIterator(table, options.setIterateUpperBound(end))) {
+          for (rows.seek(key); rows.isValid(); rows.next()) {
+            result
+                .addKeys(RowKeys.decodeKey(rows.key()))
+                .addValues(UnsafeByteOperations.unsafeWrap(rows.value()));
+            if (result.getKeysCount() == read.getLimit()) {
+              break;
+            }
+          }
+          // An I/O error also ends the iteration, and must not look like the end of the range.
+          rows.status();
+        }
+      }
+    }
+    return result.build();
+  }
+
+  public Snapshot createSnapshot() {
+    return database.getSnapshot();
+  }
+
+  public void releaseSnapshot(Snapshot snapshot) {
+    database.releaseSnapshot(snapshot);
+  }
+
+  /** Flushes, and puts files with at least the current state into {@code targetDirectory}. */
+  public void saveCheckpoint(Path targetDirectory) throws IOException, RocksDBException {
+    // RocksDB needs a directory that does not exist yet.
+    Path staging = targetDirectory.resolve("checkpoint");
+    try (Checkpoint checkpoint = Checkpoint.create(database)) {
+      checkpoint.createCheckpoint(staging.toString());
+    }
+    for (Path file : MoreFiles.listFiles(staging)) {
+      Files.move(file, targetDirectory.resolve(file.getFileName()));
+    }
+    Files.delete(staging);
+  }
+
+  public long getTableBytes() throws RocksDBException {
+    return database.getAggregatedLongProperty("rocksdb.live-sst-files-size");
+  }
+
+  @Override
+  public void close() {
+    tables.forEach(ColumnFamilyHandle::close);
+    database.close();
+    batch.close();
+    writeOptions.close();
+  }
+}

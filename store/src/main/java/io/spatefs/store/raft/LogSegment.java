@@ -1,0 +1,179 @@
+package io.spatefs.store.raft;
+
+import com.google.common.io.MoreFiles;
+import io.spatefs.store.disk.DurableFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a Raft log, named {@code FIRST_INDEX-SALT.log}. A record is its payload's length, its
+ * CRC-32C XOR the salt, and the payload. The salt invalidates the records of a recycled file.
+ *
+ * <p>One thread writes; any thread may read.
+ */
+final class LogSegment implements AutoCloseable {
+  static final String SUFFIX = ".log";
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** Blocks are written ahead with zeros, so that most syncs need no file system journal commit. */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(512 << 10);
+
+  private final Path file;
+  private final long firstIndex;
+  private final int salt;
+  private final FileChannel channel;
+
+  /** Unlike a channel, this is not closed when a reading thread is interrupted. */
+  private final RandomAccessFile reader;
+
+  /** The offset of each record, and then the offset after the last one. */
+  private int[] offsets = new int[1024];
+
+  private int recordCount;
+  private long fileBytes;
+
+  private LogSegment(Path file) throws IOException {
+    String[] nameParts = MoreFiles.getNameWithoutExtension(file).split("-");
+    this.file = file;
+    this.firstIndex = Long.parseLong(nameParts[0]);
+    this.salt = Integer.parseUnsignedInt(nameParts[1], 16);
+    this.channel = FileChannel.open(file, StandardOpenOption.WRITE);
+    this.reader = new RandomAccessFile(file.toFile(), "r");
+    this.fileBytes = channel.size();
+  }
+
+  /** Turns {@code spareFile}, whatever it contains, into an empty segment. */
+  static LogSegment create(Path spareFile, long firstIndex) throws IOException {
+    Path file =
+        spareFile.resolveSibling(
+            String.format(
+                Locale.ROOT,
+                "%020d-%08x%s",
+                firstIndex,
+                ThreadLocalRandom.current().nextInt(),
+                SUFFIX));
+    DurableFiles.renamePath(spareFile, file);
+    return new LogSegment(file);
+  }
+
+  /** Opens {@code file} and passes each payload before its first invalid record to the visitor. */
+  static LogSegment load(Path file, Consumer<byte[]> payloadVisitor) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    LogSegment segment = new LogSegment(file);
+    for (byte[] payload; (payload = segment.decodeRecord(content)) != null; ) {
+      segment.addOffset(payload);
+      payloadVisitor.accept(payload);
+    }
+    return segment;
+  }
+
+  /** Appends {@code payloads} durably. */
+  void appendRecords(List<byte[]> payloads) throws IOException {
+    ByteBuffer records =
+        ByteBuffer.allocate(
+            payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum());
+    payloads.forEach(
+        payload -> records.putInt(payload.length).putInt(computeChecksum(payload)).put(payload));
+    long endOffset = writeFully(records.flip(), getUsedBytes());
+    if (endOffset > fileBytes) {
+      fileBytes = writeFully(ZEROS.duplicate(), endOffset);
+    }
+    channel.force(false);
+    payloads.forEach(this::addOffset);
+  }
+
+  private long writeFully(ByteBuffer buffer, long offset) throws IOException {
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, offset + buffer.position());
+    }
+    return offset + buffer.position();
+  }
+
+  private synchronized void addOffset(byte[] payload) {
+    if (++recordCount == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * recordCount);
+    }
+    offsets[recordCount] = offsets[recordCount - 1] + HEADER_BYTES + payload.length;
+  }
+
+  /** Returns null if this segment does not have {@code index}. */
+  synchronized byte @Nullable [] readRecord(long index) throws IOException {
+    if (index < firstIndex || index >= getEndIndex()) {
+      return null;
+    }
+    int position = (int) (index - firstIndex);
+    byte[] record = new byte[offsets[position + 1] - offsets[position]];
+    reader.seek(offsets[position]);
+    reader.readFully(record);
+    byte[] payload = decodeRecord(ByteBuffer.wrap(record));
+    if (payload == null) {
+      throw new IOException("log entry " + index + " in " + file + " has a wrong checksum");
+    }
+    return payload;
+  }
+
+  private byte @Nullable [] decodeRecord(ByteBuffer input) {
+    if (input.remaining() < HEADER_BYTES) {
+      return null;
+    }
+    int length = input.getInt();
+    int checksum = input.getInt();
+    if (length <= 0 || length > input.remaining()) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    input.get(payload);
+    return computeChecksum(payload) == checksum ? payload : null;
+  }
+
+  private int computeChecksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return (int) checksum.getValue() ^ salt;
+  }
+
+  /** Durably removes every byte from {@code endIndex} on, so that no later record can reappear. */
+  synchronized void truncateAt(long endIndex) throws IOException {
+    recordCount = Math.clamp(endIndex - firstIndex, 0, recordCount);
+    fileBytes = getUsedBytes();
+    channel.truncate(fileBytes).force(true);
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Returns the index after the last record. */
+  synchronized long getEndIndex() {
+    return firstIndex + recordCount;
+  }
+
+  synchronized int getUsedBytes() {
+    return offsets[recordCount];
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    recordCount = 0;
+    try (reader) {
+      channel.close();
+    }
+  }
+}

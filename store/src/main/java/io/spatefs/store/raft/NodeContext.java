@@ -1,0 +1,39 @@
+package io.spatefs.store.raft;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.ShardLayout;
+import io.spatefs.store.StoreTuning;
+import io.spatefs.store.disk.DataDirectory;
+import io.spatefs.store.disk.RocksOptions;
+import java.util.concurrent.Executor;
+
+/**
+ * What the replicas of one store node share.
+ *
+ * @param loop the loop of the node's listener
+ * @param readExecutor a bounded pool for RocksDB reads
+ * @param scanExecutor the same for reads of a cut, which must not delay namenodes
+ * @param blockingExecutor an unbounded pool for elections, snapshots and status requests
+ */
+public record NodeContext(
+    StoreTuning tuning,
+    DataDirectory directory,
+    RocksOptions rocksOptions,
+    EventLoop loop,
+    RaftTransport transport,
+    Executor readExecutor,
+    Executor scanExecutor,
+    Executor blockingExecutor) {
+  public StoreMember getMember() {
+    return directory.getIdentity().getMember();
+  }
+
+  public long getClusterId() {
+    return directory.getIdentity().getCluster().getId();
+  }
+
+  public ShardLayout getLayout() {
+    return ShardLayout.fromIdentity(directory.getIdentity());
+  }
+}

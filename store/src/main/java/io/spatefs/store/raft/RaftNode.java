@@ -1,0 +1,289 @@
+package io.spatefs.store.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.StateMachine;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.protobuf.Message;
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of a shard's Raft group: a JRaft node behind its {@link RecoveryGate}. */
+public final class RaftNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+  private static final int HEARTBEATS_PER_TIMEOUT = 5;
+
+  static {
+    // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
+    System.setProperty("jraft.byte_buf.size", String.valueOf(SNAPSHOT_CHUNK_BYTES));
+    // Its buffer pools are per thread, and each would retain thousands of such buffers.
+    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+    // Protobuf warns that JRaft's generated code is slow on crafted input. It only ever parses
+    // this node's files and messages from holders of the cluster secret.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
+
+  private final NodeContext context;
+  private final int shard;
+  private final RecoveryGate gate;
+  private final PreVoteArbiter arbiter = new PreVoteArbiter();
+  private final SegmentLogStorage logStorage;
+  private final NodeImpl node;
+  private final NodeInternals internals;
+
+  /** Loads the shard's last snapshot into {@code stateMachine} and starts recovering. */
+  public RaftNode(
+      NodeContext context, int shard, StateMachine stateMachine, Consumer<String> failureListener)
+      throws IOException {
+    Path directory = context.directory().getShardDirectory(shard);
+    PeerId self = RaftCodec.toPeer(context.getMember());
+    this.context = context;
+    this.shard = shard;
+    this.gate = new RecoveryGate(context.getMember());
+    this.logStorage =
+        new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
+    this.node = new NodeImpl("shard-" + shard, self);
+    NodeManager.getInstance().addAddress(self.getEndpoint());
+    if (!node.init(createOptions(directory, stateMachine))) {
+      close();
+      throw new IOException("cannot load the Raft state in " + directory);
+    }
+    DurableFiles.syncPath(directory);
+    this.internals = new NodeInternals(node);
+    internals.startElectionTimer(node.getOptions().getElectionTimeoutMs() / HEARTBEATS_PER_TIMEOUT);
+  }
+
+  private NodeOptions createOptions(Path directory, StateMachine stateMachine) {
+    NodeOptions options =
+        new TransportRpcFactory.SenderOptions() {
+          @Override
+          void sendRequest(
+              Endpoint endpoint, Message request, InvokeCallback callback, Duration timeout) {
+            RaftNode.this.sendRequest(endpoint.toString(), request, callback, timeout);
+          }
+        };
+    options.setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public SegmentLogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+            return logStorage;
+          }
+        });
+    options.setFsm(stateMachine);
+    options.setInitialConf(
+        new Configuration(RaftCodec.toPeers(context.directory().getInitialVoters(shard))));
+    options.setRaftMetaUri(directory.resolve("vote").toString());
+    options.setSnapshotUri(directory.resolve("snapshot").toString());
+    options.setSnapshotIntervalSecs(0);
+    options.setElectionTimeoutMs((int) context.tuning().electionTimeout().toMillis());
+    options.setRpcInstallSnapshotTimeout((int) Duration.ofHours(6).toMillis());
+    options.setRpcProcessorThreadPoolSize(6);
+    // Each private timer would be a thread that wakes every millisecond.
+    options.setSharedElectionTimer(true);
+    options.setSharedVoteTimer(true);
+    options.setSharedStepDownTimer(true);
+    options.setSharedSnapshotTimer(true);
+    options.setTimerPoolSize(1);
+    RaftOptions raftOptions = options.getRaftOptions();
+    raftOptions.setSyncMeta(true);
+    raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
+    raftOptions.setMaxElectionDelayMs(options.getElectionTimeoutMs() / HEARTBEATS_PER_TIMEOUT);
+    raftOptions.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
+    // Heartbeats share the connection, so little may be queued ahead of them.
+    raftOptions.setMaxReplicatorInflightMsgs(4);
+    raftOptions.setDisruptorBufferSize(4096);
+    return options;
+  }
+
+  private boolean admitRequest(Message request) {
+    return gate.allowsRequest(request)
+        && !(request instanceof RequestVoteRequest vote
+            && vote.getPreVote()
+            && !arbiter.admitPreVote(vote));
+  }
+
+  private void sendRequest(
+      String address, Message request, InvokeCallback callback, Duration timeout) {
+    if (!admitRequest(request)) {
+      context
+          .blockingExecutor()
+          .execute(
+              () ->
+                  callback.complete(
+                      RaftCodec.createRefusal("this replica may not campaign yet"), null));
+      return;
+    }
+    RaftMessage message =
+        RaftCodec.encodeMessage(request)
+            .setClusterId(context.getClusterId())
+            .setShard(shard)
+            .build();
+    Executor executor = selectExecutor(request);
+    context
+        .transport()
+        .sendRequest(
+            address,
+            message,
+            timeout,
+            reply ->
+                executor.execute(
+                    () -> {
+                      if (reply == null) {
+                        callback.complete(
+                            null, new InvokeTimeoutException("no reply from " + address));
+                      } else {
+                        callback.complete(
+                            RaftCodec.decodeMessage(reply.getStore().getRaft()), null);
+                      }
+                    }));
+  }
+
+  /** Appends must stay in order and only enqueue work. Every other message waits for the disk. */
+  private Executor selectExecutor(Message request) {
+    return request instanceof AppendEntriesRequest ? Runnable::run : context.blockingExecutor();
+  }
+
+  /** Handles a request from another replica. {@code responder} is called on any thread. */
+  public void handleRequest(RaftMessage message, Consumer<RaftMessage> responder) {
+    Message request = RaftCodec.decodeMessage(message);
+    RpcRequestClosure done =
+        new RpcRequestClosure(null) {
+          @Override
+          public void sendResponse(Message response) {
+            responder.accept(RaftCodec.encodeMessage(response).build());
+          }
+        };
+    selectExecutor(request)
+        .execute(
+            () -> {
+              Message response;
+              try {
+                response =
+                    admitRequest(request)
+                        ? dispatchRequest(request, done)
+                        : RaftCodec.createRefusal(
+                            "the replica is recovering or prefers another candidate");
+              } catch (RuntimeException e) {
+                LOG.warn("Shard {}: cannot handle a Raft request", shard, e);
+                response = RaftCodec.createRefusal(e.toString());
+              }
+              if (response != null) {
+                done.sendResponse(response);
+              }
+            });
+  }
+
+  private @Nullable Message dispatchRequest(Message request, RpcRequestClosure done) {
+    String self = node.getServerId().toString();
+    return switch (request) {
+      case AppendEntriesRequest append when append.getPeerId().equals(self) ->
+          node.handleAppendEntriesRequest(append, done);
+      case RequestVoteRequest vote when vote.getPeerId().equals(self) ->
+          vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+      case TimeoutNowRequest transfer when transfer.getPeerId().equals(self) ->
+          node.handleTimeoutNowRequest(transfer, done);
+      case InstallSnapshotRequest install when install.getPeerId().equals(self) ->
+          node.handleInstallSnapshot(install, done);
+      case GetFileRequest download -> FileService.getInstance().handleGetFile(download, done);
+      default -> RaftCodec.createRefusal("the request is not for peer " + self);
+    };
+  }
+
+  public RecoveryGate getGate() {
+    return gate;
+  }
+
+  public boolean isRecovered() {
+    if (!gate.isRecovered()) {
+      gate.observeProgress(internals.getLastLogId(), internals.getAppliedIndex());
+    }
+    return gate.isRecovered();
+  }
+
+  public void proposeEntry(byte[] payload, Closure done) {
+    node.apply(new Task(ByteBuffer.wrap(payload), done));
+  }
+
+  /** Starts a snapshot, unless one is running. The log is truncated up to the previous one. */
+  public void requestSnapshot() {
+    node.snapshot(null);
+  }
+
+  /** Starts a configuration change. It may fail, so the caller observes the status and repeats. */
+  public void requestConfiguration(List<StoreMember> voters, List<StoreMember> learners) {
+    Configuration configuration =
+        new Configuration(RaftCodec.toPeers(voters), RaftCodec.toPeers(learners));
+    node.changePeers(
+        configuration,
+        status -> LOG.info("Shard {}: change of members to {}: {}", shard, configuration, status));
+  }
+
+  public void transferLeadership(StoreMember successor) {
+    node.transferLeadershipTo(RaftCodec.toPeer(successor));
+  }
+
+  public ReplicaStatus.Builder getStatus() {
+    LogId lastLogId = internals.getLastLogId();
+    ConfigurationEntry configuration = internals.getConfiguration();
+    ReplicaStatus.Builder status =
+        ReplicaStatus.newBuilder()
+            .setShard(shard)
+            .setTerm(internals.getTerm())
+            .setLastLogTerm(lastLogId.getTerm())
+            .setLastLogIndex(lastLogId.getIndex())
+            .setAppliedIndex(internals.getAppliedIndex())
+            .setConfigurationIndex(configuration.getId().getIndex())
+            .addAllVoters(RaftCodec.toMembers(configuration.getConf().getPeers()))
+            .addAllOldVoters(RaftCodec.toMembers(configuration.getOldConf().getPeers()))
+            .addAllLearners(RaftCodec.toMembers(configuration.getConf().getLearners()))
+            .setLogBytes(logStorage.getUsedBytes());
+    if (!isRecovered()) {
+      return status.setRole(ReplicaStatus.Role.RECOVERING).setDetail(gate.getWaitReason());
+    }
+    return status.setRole(
+        node.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER);
+  }
+
+  @Override
+  public void close() {
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    logStorage.shutdown();
+  }
+}

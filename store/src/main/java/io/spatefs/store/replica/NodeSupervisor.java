@@ -1,0 +1,220 @@
+package io.spatefs.store.replica;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ShardRoute;
+import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreAdminRequest.MoveReplica;
+import io.spatefs.protocol.wire.StoreCluster;
+import io.spatefs.protocol.wire.StoreIdentity;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreNodeStatus;
+import io.spatefs.store.ShardView;
+import io.spatefs.store.StatusPoller;
+import io.spatefs.store.StoreStatus;
+import io.spatefs.store.raft.NodeContext;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store node's control loop. It polls all nodes, and from their statuses forms the cluster,
+ * recovers and moves replicas, and learns the routes of shards that are stored elsewhere.
+ */
+public final class NodeSupervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSupervisor.class);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RECOVERY_INTERVAL = Duration.ofMillis(100);
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final StatusPoller poller;
+  private final List<String> configuredAddresses;
+
+  /** Nodes to include in the next poll: they have polled this one, or are the target of a move. */
+  private final Set<String> announcedAddresses = ConcurrentHashMap.newKeySet();
+
+  private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
+  private final Map<Integer, ShardRoute> polledRoutes = new ConcurrentHashMap<>();
+  private final Map<Integer, String> loggedDetails = new HashMap<>();
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread thread =
+      Thread.ofPlatform().name("store-supervisor").daemon().unstarted(this::runLoop);
+
+  public NodeSupervisor(
+      NodeContext context,
+      ReplicaSet replicas,
+      StatusPoller poller,
+      List<String> configuredAddresses) {
+    this.context = context;
+    this.replicas = replicas;
+    this.poller = poller;
+    this.configuredAddresses = configuredAddresses;
+  }
+
+  public void start() {
+    replicas.openStoredReplicas();
+    thread.start();
+  }
+
+  ShardRoute getPolledRoute(int shard) {
+    return polledRoutes.getOrDefault(shard, ShardRoute.getDefaultInstance());
+  }
+
+  void handleAdminRequest(StoreAdminRequest request) {
+    if (!request.getSenderAddress().isEmpty()) {
+      announcedAddresses.add(request.getSenderAddress());
+    }
+    if (request.hasVouch()) {
+      replicas.vouchForDisk();
+    } else if (request.hasMoveReplica()) {
+      announcedAddresses.add(request.getMoveReplica().getTargetAddress());
+      requestedMoves.put(request.getMoveReplica().getShard(), request.getMoveReplica());
+    }
+  }
+
+  private void runLoop() {
+    boolean settled = false;
+    do {
+      try {
+        settled = reconcileNode(pollCluster());
+      } catch (IOException | RuntimeException e) {
+        LOG.error("Store maintenance failed and will be retried", e);
+      }
+    } while (!Uninterruptibles.awaitUninterruptibly(
+        closed, settled ? IDLE_INTERVAL : RECOVERY_INTERVAL));
+  }
+
+  private StoreStatus pollCluster() {
+    String address = context.getMember().getAddress();
+    Set<String> addresses = new HashSet<>(announcedAddresses);
+    announcedAddresses.removeAll(addresses);
+    addresses.add(address);
+    addresses.addAll(configuredAddresses);
+    polledRoutes.values().forEach(route -> addresses.addAll(route.getReplicasList()));
+    StoreStatus status =
+        poller.pollNodes(
+            addresses, StoreAdminRequest.newBuilder().setSenderAddress(address).build());
+    return StoreStatus.fromNodes(
+        Map.copyOf(
+            Maps.filterEntries(
+                status.nodes(),
+                node ->
+                    StoreStatus.isCompatible(
+                        context.directory().getIdentity(),
+                        node.getKey(),
+                        node.getValue().getIdentity()))),
+        status.unreachableAddresses());
+  }
+
+  /** Returns whether the store is available and all replicas of this node are in service. */
+  private boolean reconcileNode(StoreStatus status) throws IOException {
+    if (!context.directory().getIdentity().hasCluster()) {
+      joinCluster(status);
+      return false;
+    }
+    for (ShardView view : status.shards()) {
+      updateRoute(view);
+      advanceMove(view, status);
+      replicas.reconcileShard(view);
+    }
+    List<ReplicaStatus> statuses = replicas.getStatuses();
+    statuses.forEach(this::logDetail);
+    return status.isAvailable()
+        && statuses.stream().allMatch(replica -> replica.getDetail().isEmpty());
+  }
+
+  /** Adopts the cluster of any node. Only the first node creates one, and only if all are empty. */
+  private void joinCluster(StoreStatus status) throws IOException {
+    Optional<StoreCluster> cluster =
+        status.nodes().values().stream()
+            .map(StoreNodeStatus::getIdentity)
+            .filter(StoreIdentity::hasCluster)
+            .map(StoreIdentity::getCluster)
+            .findAny();
+    List<StoreMember> members =
+        configuredAddresses.stream()
+            .flatMap(address -> status.findMember(address).stream())
+            .toList();
+    if (cluster.isEmpty()
+        && members.size() == configuredAddresses.size()
+        && members.getFirst().equals(context.getMember())) {
+      cluster =
+          Optional.of(
+              StoreCluster.newBuilder()
+                  .setId(new SecureRandom().nextLong())
+                  .addAllInitialMembers(members)
+                  .build());
+    }
+    if (cluster.isPresent()) {
+      context.directory().joinCluster(cluster.get());
+      replicas.openStoredReplicas();
+    }
+  }
+
+  private void updateRoute(ShardView view) {
+    ShardRoute.Builder route =
+        ShardRoute.newBuilder()
+            .addAllReplicas(view.getVoterAddresses())
+            .setTerm(view.getNewestReplica().getLastLogTerm());
+    view.findLeader()
+        .ifPresent(
+            leader ->
+                route.setLeader(leader.getAddress()).setTerm(view.getReplica(leader).getTerm()));
+    if (route.getReplicasCount() > 0) {
+      polledRoutes.put(view.shard(), route.build());
+    }
+  }
+
+  /** A voter whose node has come back with an empty disk is replaced before any requested move. */
+  private void advanceMove(ShardView view, StoreStatus status) {
+    MoveReplica move = requestedMoves.remove(view.shard());
+    ShardReplica replica = replicas.findReplica(view.shard());
+    if (replica == null) {
+      return;
+    }
+    for (StoreMember voter : view.getNewestReplica().getVotersList()) {
+      Optional<StoreMember> successor =
+          status.findMember(voter.getAddress()).filter(member -> !member.equals(voter));
+      if (successor.isPresent()) {
+        replica.advanceMove(voter.getAddress(), successor.get(), view);
+        return;
+      }
+    }
+    if (move != null) {
+      status
+          .findMember(move.getTargetAddress())
+          .ifPresent(target -> replica.advanceMove(move.getSourceAddress(), target, view));
+    }
+  }
+
+  private void logDetail(ReplicaStatus status) {
+    if (!status.getDetail().equals(loggedDetails.put(status.getShard(), status.getDetail()))) {
+      if (status.getRole() == ReplicaStatus.Role.FAILED) {
+        LOG.error("Shard {}: out of service: {}", status.getShard(), status.getDetail());
+      } else {
+        LOG.info(
+            "Shard {}: {}",
+            status.getShard(),
+            status.getDetail().isEmpty() ? "in service" : status.getDetail());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

@@ -1,0 +1,118 @@
+package io.spatefs.store.replica;
+
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.store.ShardView;
+import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.raft.NodeContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, reopens and deletes the replicas of one node. One thread changes it; any may read it. */
+public final class ReplicaSet implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
+  private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MIN_FREE_BYTES = 16 << 20;
+
+  private record Failure(String reason, long timeNanos) {}
+
+  private final NodeContext context;
+  private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
+
+  public ReplicaSet(NodeContext context) {
+    this.context = context;
+  }
+
+  @Nullable ShardReplica findReplica(int shard) {
+    return replicas.get(shard);
+  }
+
+  List<ReplicaStatus> getStatuses() {
+    Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+    failures.forEach(
+        (shard, failure) ->
+            statuses.put(shard, ShardReplica.createFailedStatus(shard, failure.reason)));
+    replicas.forEach((shard, replica) -> statuses.put(shard, replica.getStatus()));
+    return List.copyOf(statuses.values());
+  }
+
+  void vouchForDisk() {
+    LOG.warn("An operator vouched for this disk");
+    replicas.values().forEach(replica -> replica.getRaftNode().getGate().vouchForDisk());
+  }
+
+  /** Opens every replica of the data directory, in parallel. */
+  void openStoredReplicas() {
+    IntStream.range(0, context.getLayout().shardCount())
+        .filter(shard -> Files.exists(context.directory().getShardDirectory(shard)))
+        .mapToObj(
+            shard ->
+                CompletableFuture.runAsync(() -> openReplica(shard), context.blockingExecutor()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** Makes this node's replica of a shard agree with {@code view}. */
+  void reconcileShard(ShardView view) throws IOException {
+    int shard = view.shard();
+    ShardReplica replica = replicas.get(shard);
+    boolean member = view.getMembers().contains(context.getMember());
+    if (replica == null) {
+      Failure failure = failures.get(shard);
+      if (failure == null ? member : System.nanoTime() - failure.timeNanos > REOPEN_DELAY_NANOS) {
+        openReplica(shard);
+      }
+      return;
+    }
+    String failureReason = replica.getFailure();
+    if (failureReason != null) {
+      recordFailure(shard, failureReason);
+      replicas.remove(shard);
+      replica.close();
+    } else if (!member
+        && view.isHealthy()
+        && view.getNewestReplica().getConfigurationIndex()
+            >= replica.getStatus().getConfigurationIndex()) {
+      LOG.info(
+          "Shard {}: deleting the replica, which has moved to {}", shard, view.getVoterAddresses());
+      replicas.remove(shard);
+      replica.close();
+      DurableFiles.deleteDirectory(context.directory().getShardDirectory(shard));
+    } else {
+      replica.runMaintenance(view);
+    }
+  }
+
+  private void openReplica(int shard) {
+    if (context.directory().getFreeBytes() < MIN_FREE_BYTES) {
+      recordFailure(
+          shard, "the disk is full: less than " + (MIN_FREE_BYTES >> 20) + " MiB is free");
+      return;
+    }
+    try {
+      replicas.put(shard, new ShardReplica(context, shard));
+      failures.remove(shard);
+    } catch (IOException | RuntimeException e) {
+      recordFailure(shard, "cannot open the replica: " + e);
+    }
+  }
+
+  private void recordFailure(int shard, String reason) {
+    failures.put(shard, new Failure(reason, System.nanoTime()));
+  }
+
+  @Override
+  public void close() {
+    replicas.values().forEach(ShardReplica::close);
+  }
+}

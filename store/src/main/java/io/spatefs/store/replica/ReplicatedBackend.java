@@ -1,0 +1,96 @@
+package io.spatefs.store.replica;
+
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ShardRoute;
+import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreNodeStatus;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.ShardLayout;
+import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.RaftCodec;
+import io.spatefs.store.server.StoreBackend;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The default backend: dispatches each request to the node's replica of its shard. */
+public final class ReplicatedBackend implements StoreBackend {
+  private final NodeContext context;
+  private final ShardLayout layout;
+  private final ReplicaSet replicas;
+  private final NodeSupervisor supervisor;
+
+  public ReplicatedBackend(NodeContext context, ReplicaSet replicas, NodeSupervisor supervisor) {
+    this.context = context;
+    this.layout = context.getLayout();
+    this.replicas = replicas;
+    this.supervisor = supervisor;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return layout.partitionCount();
+  }
+
+  @Override
+  public void executeOperation(
+      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
+    ShardReplica replica = replicas.findReplica(layout.getShard(operation.getPartition()));
+    if (replica == null) {
+      callback.accept(null);
+    } else {
+      replica.executeOperation(operation, callback);
+    }
+  }
+
+  @Override
+  public ShardRoute getRoute(int partition) {
+    int shard = layout.getShard(partition);
+    ShardRoute.Builder route =
+        layout.createRoute(shard).mergeFrom(supervisor.getPolledRoute(shard));
+    ShardReplica replica = replicas.findReplica(shard);
+    if (replica != null) {
+      replica.updateRoute(route);
+    }
+    return route.build();
+  }
+
+  @Override
+  public void handleAdminRequest(
+      StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder) {
+    context
+        .blockingExecutor()
+        .execute(
+            () -> {
+              supervisor.handleAdminRequest(request);
+              List<ReplicaStatus> statuses = replicas.getStatuses();
+              responder.accept(
+                  StoreNodeStatus.newBuilder()
+                      .setIdentity(context.directory().getIdentity())
+                      .addAllReplicas(statuses)
+                      .setDiskBytes(
+                          statuses.stream()
+                              .mapToLong(status -> status.getTableBytes() + status.getLogBytes())
+                              .sum())
+                      .setFreeDiskBytes(context.directory().getFreeBytes()));
+            });
+  }
+
+  @Override
+  public void handleRaftRequest(RaftMessage request, Consumer<RaftMessage> responder) {
+    ShardReplica replica = replicas.findReplica(request.getShard());
+    if (replica == null
+        || replica.getFailure() != null
+        || request.getClusterId() != context.getClusterId()) {
+      responder.accept(
+          RaftCodec.encodeRefusal(
+              "the node has no running replica of shard "
+                  + request.getShard()
+                  + " of this cluster"));
+    } else {
+      replica.getRaftNode().handleRequest(request, responder);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.spatefs.store.replica;
+
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ShardRoute;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.ShardView;
+import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.RaftNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** One replica of a shard. It executes operations, and as the leader it manages the members. */
+public final class ShardReplica implements AutoCloseable {
+  /** How many snapshot intervals of log are kept for a member that is behind or unreachable. */
+  private static final int MAX_POSTPONED_SNAPSHOTS = 16;
+
+  private final NodeContext context;
+  private final int shard;
+  private final ShardStateMachine stateMachine;
+  private final RaftNode raft;
+  private final ProposalBatcher batcher;
+
+  /** The applied index at the previous maintenance. A member that has reached it is up to date. */
+  private volatile long previousAppliedIndex = Long.MAX_VALUE;
+
+  /** Opens the replica in its shard directory, which is created if necessary. */
+  public ShardReplica(NodeContext context, int shard) throws IOException {
+    this.context = context;
+    this.shard = shard;
+    this.stateMachine = new ShardStateMachine(context, shard);
+    DurableFiles.createDirectory(context.directory().getShardDirectory(shard));
+    try {
+      raft = new RaftNode(context, shard, stateMachine, stateMachine::recordFailure);
+    } catch (IOException e) {
+      stateMachine.close();
+      throw stateMachine.getFailure() == null ? e : new IOException(stateMachine.getFailure(), e);
+    }
+    batcher = new ProposalBatcher(context.loop(), raft, context.tuning().batchInterval());
+    try {
+      stateMachine.ensureOpen();
+    } catch (IOException | RocksDBException e) {
+      close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Implements {@link StoreBackend#executeOperation} for the partitions of this shard. */
+  public void executeOperation(
+      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
+    if (getFailure() != null || !raft.isRecovered()) {
+      callback.accept(null);
+    } else if (operation.hasReadState() && operation.getCutIndex() == 0) {
+      callback.accept(
+          StoreResult.newBuilder()
+              .setState(stateMachine.getState().getState(operation.getPartition())));
+    } else if (operation.hasRead() || operation.hasReadState()) {
+      submitRead(operation, callback);
+    } else if (stateMachine.getLeadership().local()) {
+      batcher.submitWrite(operation, callback);
+    } else {
+      callback.accept(null);
+    }
+  }
+
+  private void submitRead(
+      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
+    Executor executor =
+        operation.getCutIndex() == 0 ? context.readExecutor() : context.scanExecutor();
+    try {
+      executor.execute(
+          () -> {
+            StoreResult.Builder result = executeRead(operation);
+            context.loop().execute(() -> callback.accept(result));
+          });
+    } catch (RejectedExecutionException e) {
+      callback.accept(null);
+    }
+  }
+
+  private StoreResult.@Nullable Builder executeRead(StoreOperation operation) {
+    try {
+      StoreResult.Builder result = stateMachine.getState().executeRead(operation);
+      // The leader may have a cut that this follower has lost.
+      return result != null && result.hasError() && !stateMachine.getLeadership().local()
+          ? null
+          : result;
+    } catch (RocksDBException e) {
+      stateMachine.recordFailure(
+          "cannot read partition " + operation.getPartition() + ": " + e.getMessage());
+      return null;
+    }
+  }
+
+  public RaftNode getRaftNode() {
+    return raft;
+  }
+
+  /** Overrides the leader of {@code route} unless that has a later term than this replica. */
+  public void updateRoute(ShardRoute.Builder route) {
+    ShardStateMachine.Leadership leadership = stateMachine.getLeadership();
+    if (leadership.term() >= route.getTerm()) {
+      route.setTerm(leadership.term()).setLeader(leadership.address());
+    }
+  }
+
+  /** Does the periodic work. {@code view} was requested after this replica was opened. */
+  public void runMaintenance(ShardView view) {
+    raft.getGate().observeShard(view);
+    stateMachine.getState().releaseExpiredCuts();
+    if (isSnapshotDue(view)) {
+      raft.requestSnapshot();
+    }
+    ReplicaStatus status = raft.getStatus().build();
+    if (status.getRole() == ReplicaStatus.Role.LEADER
+        && !status.getVoters(0).equals(context.getMember())
+        && isUpToDate(status.getVoters(0), view)) {
+      raft.transferLeadership(status.getVoters(0));
+    }
+    previousAppliedIndex = status.getAppliedIndex();
+  }
+
+  /** A snapshot truncates the log up to the previous one, which a slow member may still need. */
+  private boolean isSnapshotDue(ShardView view) {
+    boolean logNeeded =
+        view.getMembers().stream()
+            .map(view::getReplica)
+            .anyMatch(member -> member.getLastLogIndex() < stateMachine.getSnapshotIndex());
+    return stateMachine.getBytesSinceSnapshot()
+        >= context.tuning().snapshotLogBytes() * (logNeeded ? MAX_POSTPONED_SNAPSHOTS : 1);
+  }
+
+  private boolean isUpToDate(StoreMember member, ShardView view) {
+    ReplicaStatus status = view.getReplica(member);
+    return status.getRole() == ReplicaStatus.Role.FOLLOWER
+        && status.getAppliedIndex() >= previousAppliedIndex;
+  }
+
+  /**
+   * On the leader, takes the next step of replacing the voter at {@code sourceAddress}: {@code
+   * target} first becomes a learner, and a voter once it is up to date.
+   */
+  public void advanceMove(String sourceAddress, StoreMember target, ShardView view) {
+    ReplicaStatus status = raft.getStatus().build();
+    List<StoreMember> voters =
+        status.getVotersList().stream()
+            .map(voter -> voter.getAddress().equals(sourceAddress) ? target : voter)
+            .toList();
+    if (status.getRole() != ReplicaStatus.Role.LEADER
+        || status.getOldVotersCount() > 0
+        || voters.equals(status.getVotersList())
+        || voters.stream().map(StoreMember::getAddress).distinct().count() < voters.size()) {
+      return;
+    }
+    if (!status.getLearnersList().contains(target)) {
+      raft.requestConfiguration(status.getVotersList(), List.of(target));
+    } else if (isUpToDate(target, view)) {
+      raft.requestConfiguration(voters, List.of());
+    }
+  }
+
+  /** Returns the storage error that stopped this replica, if any. */
+  public @Nullable String getFailure() {
+    return stateMachine.getFailure();
+  }
+
+  public ReplicaStatus getStatus() {
+    try {
+      ReplicaStatus status =
+          raft.getStatus().setTableBytes(stateMachine.getState().getTableBytes()).build();
+      // Checked last: a log that was closed meanwhile reports too little, and peers recover from
+      // it.
+      String failure = getFailure();
+      return failure == null ? status : createFailedStatus(shard, failure);
+    } catch (RocksDBException | UncheckedIOException e) {
+      return createFailedStatus(shard, e.toString());
+    }
+  }
+
+  public static ReplicaStatus createFailedStatus(int shard, String reason) {
+    return ReplicaStatus.newBuilder()
+        .setShard(shard)
+        .setRole(ReplicaStatus.Role.FAILED)
+        .setDetail(reason)
+        .build();
+  }
+
+  @Override
+  public void close() {
+    stateMachine.recordFailure("the replica is closed");
+    raft.close();
+    stateMachine.close();
+  }
+}

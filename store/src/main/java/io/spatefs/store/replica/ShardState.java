@@ -1,0 +1,264 @@
+package io.spatefs.store.replica;
+
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.StoreLogEntry;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.protocol.wire.StoreSnapshot;
+import io.spatefs.store.PartitionRules;
+import io.spatefs.store.PartitionRules.CommitAction;
+import io.spatefs.store.disk.RowDatabase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * The committed state of one replica: rows in RocksDB, and partition states and cuts in memory. One
+ * thread applies the log; any thread may read.
+ */
+final class ShardState implements AutoCloseable {
+  private static final long CUT_LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private record Cut(
+      Snapshot rows, List<PartitionState> states, long writeCount, AtomicLong renewedNanos) {}
+
+  private final RowDatabase database;
+  private final int firstPartition;
+
+  /** Ahead of {@link #visibleStates} by the commits whose rows are still in the write batch. */
+  private final PartitionState[] appliedStates;
+
+  private final AtomicReferenceArray<PartitionState> visibleStates;
+  private final BitSet unpublishedOffsets = new BitSet();
+  private final Map<Long, Cut> cuts = new ConcurrentHashMap<>();
+
+  /** Readers hold it shared, so that native objects are not freed under them. */
+  private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
+
+  private final long readableIndex;
+  private volatile long applyingIndex;
+  private volatile boolean readable;
+  private long writeCount;
+  private boolean closed;
+
+  ShardState(RowDatabase database, int firstPartition, StoreSnapshot snapshot, long snapshotIndex) {
+    this.database = database;
+    this.firstPartition = firstPartition;
+    this.appliedStates = snapshot.getStatesList().toArray(PartitionState[]::new);
+    this.visibleStates = new AtomicReferenceArray<>(appliedStates);
+    this.readableIndex = snapshot.getReadableIndex();
+    this.readable = snapshotIndex >= readableIndex;
+  }
+
+  /** Applies the log entry at {@code index} and returns the result of each operation. */
+  List<StoreResult.Builder> applyEntry(long index, StoreLogEntry entry)
+      throws IOException, RocksDBException {
+    applyingIndex = index;
+    List<StoreResult.Builder> results = new ArrayList<>(entry.getOperationsCount());
+    for (StoreOperation operation : entry.getOperationsList()) {
+      StoreResult.Builder result = StoreResult.newBuilder();
+      results.add(
+          switch (operation.getKindCase()) {
+            case COMMIT ->
+                result.setDurable(applyCommit(operation.getCommit()) != CommitAction.FENCE);
+            case INGEST ->
+                result.setDurable(applyIngest(operation.getIngest()) != CommitAction.FENCE);
+            case CLAIM ->
+                result.setState(applyClaim(operation.getPartition(), operation.getClaim()));
+            case CUT_STEP ->
+                applyCutStep(operation)
+                    ? result.setCutIndex(index)
+                    : result.setError("the cut is no longer valid");
+            default -> throw new IOException("log entry " + index + " has an unknown operation");
+          });
+    }
+    publishWrites();
+    readable = index >= readableIndex;
+    return results;
+  }
+
+  private CommitAction applyCommit(Commit commit) throws RocksDBException {
+    int offset = commit.getPartition() - firstPartition;
+    CommitAction action = PartitionRules.checkCommit(appliedStates[offset], commit);
+    if (action == CommitAction.APPLY) {
+      database.addToBatch(commit);
+      appliedStates[offset] = PartitionRules.applyCommit(appliedStates[offset], commit);
+      unpublishedOffsets.set(offset);
+      writeCount++;
+    }
+    return action;
+  }
+
+  private CommitAction applyIngest(StoreOperation.Ingest ingest)
+      throws IOException, RocksDBException {
+    publishWrites();
+    CommitAction action = applyCommit(ingest.getCommit());
+    if (action == CommitAction.APPLY) {
+      database.ingestFile(ingest.getTable(), ingest.getTableFile());
+    }
+    return action;
+  }
+
+  /** An epoch becomes visible after the rows of the previous one, and before its own. */
+  private PartitionState applyClaim(int partition, StoreOperation.Claim claim)
+      throws RocksDBException {
+    publishWrites();
+    int offset = partition - firstPartition;
+    appliedStates[offset] =
+        PartitionRules.applyClaim(
+            appliedStates[offset], claim.getExpectedEpoch(), claim.getClaimant());
+    visibleStates.set(offset, appliedStates[offset]);
+    return appliedStates[offset];
+  }
+
+  private void publishWrites() throws RocksDBException {
+    if (!unpublishedOffsets.isEmpty()) {
+      database.writeBatch();
+      unpublishedOffsets.stream()
+          .forEach(offset -> visibleStates.set(offset, appliedStates[offset]));
+      unpublishedOffsets.clear();
+    }
+  }
+
+  /** Returns whether the step succeeded on this replica. Cuts are not part of a snapshot. */
+  private boolean applyCutStep(StoreOperation operation) throws RocksDBException {
+    if (operation.getCutStep() == StoreOperation.CutStep.HOLD) {
+      publishWrites();
+      if (readable) {
+        cuts.put(
+            applyingIndex,
+            new Cut(
+                database.createSnapshot(),
+                copyStates(),
+                writeCount,
+                new AtomicLong(System.nanoTime())));
+      }
+      return readable;
+    }
+    Cut cut = cuts.get(operation.getCutIndex());
+    if (cut == null) {
+      return false;
+    }
+    // A dropped cut is left to releaseExpiredCuts, which has to wait for readers.
+    boolean dropped = operation.getCutStep() == StoreOperation.CutStep.DROP;
+    cut.renewedNanos.set(System.nanoTime() - (dropped ? CUT_LIFETIME_NANOS : 0));
+    return operation.getCutStep() != StoreOperation.CutStep.RESUME || cut.writeCount == writeCount;
+  }
+
+  void releaseExpiredCuts() {
+    cuts.forEach(
+        (index, cut) -> {
+          if (System.nanoTime() - cut.renewedNanos.get() >= CUT_LIFETIME_NANOS) {
+            runExclusively(() -> releaseCut(index));
+          }
+        });
+  }
+
+  private void releaseCut(long index) {
+    Cut cut = cuts.remove(index);
+    if (cut != null) {
+      database.releaseSnapshot(cut.rows);
+    }
+  }
+
+  PartitionState getState(int partition) {
+    return visibleStates.get(partition - firstPartition);
+  }
+
+  /** Answers a read or a read of a cut's state. Returns null if this replica is behind. Blocks. */
+  StoreResult.@Nullable Builder executeRead(StoreOperation operation) throws RocksDBException {
+    lifetimeLock.readLock().lock();
+    try {
+      if (closed || !readable) {
+        return null;
+      }
+      return operation.getCutIndex() == 0 ? readCurrent(operation.getRead()) : readCut(operation);
+    } finally {
+      lifetimeLock.readLock().unlock();
+    }
+  }
+
+  private StoreResult.@Nullable Builder readCurrent(Read read) throws RocksDBException {
+    if (PartitionRules.checkRead(getState(read.getPartition()), read)
+        == PartitionRules.ReadAction.RETRY) {
+      return null;
+    }
+    ReadResult rows = database.readRows(read, null);
+    // Checked afterwards, because a later epoch may have written during the read.
+    boolean fenced =
+        PartitionRules.checkRead(getState(read.getPartition()), read)
+            == PartitionRules.ReadAction.FENCE;
+    return StoreResult.newBuilder().setRows(fenced ? PartitionRules.FENCED_READ : rows);
+  }
+
+  private StoreResult.@Nullable Builder readCut(StoreOperation operation) throws RocksDBException {
+    boolean holdApplied = applyingIndex > operation.getCutIndex();
+    Cut cut = cuts.get(operation.getCutIndex());
+    StoreResult.Builder result = StoreResult.newBuilder();
+    if (cut == null) {
+      return holdApplied
+          ? result.setError(
+              "the cut of partition "
+                  + operation.getPartition()
+                  + " has expired, or its replica restarted; start again")
+          : null;
+    }
+    return operation.hasRead()
+        ? result.setRows(database.readRows(operation.getRead(), cut.rows))
+        : result.setState(cut.states.get(operation.getPartition() - firstPartition));
+  }
+
+  /** Must be called on the thread that applies the log. */
+  List<PartitionState> copyStates() {
+    return List.of(appliedStates);
+  }
+
+  /** Saves the rows while the log is being applied. Returns the last index they may include. */
+  long saveCheckpoint(Path targetDirectory) throws IOException, RocksDBException {
+    database.saveCheckpoint(targetDirectory);
+    return Math.max(applyingIndex, readableIndex);
+  }
+
+  long getTableBytes() throws RocksDBException {
+    lifetimeLock.readLock().lock();
+    try {
+      return closed ? 0 : database.getTableBytes();
+    } finally {
+      lifetimeLock.readLock().unlock();
+    }
+  }
+
+  private void runExclusively(Runnable action) {
+    lifetimeLock.writeLock().lock();
+    try {
+      action.run();
+    } finally {
+      lifetimeLock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    runExclusively(
+        () -> {
+          closed = true;
+          cuts.keySet().forEach(this::releaseCut);
+          database.close();
+        });
+  }
+}

@@ -1,0 +1,198 @@
+package io.spatefs.store;
+
+import static io.spatefs.store.BlockingStore.createCommit;
+import static io.spatefs.store.BlockingStore.createGet;
+import static io.spatefs.store.BlockingStore.createHolder;
+import static io.spatefs.store.BlockingStore.createPut;
+import static io.spatefs.store.BlockingStore.createScan;
+import static io.spatefs.store.BlockingStore.toBytes;
+import static io.spatefs.store.MetadataStore.CommitResult.DURABLE;
+import static io.spatefs.store.MetadataStore.CommitResult.FENCED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The contract of {@link MetadataStore}. Tests share one store and use distinct partitions. */
+public abstract class MetadataStoreConformance {
+  private static final AtomicInteger NEXT_PARTITION = new AtomicInteger();
+
+  /** A test may also use the next partition. */
+  private final int partition = NEXT_PARTITION.getAndAdd(2);
+
+  /** Returns the subclass's store, which has the default number of partitions. */
+  protected abstract BlockingStore getStore();
+
+  private BlockingStore claimPartition() {
+    getStore().claim(partition, 0, 1);
+    return getStore();
+  }
+
+  private List<String> scanKeys(Read.Builder scan) {
+    return getStore().read(scan).getKeysList().stream().map(ByteString::toStringUtf8).toList();
+  }
+
+  @Test
+  void unclaimedPartitionIsEmptyAndRefusesCommits() {
+    assertThat(getStore().commit(partition, 0, 1, createPut("a", "1"))).isEqualTo(FENCED);
+    assertThat(getStore().readState(partition)).isEqualTo(PartitionState.getDefaultInstance());
+  }
+
+  @Test
+  void claimIsCompareAndSetAndKeepsTheHeader() {
+    BlockingStore store = claimPartition();
+    store.commit(partition, 1, 1);
+    assertThat(store.claim(partition, 0, 2).getOwner()).isEqualTo(createHolder(1));
+    PartitionState expected =
+        PartitionState.newBuilder()
+            .setEpoch(2)
+            .setOwner(createHolder(2))
+            .setHeader(toBytes("header 1"))
+            .build();
+    assertThat(store.claim(partition, 1, 2)).isEqualTo(expected);
+    assertThat(store.claim(partition, 1, 2)).isEqualTo(expected);
+    assertThat(store.claim(partition, 7, 3)).isEqualTo(expected);
+  }
+
+  @Test
+  void claimFencesReadsAndCommitsOfThePreviousEpoch() {
+    BlockingStore store = claimPartition();
+    store.commit(partition, 1, 1, createPut("a", "1"));
+    store.claim(partition, 1, 2);
+    assertThat(store.commit(partition, 1, 2, createPut("a", "2"))).isEqualTo(FENCED);
+    assertThat(store.read(createGet(partition, 1, 1, "a"))).isEqualTo(PartitionRules.FENCED_READ);
+    assertThat(store.read(createGet(partition, 2, 0, "a")).getValuesList())
+        .containsExactly(toBytes("1"));
+  }
+
+  @Test
+  void onlyTheNextSequenceIsApplied() {
+    BlockingStore store = claimPartition();
+    assertThat(store.commit(partition, 1, 1, createPut("a", ""))).isEqualTo(DURABLE);
+    assertThat(store.commit(partition, 1, 2, createPut("b", ""))).isEqualTo(DURABLE);
+    assertThat(store.commit(partition, 1, 1, createPut("repeat", ""))).isEqualTo(DURABLE);
+    assertThat(store.commit(partition, 1, 4, createPut("gap", ""))).isEqualTo(FENCED);
+    assertThat(scanKeys(createScan(partition, 1, 2))).containsExactly("a", "b");
+    assertThat(store.claim(partition, 1, 2).getHeader()).isEqualTo(toBytes("header 2"));
+  }
+
+  @Test
+  void mutationsApplyInOrder() {
+    claimPartition()
+        .commit(
+            partition,
+            1,
+            1,
+            createPut("a", ""),
+            createPut("b", ""),
+            createPut("c", ""),
+            createPut("d", ""),
+            createPut("e", ""),
+            Mutation.newBuilder().setKey(toBytes("b")).setEndKey(toBytes("d")).build(),
+            Mutation.newBuilder().setKey(toBytes("z")).setEndKey(toBytes("a")).build(),
+            Mutation.newBuilder().setKey(toBytes("e")).build(),
+            createPut("c", ""));
+    assertThat(scanKeys(createScan(partition, 1, 1))).containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void getDistinguishesAnEmptyValueFromAMissingKey() {
+    BlockingStore store = claimPartition();
+    store.commit(partition, 1, 1, createPut("a", ""));
+    assertThat(store.read(createGet(partition, 1, 1, "a")))
+        .isEqualTo(ReadResult.newBuilder().addValues(ByteString.EMPTY).build());
+    assertThat(store.read(createGet(partition, 1, 1, "b")))
+        .isEqualTo(ReadResult.getDefaultInstance());
+  }
+
+  @Test
+  void scanIsBoundedAndInUnsignedOrder() {
+    claimPartition()
+        .commit(
+            partition,
+            1,
+            1,
+            Stream.of("é", "b", "ab", "a", "")
+                .map(key -> createPut(key, ""))
+                .toArray(Mutation[]::new));
+    Read.Builder scan = createScan(partition, 1, 1);
+    assertThat(scanKeys(scan)).containsExactly("", "a", "ab", "b", "é");
+    assertThat(scanKeys(scan.setKey(toBytes("a")).setEndKey(toBytes("b"))))
+        .containsExactly("a", "ab");
+    assertThat(scanKeys(scan.setLimit(1))).containsExactly("a");
+    assertThat(scanKeys(scan.setEndKey(ByteString.EMPTY))).isEmpty();
+  }
+
+  @Test
+  void tablesAndPartitionsAreIndependent() {
+    BlockingStore store = claimPartition();
+    store.claim(partition + 1, 0, 1);
+    store.commit(partition + 1, 1, 1, createPut("neighbor", ""));
+    store.commit(
+        partition,
+        1,
+        1,
+        createPut("a", ""),
+        createPut("outcome", "").toBuilder().setTable(Table.OUTCOMES).build(),
+        Mutation.newBuilder().setEndKey(StoreCut.END_KEY).build());
+    assertThat(scanKeys(createScan(partition, 1, 1))).isEmpty();
+    assertThat(scanKeys(createScan(partition, 1, 1).setTable(Table.OUTCOMES)))
+        .containsExactly("outcome");
+    assertThat(scanKeys(createScan(partition + 1, 1, 1))).containsExactly("neighbor");
+  }
+
+  @Test
+  void scanMayExceedAFrame() {
+    BlockingStore store = claimPartition();
+    List<ByteString> values = new ArrayList<>();
+    for (int sequence = 1; sequence <= 9; sequence++) {
+      Mutation put = createPut("key" + sequence, String.valueOf(sequence).repeat(2 << 20));
+      store.commit(partition, 1, sequence, put);
+      values.add(put.getValue());
+    }
+    assertThat(store.read(createScan(partition, 1, 9)).getValuesList()).isEqualTo(values);
+  }
+
+  @Test
+  void callsOfOneLoopIterationMayExceedAFrame() {
+    BlockingStore store = getStore();
+    List<Integer> partitions = IntStream.range(7168, 8192).boxed().toList();
+    partitions.stream()
+        .map(
+            target ->
+                store.<PartitionState>submitCall(
+                    callback -> store.store().claim(target, 0, createHolder(1), callback)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    Mutation put = createPut("a", "x".repeat(20_000));
+    List<MetadataStore.CommitResult> results = new ArrayList<>();
+    store
+        .<Boolean>submitCall(
+            callback ->
+                partitions.forEach(
+                    target ->
+                        store
+                            .store()
+                            .commit(
+                                createCommit(target, 1, 1, put),
+                                result -> {
+                                  results.add(result);
+                                  if (results.size() == partitions.size()) {
+                                    callback.accept(true);
+                                  }
+                                })))
+        .join();
+    assertThat(results).containsOnly(DURABLE);
+  }
+}

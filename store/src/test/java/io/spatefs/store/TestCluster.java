@@ -1,0 +1,208 @@
+package io.spatefs.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.transport.NettyRuntime;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+
+/** Store nodes on loopback, in this JVM or as processes, and a client of them. */
+final class TestCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final int SPARE_NODE_COUNT = 3;
+
+  private final Path directory;
+  private final List<String> addresses;
+  private final Settings settings;
+  private final Map<Integer, StoreNode> inProcessNodes = new HashMap<>();
+  private final Map<Integer, Process> processes = new HashMap<>();
+  private final NettyRuntime runtime;
+  private final StoreAdmin admin;
+  private final BlockingStore store;
+
+  /** Runs a store node until it is killed or its parent exits. */
+  public static void main(String[] arguments) {
+    ProcessHandle.current()
+        .parent()
+        .orElseThrow()
+        .onExit()
+        .thenRun(() -> Runtime.getRuntime().halt(1));
+    System.exit(new CommandLine(new StoreCommand()).execute(arguments));
+  }
+
+  /** Configures {@code nodeCount} nodes, and reserves addresses for a few more. Starts none. */
+  TestCluster(Path directory, int nodeCount, String... settingLines) throws IOException {
+    this.directory = directory;
+    this.addresses = findFreeAddresses(nodeCount + SPARE_NODE_COUNT);
+    ClusterSecret.generate().write(directory.resolve("secret"));
+    Files.writeString(
+        getConfigFile(),
+        "secret.file=secret\nstore.addresses=%s\n%s\n"
+            .formatted(
+                String.join(",", addresses.subList(0, nodeCount)),
+                String.join("\n", settingLines)));
+    settings = Settings.load(getConfigFile());
+    runtime = NettyRuntime.createOperator(settings);
+    admin = new StoreAdmin(settings);
+    store = createStore(settings);
+  }
+
+  /** Avoids ephemeral ports, which an outbound connection could take while a node is down. */
+  private static List<String> findFreeAddresses(int count) throws IOException {
+    Set<String> addresses = new LinkedHashSet<>();
+    while (addresses.size() < count) {
+      try (var socket =
+          new ServerSocket(
+              ThreadLocalRandom.current().nextInt(20_000, 32_000),
+              1,
+              InetAddress.getLoopbackAddress())) {
+        addresses.add("127.0.0.1:" + socket.getLocalPort());
+      } catch (BindException e) {
+        // Try another port.
+      }
+    }
+    return List.copyOf(addresses);
+  }
+
+  BlockingStore createStore(Settings clientSettings) {
+    return new BlockingStore(runtime, new RemoteStore(runtime, runtime, clientSettings));
+  }
+
+  void startInProcess(int... nodes) {
+    for (int node : nodes) {
+      inProcessNodes.put(node, StoreNode.start(settings, getAddress(node), getDataDirectory(node)));
+    }
+  }
+
+  void startProcesses(int... nodes) throws IOException {
+    for (int node : nodes) {
+      startProcess(node, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx512m"));
+    }
+  }
+
+  void startProcess(int node, List<String> jvmOptions) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(jvmOptions);
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            TestCluster.class.getName(),
+            "run",
+            "--config=" + getConfigFile(),
+            "--address=" + getAddress(node),
+            "--dir=" + getDataDirectory(node)));
+    processes.put(
+        node,
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
+            .start());
+  }
+
+  /** Closes in-process nodes, and sends SIGKILL to all the processes at once. */
+  void stopNodes(int... nodes) {
+    List<Process> killed =
+        Arrays.stream(nodes)
+            .mapToObj(processes::remove)
+            .filter(Objects::nonNull)
+            .map(Process::destroyForcibly)
+            .toList();
+    killed.forEach(process -> process.onExit().join());
+    Arrays.stream(nodes)
+        .mapToObj(inProcessNodes::remove)
+        .filter(Objects::nonNull)
+        .forEach(StoreNode::close);
+  }
+
+  void sendSignal(int node, String signal) throws IOException {
+    runCommand("sh", "-c", "kill -" + signal + " " + getPid(node));
+  }
+
+  static void runCommand(String... command) throws IOException {
+    assertThat(new ProcessBuilder(command).start().onExit().join().exitValue())
+        .as("exit status of %s", List.of(command))
+        .isZero();
+  }
+
+  StoreStatus waitUntil(Predicate<StoreStatus> condition) {
+    return admin.waitUntil(condition, TIMEOUT);
+  }
+
+  /** Also waits until each shard has its preferred leader. */
+  StoreStatus waitUntilHealthy() {
+    return waitUntil(
+        status ->
+            status.isHealthy()
+                && status.shards().stream()
+                    .allMatch(
+                        shard ->
+                            shard
+                                .findLeader()
+                                .orElseThrow()
+                                .equals(shard.getMembers().getFirst())));
+  }
+
+  long getPid(int node) {
+    return processes.get(node).pid();
+  }
+
+  String getAddress(int node) {
+    return addresses.get(node);
+  }
+
+  Path getDataDirectory(int node) {
+    return directory.resolve("node-" + node);
+  }
+
+  Path getLogFile(int node) {
+    return directory.resolve("node-" + node + ".log");
+  }
+
+  Path getConfigFile() {
+    return directory.resolve("cluster.properties");
+  }
+
+  Settings getSettings() {
+    return settings;
+  }
+
+  StoreAdmin getAdmin() {
+    return admin;
+  }
+
+  BlockingStore getStore() {
+    return store;
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+    admin.close();
+    stopNodes(IntStream.range(0, addresses.size()).toArray());
+  }
+}
