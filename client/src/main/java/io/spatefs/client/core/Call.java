@@ -151,7 +151,7 @@ public final class Call {
       core.discovery.requestRefresh(router);
       return;
     }
-    owner = core.discovery.getView().getOwner(request.getPartition());
+    owner = router.getOwner(request.getPartition());
     attemptStartNanos = nowNanos;
     resendNanos = nowNanos;
     timeoutExtended = false;
@@ -172,7 +172,7 @@ public final class Call {
     } else if (status == Status.REDIRECT) {
       followRedirect(reply.getRedirectPartition(), nowNanos);
     } else {
-      core.retryPolicy.recordCompletion();
+      core.retryPolicy.recordCompletion(nowNanos);
       updateHints(reply);
       complete(reply);
     }
@@ -255,7 +255,7 @@ public final class Call {
       }
       if (!timeoutExtended && !core.retryPolicy.tryAcquireRetry()) {
         timeoutExtended = true;
-        scheduleResend(nowNanos, 0);
+        resendNanos = nowNanos + core.retryPolicy.drawTimeoutExtensionNanos();
         return;
       }
     }
@@ -265,7 +265,7 @@ public final class Call {
   }
 
   private boolean hasNewOwner() {
-    RoutedInstance current = core.discovery.getView().getOwner(request.getPartition());
+    RoutedInstance current = router.getOwner(request.getPartition());
     return current != null && (owner == null || current.getInstanceId() != owner.getInstanceId());
   }
 

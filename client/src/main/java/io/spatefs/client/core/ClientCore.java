@@ -44,13 +44,14 @@ public final class ClientCore {
     this.network = network;
     deadline = settings.getDuration(Setting.CLIENT_DEADLINE);
     clock = new ServerClock(loop);
-    retryPolicy = new RetryPolicy(loop.getRandom());
+    retryPolicy = new RetryPolicy(loop);
     discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
   }
 
   /** Returns a new session. It opens no connection before its first operation. */
   public Session openSession(ClientMode mode) {
     discovery.registerSession(mode);
+    retryPolicy.registerSession();
     Router router = directRouter;
     if (mode == ClientMode.LIGHT) {
       router = new LightRouter(this);

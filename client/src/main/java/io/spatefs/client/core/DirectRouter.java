@@ -100,6 +100,11 @@ final class DirectRouter implements Router {
   }
 
   @Override
+  public @Nullable RoutedInstance getOwner(int partition) {
+    return core.discovery.getView().getOwner(partition);
+  }
+
+  @Override
   public void applyAdvice(Link link, ClientReply reply) {
     if (reply.getRoutingVersion() > core.discovery.getView().getVersion()) {
       core.discovery.requestRefresh(this);

@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the routing table or, if all sessions are light, a sample of addresses. Asks namenodes,
+ * Fetches the routing table or, for a few light sessions, a sample of addresses. Asks namenodes,
  * one at a time; coordinators only at the start and when namenodes do not help.
  */
 final class Discovery {
@@ -26,8 +26,7 @@ final class Discovery {
   private static final long MAX_QUERY_AGE_NANOS = 5_000_000_000L;
   private static final long MAX_SAMPLE_AGE_NANOS = 1_000_000_000;
   private static final int FAILURES_PER_COORDINATOR_QUERY = 3;
-  private static final int MAX_SAMPLE_SIZE = 1_000;
-  private static final int ADDRESSES_PER_LIGHT_SESSION = 6;
+  private static final int SAMPLE_SIZE = 16;
 
   /** One refusal is not final: that server may not have reloaded a rotated secret yet. */
   private static final int MAX_REFUSAL_COUNT = 3;
@@ -42,7 +41,7 @@ final class Discovery {
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
   private @Nullable Router requester;
   private boolean tableRequired;
-  private int sampleSize;
+  private int sessionCount;
   private int partitionCount;
   private int coordinatorIndex;
   private int unansweredCount;
@@ -60,8 +59,8 @@ final class Discovery {
   }
 
   void registerSession(ClientMode mode) {
-    tableRequired |= mode == ClientMode.DIRECT;
-    sampleSize = Math.min(MAX_SAMPLE_SIZE, sampleSize + ADDRESSES_PER_LIGHT_SESSION);
+    // Many light sessions would overload a sample, so they draw from all addresses of the table.
+    tableRequired |= mode == ClientMode.DIRECT || ++sessionCount > SAMPLE_SIZE;
   }
 
   RoutingView getView() {
@@ -139,7 +138,7 @@ final class Discovery {
     var request =
         RoutingRequest.newBuilder()
             .setKnownVersion(view.getVersion())
-            .setAddressCount(tableRequired ? 0 : sampleSize);
+            .setAddressCount(tableRequired ? 0 : SAMPLE_SIZE);
     link.startCall(Envelope.newBuilder().setCallId(callId).setRoutingRequest(request).build());
     if (established == null) {
       link.closeWhenIdle();

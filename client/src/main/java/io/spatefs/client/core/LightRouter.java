@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.RoutedInstance;
 import org.jspecify.annotations.Nullable;
 
 /** Sends everything to one namenode, and opens a second connection when an attempt fails there. */
@@ -65,6 +66,11 @@ final class LightRouter implements Router {
       return primary;
     }
     return standby != null && standby.isEstablished() ? standby : null;
+  }
+
+  @Override
+  public @Nullable RoutedInstance getOwner(int partition) {
+    return null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,16 +18,34 @@ final class RetryPolicy {
   /** A completed operation earns one credit, so prompt retries add at most 20% to the load. */
   private static final int CREDITS_PER_RETRY = 5;
 
-  private static final int MAX_CREDITS = 10_000 * CREDITS_PER_RETRY;
+  private static final int MAX_CREDITS = 20_000 * CREDITS_PER_RETRY;
+  private static final int RESERVED_CREDITS_PER_SESSION = 4 * CREDITS_PER_RETRY;
+
+  /** Credits above the reserve decay, so the budget follows the recent rate of operations. */
+  private static final long CREDIT_HALF_LIFE_NANOS = 5_000 * MILLISECOND;
 
   private final RandomGenerator random;
-  private int creditCount = 20 * CREDITS_PER_RETRY;
+  private long reservedCreditCount = 16 * CREDITS_PER_RETRY;
+  private long creditCount = reservedCreditCount;
+  private long lastDecayNanos;
 
-  RetryPolicy(RandomGenerator random) {
-    this.random = random;
+  RetryPolicy(EventLoop loop) {
+    random = loop.getRandom();
+    lastDecayNanos = loop.getMonotonicNanos();
   }
 
-  void recordCompletion() {
+  void registerSession() {
+    if (reservedCreditCount < MAX_CREDITS) {
+      reservedCreditCount += RESERVED_CREDITS_PER_SESSION;
+      creditCount += RESERVED_CREDITS_PER_SESSION;
+    }
+  }
+
+  void recordCompletion(long nowNanos) {
+    if (nowNanos - lastDecayNanos > CREDIT_HALF_LIFE_NANOS) {
+      lastDecayNanos = nowNanos;
+      creditCount -= Math.max(0, creditCount - reservedCreditCount) / 2;
+    }
     creditCount = Math.min(MAX_CREDITS, creditCount + 1);
   }
 
@@ -45,9 +64,15 @@ final class RetryPolicy {
     return ownerResponsive ? timeoutNanos + MAX_INTERVAL_NANOS : timeoutNanos;
   }
 
+  /** Returns how much longer an attempt waits for its reply if the budget allows no resend. */
+  long drawTimeoutExtensionNanos() {
+    return random.nextLong(MAX_INTERVAL_NANOS / 2, MAX_INTERVAL_NANOS);
+  }
+
   long drawBackoffNanos(long ageNanos, long requestedDelayMillis) {
+    // Half of the reserve is left to timeouts, where a missing credit costs much more time.
     long ceilingNanos =
-        tryAcquireRetry()
+        creditCount > reservedCreditCount / 2 && tryAcquireRetry()
             ? Math.max(
                 Math.min(FIRST_BACKOFF_NANOS + ageNanos, FAILOVER_BACKOFF_NANOS), ageNanos / 4)
             : Math.max(UNBUDGETED_BACKOFF_NANOS, ageNanos / 3);

@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.RoutedInstance;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the connection for each attempt. */
@@ -14,6 +15,9 @@ interface Router {
 
   /** Returns an established link, if there is one, on which to ask for routing information. */
   @Nullable Link selectEstablishedLink();
+
+  /** Returns the owner of {@code partition}, if this router uses a routing table. */
+  @Nullable RoutedInstance getOwner(int partition);
 
   /** Applies the routing advice in {@code reply}. */
   void applyAdvice(Link link, ClientReply reply);

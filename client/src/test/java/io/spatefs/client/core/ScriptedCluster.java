@@ -1,0 +1,199 @@
+package io.spatefs.client.core;
+
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.RoutingReply;
+import io.spatefs.protocol.wire.RoutingRequest;
+import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Virtual time, one coordinator and namenodes whose replies a test chooses. */
+final class ScriptedCluster implements EventLoop, Network {
+  static final int PARTITION_COUNT = 64;
+  static final long SERVER_EPOCH_MICROS = 1_800_000_000_000_000L;
+  static final String COORDINATOR = "coordinator:1";
+  static final List<String> NAMENODES = List.of("namenode:1", "namenode:2", "namenode:3");
+  private static final Duration LATENCY = Duration.ofMillis(1);
+
+  final List<Attempt> attempts = new ArrayList<>();
+  final List<String> openConnections = new ArrayList<>();
+  final Set<String> frozenAddresses = new HashSet<>();
+  final Set<String> killedAddresses = new HashSet<>();
+  Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
+  @Nullable String refusal;
+  int coordinatorQueryCount;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+  private final RandomGenerator random = new SplittableRandom(1);
+  private long nowNanos;
+  private long eventCount;
+  private int ownerIndex;
+
+  private record Event(long nanos, long sequence, Runnable task) {}
+
+  record Attempt(String address, ClientRequest request, Consumer<ClientReply.Builder> responder) {
+    void reply(Status status) {
+      responder.accept(ClientReply.newBuilder().setStatus(status));
+    }
+  }
+
+  /** Returns the namenode that owns every partition. */
+  String getOwner() {
+    return NAMENODES.get(ownerIndex);
+  }
+
+  void replaceOwner() {
+    ownerIndex++;
+  }
+
+  void advanceMillis(long millis) {
+    long endNanos = nowNanos + millis * 1_000_000;
+    while (!events.isEmpty() && events.element().nanos <= endNanos) {
+      Event event = events.remove();
+      nowNanos = event.nanos;
+      event.task.run();
+    }
+    nowNanos = endNanos;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  /** Is years behind the servers. */
+  @Override
+  public long getWallClockMicros() {
+    return SERVER_EPOCH_MICROS / 2 + nowNanos / 1_000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(Duration.ZERO, task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Event event = new Event(nowNanos + delay.toNanos(), eventCount++, task);
+    events.add(event);
+    return () -> events.remove(event);
+  }
+
+  @Override
+  public void listen(String address, Handler handler) {
+    throw new UnsupportedOperationException("a client does not listen");
+  }
+
+  @Override
+  public Connection connect(String address, Handler handler) {
+    openConnections.add(address);
+    return new ScriptedConnection(address, handler);
+  }
+
+  private RoutingReply.Builder answerRouting(RoutingRequest request) {
+    var reply =
+        RoutingReply.newBuilder()
+            .setPartitionCount(PARTITION_COUNT)
+            .setTimestampMicros(SERVER_EPOCH_MICROS + nowNanos / 1_000);
+    if (request.getAddressCount() > 0) {
+      return reply.addAllAddresses(NAMENODES);
+    }
+    var table =
+        RoutingTable.newBuilder()
+            .setVersion(ownerIndex + 1L)
+            .addRunLengths(PARTITION_COUNT)
+            .addRunOwners(ownerIndex + 1);
+    for (String address : NAMENODES) {
+      table.addInstances(
+          RoutedInstance.newBuilder().setAddress(address).setInstanceId(address.hashCode()));
+    }
+    return reply.setTable(table);
+  }
+
+  private final class ScriptedConnection implements Connection {
+    private final String address;
+    private final Handler handler;
+    private boolean closed;
+
+    ScriptedConnection(String address, Handler handler) {
+      this.address = address;
+      this.handler = handler;
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+      schedule(LATENCY, () -> serveRequest(envelope));
+    }
+
+    private void serveRequest(Envelope request) {
+      Envelope.Builder reply = Envelope.newBuilder().setReplyTo(request.getCallId());
+      if (refusal != null || killedAddresses.contains(address)) {
+        close();
+      } else if (request.hasClientRequest()) {
+        var attempt =
+            new Attempt(
+                address,
+                request.getClientRequest(),
+                result -> deliverReply(reply.setClientReply(result)));
+        attempts.add(attempt);
+        script.accept(attempt);
+      } else {
+        coordinatorQueryCount += address.equals(COORDINATOR) ? 1 : 0;
+        deliverReply(reply.setRoutingReply(answerRouting(request.getRoutingRequest())));
+      }
+    }
+
+    private void deliverReply(Envelope.Builder reply) {
+      schedule(
+          LATENCY,
+          () -> {
+            if (!closed && !frozenAddresses.contains(address)) {
+              handler.onMessage(this, reply.build());
+            }
+          });
+    }
+
+    @Override
+    public Principal getPrincipal() {
+      return Principal.SERVER;
+    }
+
+    @Override
+    public @Nullable String getRefusal() {
+      return refusal;
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        openConnections.remove(address);
+        execute(() -> handler.onClose(this));
+      }
+    }
+  }
+}

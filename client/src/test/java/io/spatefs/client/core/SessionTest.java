@@ -1,0 +1,231 @@
+package io.spatefs.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.core.ScriptedCluster.Attempt;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SessionTest {
+  private static final SpatePath PATH = SpatePath.parse("/a/b/c");
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final ClientCore core =
+      new ClientCore(
+          cluster,
+          cluster,
+          Settings.DEFAULTS
+              .with(Setting.COORDINATOR_ADDRESSES, ScriptedCluster.COORDINATOR)
+              .with(Setting.CLIENT_DEADLINE, "40s"));
+  private final List<Status> outcomes = new ArrayList<>();
+
+  private Call createFile(Session session) {
+    return session.execute(Requests.create(PATH, 0644, false), this::recordOutcome);
+  }
+
+  private void recordOutcome(ClientReply reply) {
+    outcomes.add(reply.getStatus());
+  }
+
+  private Attempt getLastAttempt() {
+    return cluster.attempts.get(cluster.attempts.size() - 1);
+  }
+
+  private void assertAttemptsShareOneId() {
+    ClientRequest first = cluster.attempts.get(0).request();
+    for (int index = 0; index < cluster.attempts.size(); index++) {
+      ClientRequest request = cluster.attempts.get(index).request();
+      assertThat(request)
+          .isEqualTo(
+              first.toBuilder()
+                  .setAttempt(index + 1)
+                  .setObservedMicros(request.getObservedMicros())
+                  .build());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void acceptsOnlyTheReplyToTheLatestAttempt(ClientMode mode) {
+    cluster.script = attempt -> {};
+    createFile(core.openSession(mode));
+    while (cluster.attempts.size() < 3) {
+      cluster.advanceMillis(1);
+    }
+    cluster.attempts.get(0).reply(Status.NOT_FOUND);
+    cluster.attempts.get(2).reply(Status.OK);
+    cluster.advanceMillis(10);
+    assertThat(outcomes).containsExactly(Status.OK);
+    assertAttemptsShareOneId();
+    assertThat(
+            getLastAttempt().request().getTimestampMicros() - ScriptedCluster.SERVER_EPOCH_MICROS)
+        .isBetween(0L, 20_000L);
+  }
+
+  @Test
+  void continuesUnderANewIdAfterARedirectAndKeepsTheHint() {
+    int partition =
+        Partitioning.hashDirectory(PATH.getParent(), ScriptedCluster.PARTITION_COUNT) ^ 1;
+    cluster.script =
+        attempt ->
+            attempt
+                .responder()
+                .accept(
+                    ClientReply.newBuilder()
+                        .setStatus(
+                            attempt.request().getPartition() == partition
+                                ? Status.OK
+                                : Status.REDIRECT)
+                        .setRedirectPartition(partition));
+    Session session = core.openSession(ClientMode.DIRECT);
+    for (int index = 0; index < 2; index++) {
+      createFile(session);
+      cluster.advanceMillis(100);
+    }
+    assertThat(cluster.attempts)
+        .extracting(attempt -> attempt.request().getSequence())
+        .hasSize(3)
+        .doesNotHaveDuplicates();
+
+    // A caller's id ignores the hint and repeats the chain of ids, as retries.
+    session.resume(
+        cluster.attempts.get(0).request().toBuilder().setAttempt(0).build(), this::recordOutcome);
+    cluster.advanceMillis(100);
+    for (int index = 0; index < 2; index++) {
+      assertThat(cluster.attempts.get(3 + index).request())
+          .isEqualTo(cluster.attempts.get(index).request().toBuilder().setAttempt(2).build());
+    }
+    assertThat(outcomes).containsExactly(Status.OK, Status.OK, Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OVERLOADED,UNAVAILABLE", "NOT_OWNER,UNAVAILABLE", "UNAVAILABLE,OUTCOME_UNKNOWN"})
+  void classifiesTheOutcomeAtTheDeadlineAndResumes(Status refusal, Status expected) {
+    cluster.script = attempt -> attempt.reply(refusal);
+    Call call = createFile(core.openSession(ClientMode.DIRECT));
+    cluster.advanceMillis(41_000);
+    cluster.script = attempt -> attempt.reply(Status.OK);
+    core.openSession(ClientMode.LIGHT).resume(call.getRequest(), this::recordOutcome);
+    cluster.advanceMillis(100);
+    assertThat(outcomes).containsExactly(expected, Status.OK);
+    assertAttemptsShareOneId();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DIRECT,true", "DIRECT,false", "LIGHT,true", "LIGHT,false"})
+  void failedOwnerStallsAtMost600Millis(ClientMode mode, boolean frozen) {
+    List<Session> sessions = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      sessions.add(core.openSession(mode));
+    }
+    sessions.forEach(this::createFile);
+    cluster.advanceMillis(1_000);
+    String failedOwner = cluster.getOwner();
+    (frozen ? cluster.frozenAddresses : cluster.killedAddresses).add(failedOwner);
+    cluster.script =
+        attempt -> {
+          if (!cluster.getOwner().equals(failedOwner)) {
+            attempt.reply(Status.OK);
+          } else if (!frozen) {
+            attempt.reply(Status.UNAVAILABLE);
+          }
+        };
+    cluster.schedule(Duration.ofMillis(350), cluster::replaceOwner);
+    sessions.forEach(this::createFile);
+    cluster.advanceMillis(600);
+    assertThat(outcomes).hasSize(24).containsOnly(Status.OK);
+    assertThat(cluster.coordinatorQueryCount).isLessThanOrEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void backsOffDuringAnOutageAndRecoversWithin5Seconds(ClientMode mode) {
+    cluster.script = attempt -> attempt.reply(Status.UNAVAILABLE);
+    Session session = core.openSession(mode);
+    for (int index = 0; index < 100; index++) {
+      createFile(session);
+    }
+    cluster.advanceMillis(20_000);
+    cluster.attempts.clear();
+    cluster.advanceMillis(10_000);
+    assertThat(cluster.attempts.size()).isLessThanOrEqualTo(100 * 10);
+    cluster.script = attempt -> attempt.reply(Status.OK);
+    cluster.advanceMillis(5_000);
+    assertThat(outcomes).hasSize(100).containsOnly(Status.OK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DIRECT,1.1", "LIGHT,1.5"})
+  void boundsResendsToASlowServer(ClientMode mode, double maxAttemptsPerOperation) {
+    cluster.script =
+        attempt -> cluster.schedule(Duration.ofMillis(700), () -> attempt.reply(Status.OK));
+    Session session = core.openSession(mode);
+    int operationCount = 3_000;
+    for (int index = 0; index < operationCount; index++) {
+      createFile(session);
+      cluster.advanceMillis(20);
+    }
+    cluster.advanceMillis(5_000);
+    assertThat(outcomes).hasSize(operationCount).containsOnly(Status.OK);
+    assertThat((double) cluster.attempts.size() / operationCount)
+        .isLessThan(maxAttemptsPerOperation);
+  }
+
+  @Test
+  void lightSessionMovesToTheReconnectAddress() {
+    cluster.script =
+        attempt ->
+            attempt.responder().accept(ClientReply.newBuilder().setReconnectAddress("namenode:9"));
+    Session session = core.openSession(ClientMode.LIGHT);
+    for (int index = 0; index < 2; index++) {
+      createFile(session);
+      cluster.advanceMillis(100);
+    }
+    assertThat(getLastAttempt().address()).isEqualTo("namenode:9");
+    assertThat(cluster.openConnections).containsExactly("namenode:9");
+    session.close();
+    assertThat(cluster.openConnections).isEmpty();
+  }
+
+  @Test
+  void refusedCredentialsFailBeforeTheDeadline() {
+    cluster.refusal = "the token expired";
+    createFile(core.openSession(ClientMode.DIRECT));
+    cluster.advanceMillis(1_000);
+    assertThat(outcomes).containsExactly(Status.PERMISSION_DENIED);
+  }
+
+  @Test
+  void mkdirsStartsAtTheLeaf() {
+    Set<SpatePath> directories = new HashSet<>(List.of(PATH.getPrefix(1)));
+    cluster.script =
+        attempt -> {
+          SpatePath path = SpatePath.decode(attempt.request().getPath());
+          attempt.reply(
+              directories.contains(path.getParent()) && directories.add(path)
+                  ? Status.OK
+                  : Status.NOT_FOUND);
+        };
+    core.openSession(ClientMode.DIRECT).mkdirs(PATH, 0755, this::recordOutcome);
+    cluster.advanceMillis(100);
+    assertThat(cluster.attempts)
+        .extracting(attempt -> attempt.request().getPath().toStringUtf8())
+        .containsExactly("/a/b/c", "/a/b", "/a/b/c");
+    assertThat(outcomes).containsExactly(Status.OK);
+  }
+}
