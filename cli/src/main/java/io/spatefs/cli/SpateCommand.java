@@ -1,6 +1,8 @@
 package io.spatefs.cli;
 
 import io.spatefs.bench.command.BenchCommand;
+import io.spatefs.cli.security.SecretCommand;
+import io.spatefs.cli.security.TokenCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
 import io.spatefs.fuse.MountCommand;
 import io.spatefs.gateway.GatewayCommand;
@@ -37,6 +39,8 @@ public final class SpateCommand {
     // Administration.
 
     // Security.
+    subcommands.put("token", TokenCommand.class);
+    subcommands.put("secret", SecretCommand.class);
 
     // Load generation.
     subcommands.put("bench", BenchCommand.class);

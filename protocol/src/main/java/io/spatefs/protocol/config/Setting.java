@@ -20,6 +20,8 @@ public enum Setting {
   // Transport and security.
   SECRET_FILE("secret.file", null, "File with the cluster secret; for servers."),
   TOKEN_FILE("token.file", null, "File with a user token; for clients."),
+  TLS_MODE(
+      "tls.mode", "remote", "Which connections use TLS: remote (between machines), always or off."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 

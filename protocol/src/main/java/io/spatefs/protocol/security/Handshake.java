@@ -24,9 +24,12 @@ public final class Handshake {
   private final ByteString channelBinding;
   private byte @Nullable [] expectedProof;
   private @Nullable TokenClaims claims;
-  private List<Long> sharedKeyIds = List.of();
+  private ByteString remoteNonce = ByteString.EMPTY;
 
-  /** {@code channelBinding} is the acceptor's TLS public key, or empty without TLS. */
+  /** The key that the initiator has proven. */
+  private long keyId;
+
+  /** {@code channelBinding} is the acceptor's TLS certificate, or empty without TLS. */
   public Handshake(Credentials credentials, ByteString channelBinding) {
     this.credentials = credentials;
     this.channelBinding = channelBinding;
@@ -44,7 +47,8 @@ public final class Handshake {
   /** Acceptor: returns the second frame. */
   public HandshakeFrame answerHello(HandshakeFrame hello) throws AuthenticationException {
     checkVersion(hello);
-    sharedKeyIds = new ArrayList<>(hello.getKeyIdsList());
+    remoteNonce = hello.getNonce();
+    List<Long> sharedKeyIds = new ArrayList<>(hello.getKeyIdsList());
     sharedKeyIds.retainAll(credentials.getKeys().keySet());
     if (!hello.getClaims().isEmpty()) {
       try {
@@ -55,8 +59,8 @@ public final class Handshake {
       }
       sharedKeyIds.retainAll(List.of(claims.getKeyId()));
     }
+    keyId = sharedKeyIds.isEmpty() ? 0 : sharedKeyIds.get(0);
     checkValidity(credentials);
-    long keyId = sharedKeyIds.get(0);
     SigningKey key = Objects.requireNonNull(credentials.getKeys().get(keyId));
     if (claims != null) {
       key = ClusterSecret.signClaims(key, hello.getClaims());
@@ -85,6 +89,8 @@ public final class Handshake {
       throw new AuthenticationException(
           "the server's proof is invalid: the token was altered, or the server does not hold the cluster secret");
     }
+    keyId = challenge.getKeyIds(0);
+    remoteNonce = challenge.getNonce();
     byte[] proof = key.sign("initiator", nonce, challenge.getNonce(), channelBinding);
     return createFrame().setProof(ByteString.copyFrom(proof)).build();
   }
@@ -97,11 +103,35 @@ public final class Handshake {
     return claims == null ? Principal.SERVER : Token.createPrincipal(claims);
   }
 
+  /**
+   * Initiator: returns a proof of a key that is newer than this handshake's, or null. It keeps the
+   * connection open when the older key is retired. Repeat it: the acceptor may get the key later.
+   */
+  public @Nullable HandshakeFrame createRenewal(Credentials current) {
+    var newest = current.getKeys().entrySet().iterator().next();
+    if (current instanceof Token || newest.getKey() == keyId) {
+      return null;
+    }
+    byte[] proof = newest.getValue().sign("renewal", nonce, remoteNonce, channelBinding);
+    return createFrame().addKeyIds(newest.getKey()).setProof(ByteString.copyFrom(proof)).build();
+  }
+
+  /** Acceptor: adopts the key that {@code renewal} proves, if {@code current} has it. */
+  public void applyRenewal(HandshakeFrame renewal, Credentials current) {
+    for (long renewedKeyId : renewal.getKeyIdsList()) {
+      SigningKey key = renewedKeyId == keyId ? null : current.getKeys().get(renewedKeyId);
+      if (key != null
+          && MessageDigest.isEqual(
+              key.sign("renewal", remoteNonce, nonce, channelBinding),
+              renewal.getProof().toByteArray())) {
+        keyId = renewedKeyId;
+      }
+    }
+  }
+
   /** Acceptor: checks that {@code current} still accepts the initiator's key and token. */
   public void checkValidity(Credentials current) throws AuthenticationException {
-    if (!(current instanceof ClusterSecret secret)
-        || sharedKeyIds.isEmpty()
-        || !secret.getKeys().containsKey(sharedKeyIds.get(0))) {
+    if (!(current instanceof ClusterSecret secret) || !secret.getKeys().containsKey(keyId)) {
       throw new AuthenticationException(
           (claims == null ? "the secret" : "the token")
               + " belongs to another cluster, or its key has been retired");

@@ -3,8 +3,11 @@ package io.spatefs.protocol.transport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.AuthenticationException;
 import io.spatefs.protocol.security.Credentials;
@@ -13,7 +16,9 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandshakeFrame;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The inbound side of a connection: splits frames, runs the handshake and enforces limits. */
@@ -44,10 +49,47 @@ final class FrameReader extends ByteToMessageDecoder {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (!inbound) {
-      handshake = new Handshake(credentials.get(), ByteString.EMPTY);
-      connection.sendHandshake(handshake.createHello());
+    if (inbound) {
+      return;
     }
+    if (runtime.getTlsMode().requiresTls(context.channel())) {
+      SslHandler tls = TlsContexts.getClientContext().newHandler(context.alloc());
+      context.pipeline().addFirst(tls);
+      tls.handshakeFuture()
+          .addListener(
+              future -> {
+                if (future.isSuccess()) {
+                  sendHello(context.channel());
+                } else if (future.cause() instanceof SSLException
+                    && !(future.cause() instanceof SslHandshakeTimeoutException)) {
+                  connection.refuse(
+                      "the server does not use TLS 1.3 on this connection (see tls.mode): "
+                          + future.cause().getMessage());
+                }
+              });
+    } else {
+      sendHello(context.channel());
+    }
+  }
+
+  private void sendHello(Channel socket) {
+    try {
+      handshake = createHandshake(socket);
+      connection.sendHandshake(handshake.createHello());
+    } catch (AuthenticationException e) {
+      rejectFrame(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Handshake createHandshake(Channel socket) throws AuthenticationException {
+    ByteString channelBinding = ByteString.EMPTY;
+    if (socket.pipeline().first() instanceof SslHandler tls) {
+      channelBinding = TlsContexts.getChannelBinding(tls, inbound);
+    } else if (runtime.getTlsMode().requiresTls(socket)) {
+      throw new AuthenticationException(
+          "the server requires TLS on this connection; set tls.mode=always on the client");
+    }
+    return new Handshake(credentials.get(), channelBinding);
   }
 
   @Override
@@ -62,7 +104,9 @@ final class FrameReader extends ByteToMessageDecoder {
         } else if (authenticated) {
           readEnvelope(runtime.getCodec().decode(Envelope.parser(), input, (int) size));
         } else {
-          readHandshake(runtime.getCodec().decode(HandshakeFrame.parser(), input, (int) size));
+          readHandshake(
+              context.channel(),
+              runtime.getCodec().decode(HandshakeFrame.parser(), input, (int) size));
         }
       }
     } catch (InvalidProtocolBufferException e) {
@@ -82,6 +126,8 @@ final class FrameReader extends ByteToMessageDecoder {
       rejectFrame(
           "a user may send only CLIENT_REQUEST and ROUTING_REQUEST calls, not "
               + envelope.getBodyCase());
+    } else if (envelope.hasRenewal()) {
+      Objects.requireNonNull(handshake).applyRenewal(envelope.getRenewal(), credentials.get());
     } else if (envelope.hasCloseReason()) {
       connection.abort("the peer reports: " + envelope.getCloseReason());
     } else {
@@ -89,9 +135,9 @@ final class FrameReader extends ByteToMessageDecoder {
     }
   }
 
-  private void readHandshake(HandshakeFrame frame) throws AuthenticationException {
+  private void readHandshake(Channel socket, HandshakeFrame frame) throws AuthenticationException {
     if (handshake == null) {
-      Handshake accepted = new Handshake(credentials.get(), ByteString.EMPTY);
+      Handshake accepted = createHandshake(socket);
       connection.sendHandshake(accepted.answerHello(frame));
       handshake = accepted;
       return;
@@ -110,7 +156,12 @@ final class FrameReader extends ByteToMessageDecoder {
 
   /** Applies expiry, revocation and key retirement to an authenticated connection. */
   void checkCredentials() {
-    if (inbound && handshake != null) {
+    if (!inbound && handshake != null) {
+      HandshakeFrame renewal = handshake.createRenewal(credentials.get());
+      if (renewal != null) {
+        connection.send(Envelope.newBuilder().setRenewal(renewal).build());
+      }
+    } else if (handshake != null) {
       try {
         handshake.checkValidity(credentials.get());
       } catch (AuthenticationException e) {

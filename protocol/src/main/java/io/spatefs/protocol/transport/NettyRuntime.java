@@ -2,9 +2,8 @@ package io.spatefs.protocol.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -21,6 +20,7 @@ import io.spatefs.protocol.security.ReloadingCredentials;
 import io.spatefs.protocol.security.Token;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -40,7 +40,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private static final Duration CREDENTIAL_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
   private static final int TASK_QUANTUM_MILLIS = 5;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int UNCAUGHT_EXCEPTION_EXIT_STATUS = 70;
@@ -51,6 +50,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   private final Settings settings;
   private final ReloadingCredentials credentials;
+  private final TlsMode tlsMode;
   private final boolean failStop;
   private final SingleThreadIoEventLoop loop;
   private final ConnectionSet connections;
@@ -65,6 +65,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     this.settings = settings;
     this.credentials = new ReloadingCredentials(credentialReader);
     this.failStop = failStop;
+    tlsMode = settings.getEnum(Setting.TLS_MODE, TlsMode.class);
     loop =
         new SingleThreadIoEventLoop(
             null,
@@ -238,13 +239,23 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     Runnable resolution =
         () -> {
           var resolved = new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+          if (mayUseTls(resolved)) {
+            TlsContexts.getClientContext();
+          }
           execute(() -> openSocket(resolved, connection));
         };
-    if (NetUtil.isValidIpV4Address(unresolved.getHostString())) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());
+    if (literal != null
+        && (TlsContexts.isClientContextLoaded()
+            || !tlsMode.requiresTls(literal.isLoopbackAddress()))) {
       resolution.run();
     } else {
       BLOCKING_EXECUTOR.execute(resolution);
     }
+  }
+
+  private boolean mayUseTls(InetSocketAddress address) {
+    return !address.isUnresolved() && tlsMode.requiresTls(address.getAddress().isLoopbackAddress());
   }
 
   private void openSocket(InetSocketAddress address, NettyConnection connection) {
@@ -280,10 +291,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             ? settings.getString(Setting.BIND_HOST)
             : advertised.getHostString();
     InetSocketAddress local = new InetSocketAddress(host, advertised.getPort());
+    SslContext tlsContext = mayUseTls(local) ? TlsContexts.getServerContext() : null;
     runAndWait(
         () -> {
           Channel listener = Sockets.createListener();
-          listener.pipeline().addLast(new Acceptor(handler));
+          listener.pipeline().addLast(new Acceptor(this, handler, tlsContext));
           // On the loop's thread, registering and binding complete before they return.
           loop.register(listener);
           Throwable failure = listener.bind(local).cause();
@@ -318,6 +330,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return connections;
   }
 
+  TlsMode getTlsMode() {
+    return tlsMode;
+  }
+
   FrameCodec getCodec() {
     return codec;
   }
@@ -339,37 +355,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       if (failStop && !closed) {
         Runtime.getRuntime().halt(UNCAUGHT_EXCEPTION_EXIT_STATUS);
       }
-    }
-  }
-
-  private final class Acceptor extends ChannelInboundHandlerAdapter {
-    private final Handler handler;
-
-    Acceptor(Handler handler) {
-      this.handler = handler;
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      Channel socket = (Channel) message;
-      var connection =
-          new NettyConnection(
-              NettyRuntime.this,
-              credentials,
-              handler,
-              String.valueOf(socket.remoteAddress()),
-              true);
-      connections.add(connection);
-      connection.attachChannel(socket);
-      loop.register(socket);
-    }
-
-    /** Pauses accepting, because a lack of file descriptors would otherwise spin the loop. */
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      connections.logWarning("Cannot accept a connection: " + cause);
-      context.channel().config().setAutoRead(false);
-      schedule(ACCEPT_RETRY_DELAY, () -> context.channel().config().setAutoRead(true));
     }
   }
 }

@@ -1,0 +1,94 @@
+package io.spatefs.cli.security;
+
+import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.security.Token;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code spate token}. */
+@Command(
+    name = "token",
+    description = "Issues and revokes user tokens.",
+    subcommands = {TokenCommand.Issue.class, TokenCommand.Revoke.class})
+public final class TokenCommand {
+  @Command(
+      name = "issue",
+      description = "Signs a token with the cluster secret and prints its id.",
+      showDefaultValues = true)
+  static final class Issue implements Runnable {
+    @Spec CommandSpec spec = CommandSpec.create();
+    @Mixin ConfigOptions config = new ConfigOptions();
+
+    @Parameters(paramLabel = "USER", description = "The user that the token acts as.")
+    String user = "";
+
+    @Option(
+        names = "--groups",
+        split = ",",
+        paramLabel = "GROUP",
+        description = "The user's groups, primary first. Default: USER.")
+    @Nullable List<String> groups;
+
+    @Option(names = "--superuser", description = "Passes every permission check.")
+    boolean superuser;
+
+    @Option(
+        names = "--lifetime",
+        defaultValue = "30d",
+        paramLabel = "DURATION",
+        description = "Time until the token expires.")
+    Duration lifetime = Duration.ZERO;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "FILE",
+        description = "The owner-only file to write. Only a token file is replaced.")
+    Path outputFile = Path.of("");
+
+    @Override
+    public void run() {
+      ClusterSecret secret = ClusterSecret.read(config.loadSettings().getPath(Setting.SECRET_FILE));
+      if (Files.exists(outputFile)) {
+        // Throws for any other content, such as the cluster secret.
+        Token.read(outputFile);
+      }
+      Token token =
+          secret.issueToken(user, groups == null ? List.of() : groups, superuser, lifetime);
+      token.write(outputFile);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Issued token %s for %s, valid until %s.%n",
+              token.getClaims().getId(),
+              user,
+              Instant.ofEpochMilli(token.getClaims().getExpiryMillis()));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Records a token as revoked in the secret file, which closes its connections.")
+  static final class Revoke extends SecretUpdate {
+    @Parameters(paramLabel = "ID|FILE", description = "The token's id, or its file.")
+    String token = "";
+
+    @Override
+    ClusterSecret updateSecret(ClusterSecret secret) {
+      return secret.revokeToken(
+          Files.exists(Path.of(token)) ? Token.read(Path.of(token)).getClaims().getId() : token);
+    }
+  }
+}

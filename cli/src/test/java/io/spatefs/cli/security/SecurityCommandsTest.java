@@ -1,0 +1,85 @@
+package io.spatefs.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.cli.SpateCommand;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.Token;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityCommandsTest {
+  private final StringWriter output = new StringWriter();
+  private Path secretFile;
+  private Path tokenFile;
+  private String secretOption;
+
+  private int runCommand(String... arguments) {
+    var writer = new PrintWriter(output, true);
+    return SpateCommand.createCommandLine(arguments)
+        .setOut(writer)
+        .setErr(writer)
+        .execute(arguments);
+  }
+
+  private Token issueToken() {
+    assertThat(
+            runCommand(
+                "token",
+                "issue",
+                "ada",
+                "--groups=lab,staff",
+                "--output=" + tokenFile,
+                secretOption))
+        .isZero();
+    return Token.read(tokenFile);
+  }
+
+  @BeforeEach
+  void generateSecret(@TempDir Path directory) {
+    secretFile = directory.resolve("cluster.secret");
+    tokenFile = directory.resolve("ada.token");
+    secretOption = "--set=secret.file=" + secretFile;
+    assertThat(runCommand("secret", "generate", secretFile.toString())).isZero();
+  }
+
+  @Test
+  void issuesAndRevokesTokenWithoutPrintingIt() {
+    Token token = issueToken();
+    assertThat(token.getPrincipal())
+        .isEqualTo(new Principal("ada", List.of("lab", "staff"), false, false));
+    assertThat(runCommand("token", "revoke", token.getClaims().getId(), secretOption)).isZero();
+    assertThat(secretFile).content().contains("revoked." + token.getClaims().getId());
+    assertThat(output.toString())
+        .contains(token.getClaims().getId())
+        .doesNotContain(token.encode());
+  }
+
+  @Test
+  void rotatesInTwoSteps() throws IOException {
+    String previousKey = Files.readString(secretFile);
+    long previousKeyId = issueToken().getClaims().getKeyId();
+    assertThat(runCommand("secret", "rotate", secretOption)).isZero();
+    assertThat(secretFile).content().contains(previousKey).hasLineCount(2);
+    assertThat(issueToken().getClaims().getKeyId()).isNotEqualTo(previousKeyId);
+    assertThat(runCommand("secret", "rotate", "--retire", secretOption)).isZero();
+    assertThat(secretFile).content().doesNotContain(previousKey).hasLineCount(1);
+  }
+
+  @Test
+  void badInputLeavesTheSecretUnchanged() throws IOException {
+    String expected = Files.readString(secretFile);
+    assertThat(runCommand("secret", "generate", secretFile.toString())).isNotZero();
+    assertThat(runCommand("token", "issue", "ada", "--output=" + secretFile, secretOption))
+        .isNotZero();
+    assertThat(runCommand("token", "revoke", "ada", secretOption)).isNotZero();
+    assertThat(secretFile).hasContent(expected);
+  }
+}
