@@ -1,0 +1,99 @@
+package io.spatefs.chaos.history;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable subtree of the model. An operation of unknown outcome leaves the id and times that
+ * the server chose as {@link #UNKNOWN}, until a later reply reveals them.
+ *
+ * @param fingerprint a 64-bit hash of the whole subtree
+ */
+record ModelNode(
+    Attributes attributes, NavigableMap<ByteString, ModelNode> children, long fingerprint) {
+  static final long UNKNOWN = Long.MIN_VALUE;
+
+  private static final NavigableMap<ByteString, ModelNode> NO_CHILDREN =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  /** Returns a node without children, and without the attributes that only namenodes use. */
+  static ModelNode fromAttributes(Attributes attributes) {
+    Attributes visible =
+        attributes.toBuilder()
+            .clearChildPartition()
+            .clearBirthMicros()
+            .clearMtimeSetMicros()
+            .build();
+    return new ModelNode(visible, NO_CHILDREN, hashBytes(0, visible.toByteString()));
+  }
+
+  boolean isDirectory() {
+    return attributes.getType() == EntryType.DIRECTORY;
+  }
+
+  ModelNode withAttributes(Attributes replacement) {
+    long change =
+        hashBytes(0, replacement.toByteString()) - hashBytes(0, attributes.toByteString());
+    return new ModelNode(replacement, children, fingerprint + change);
+  }
+
+  /** Replaces the descendant at {@code path}, or removes it if {@code node} is null. */
+  ModelNode withDescendant(List<ByteString> path, @Nullable ModelNode node) {
+    if (path.isEmpty()) {
+      return Objects.requireNonNull(node);
+    }
+    ByteString name = path.get(0);
+    ModelNode oldChild = children.get(name);
+    ModelNode newChild =
+        path.size() == 1
+            ? node
+            : Objects.requireNonNull(oldChild).withDescendant(path.subList(1, path.size()), node);
+    if (newChild == oldChild) {
+      return this;
+    }
+    NavigableMap<ByteString, ModelNode> copy = new TreeMap<>(children);
+    copy.compute(name, (key, previous) -> newChild);
+    long change = hashChild(name, newChild) - hashChild(name, oldChild);
+    return new ModelNode(attributes, copy, fingerprint + change);
+  }
+
+  private static long hashChild(ByteString name, @Nullable ModelNode child) {
+    return child == null ? 0 : hashBytes(child.fingerprint, name);
+  }
+
+  private static long hashBytes(long seed, ByteString bytes) {
+    long hash = seed;
+    for (int index = 0; index < bytes.size(); index++) {
+      hash = Long.rotateLeft((hash + 257 + bytes.byteAt(index)) * 0x9E3779B97F4A7C15L, 29);
+    }
+    return (hash ^ (hash >>> 32)) * 0xBF58476D1CE4E5B9L;
+  }
+
+  @Override
+  public String toString() {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        String.format(
+                Locale.ROOT,
+                "{%s id=%d mode=%o %s:%s size=%d mtime=%d ctime=%d",
+                attributes.getType(),
+                attributes.getId(),
+                attributes.getMode(),
+                attributes.getOwner(),
+                attributes.getGroup(),
+                attributes.getSize(),
+                attributes.getMtimeMicros(),
+                attributes.getCtimeMicros())
+            .replace(Long.toString(UNKNOWN), "?"));
+    children.forEach(
+        (name, child) -> text.append(("\n" + name.toStringUtf8() + child).replace("\n", "\n  ")));
+    return text.append('}').toString();
+  }
+}

@@ -1,0 +1,52 @@
+package io.spatefs.chaos.history;
+
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import org.jspecify.annotations.Nullable;
+
+/** The POSIX permission rules of the model, for one caller. */
+record ModelPermissions(Principal caller) {
+  static final int READ = 4;
+  static final int WRITE = 2;
+  static final int EXECUTE = 1;
+
+  private static final int STICKY = 01000;
+
+  boolean mayAccess(ModelNode node, int access) {
+    Attributes attributes = node.attributes();
+    int shift = isOwner(node) ? 6 : caller.groups().contains(attributes.getGroup()) ? 3 : 0;
+    return caller.superuser() || ((attributes.getMode() >> shift) & access) == access;
+  }
+
+  /** Returns whether the caller may write a name of {@code parent} that now holds {@code child}. */
+  boolean mayChangeChild(ModelNode parent, @Nullable ModelNode child) {
+    boolean sticky = (parent.attributes().getMode() & STICKY) != 0;
+    return mayAccess(parent, WRITE)
+        && (child == null || !sticky || isOwner(parent) || isOwner(child));
+  }
+
+  /** As in HDFS, every directory of the subtree that is not empty needs full access. */
+  boolean mayDeleteSubtree(ModelNode node) {
+    return node.children().isEmpty()
+        || (mayAccess(node, READ | WRITE | EXECUTE)
+            && node.children().values().stream()
+                .allMatch(child -> mayChangeChild(node, child) && mayDeleteSubtree(child)));
+  }
+
+  boolean maySetAttributes(ModelNode node, ClientRequest request) {
+    Attributes attributes = node.attributes();
+    boolean changesOwner = request.hasOwner() && !request.getOwner().equals(attributes.getOwner());
+    boolean changesGroup = request.hasGroup() && !request.getGroup().equals(attributes.getGroup());
+    return caller.superuser()
+        || (!changesOwner
+            && (!changesGroup || caller.groups().contains(request.getGroup()))
+            && (isOwner(node) || !(request.hasMode() || request.hasOwner() || request.hasGroup()))
+            && (!request.hasSize() || mayAccess(node, WRITE))
+            && (!request.hasMtimeMicros() || isOwner(node) || mayAccess(node, WRITE)));
+  }
+
+  private boolean isOwner(ModelNode node) {
+    return caller.superuser() || caller.user().equals(node.attributes().getOwner());
+  }
+}

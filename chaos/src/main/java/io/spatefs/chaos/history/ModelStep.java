@@ -1,0 +1,289 @@
+package io.spatefs.chaos.history;
+
+import static io.spatefs.chaos.history.ModelNode.UNKNOWN;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The sequential specification: one operation applied to one state of the file system. */
+final class ModelStep {
+  private static final int SETGID = 02000;
+
+  private final Operation operation;
+  private final ClientRequest request;
+  private final ModelPermissions permissions;
+  private final Set<Long> acknowledgedIds;
+  private ModelNode root;
+
+  /** The operation fails with {@code status} or, if that is null, contradicts its reply. */
+  private static final class StepFailure extends Exception {
+    private final @Nullable Status status;
+
+    StepFailure(@Nullable Status status) {
+      super(null, null, false, false);
+      this.status = status;
+    }
+  }
+
+  private ModelStep(ModelNode root, Operation operation, Set<Long> acknowledgedIds) {
+    this.root = root;
+    this.operation = operation;
+    this.request = operation.request();
+    this.permissions = new ModelPermissions(operation.caller());
+    this.acknowledgedIds = acknowledgedIds;
+  }
+
+  /**
+   * Returns the state after {@code operation}, or null if {@code root} cannot yield its reply.
+   *
+   * @param acknowledgedIds ids that a creation of unknown outcome cannot have received
+   */
+  static @Nullable ModelNode applyOperation(
+      ModelNode root, Operation operation, Set<Long> acknowledgedIds) {
+    ClientReply reply = operation.reply();
+    try {
+      ModelStep step = new ModelStep(root, operation, acknowledgedIds);
+      step.executeRequest();
+      return reply == null || reply.getStatus() == Status.OK ? step.root : null;
+    } catch (StepFailure failure) {
+      return reply == null || reply.getStatus() == failure.status ? root : null;
+    }
+  }
+
+  static List<ByteString> splitPath(ByteString path) {
+    List<ByteString> names = new ArrayList<>();
+    for (String name : path.toStringUtf8().split("/")) {
+      if (!name.isEmpty()) {
+        names.add(ByteString.copyFromUtf8(name));
+      }
+    }
+    return names;
+  }
+
+  private void executeRequest() throws StepFailure {
+    List<ByteString> path = splitPath(request.getPath());
+    switch (request.getType()) {
+      case STAT -> putNode(path, matchReply(resolveNode(path)));
+      case LIST -> listDirectory(path);
+      case CREATE -> createEntry(path, EntryType.FILE, 0644);
+      case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
+      case CREATE_SYMLINK -> createEntry(path, EntryType.SYMLINK, 0777);
+      case RENAME -> renameEntry(path, splitPath(request.getDestination()));
+      case DELETE -> deleteEntry(path);
+      case SET_ATTRIBUTES -> setAttributes(path);
+      case GET_CHILD_CHANGE_TIME -> require(resolveNode(path).isDirectory(), Status.NOT_DIRECTORY);
+      default -> throw new IllegalArgumentException("the model has no " + request.getType());
+    }
+  }
+
+  private void listDirectory(List<ByteString> path) throws StepFailure {
+    ModelNode directory = resolveNode(path);
+    require(directory.isDirectory(), Status.NOT_DIRECTORY);
+    requireExpectedId(directory);
+    requirePermission(permissions.mayAccess(directory, ModelPermissions.READ));
+    ByteString encoded = Objects.requireNonNull(operation.reply()).getPage();
+    ListingPage page = Messages.parse(ListingPage.parser(), encoded);
+    int nameCount = page.getNamesCount();
+    requireMatch(request.getLimit() == 0 || nameCount <= request.getLimit());
+    var remaining =
+        directory.children().tailMap(request.getStartAfter(), false).entrySet().iterator();
+    for (int index = 0; index < nameCount; index++) {
+      requireMatch(remaining.hasNext());
+      Map.Entry<ByteString, ModelNode> child = remaining.next();
+      requireMatch(child.getKey().equals(page.getNames(index)));
+      Attributes observed = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      ModelNode matched = matchAttributes(child.getValue(), observed);
+      directory = directory.withDescendant(List.of(child.getKey()), matched);
+    }
+    requireMatch(page.getHasMore() ? nameCount > 0 : !remaining.hasNext());
+    Attributes observed = directory.attributes().toBuilder().setId(page.getDirectoryId()).build();
+    putNode(path, matchAttributes(directory, observed));
+  }
+
+  private void createEntry(List<ByteString> path, EntryType type, int defaultMode)
+      throws StepFailure {
+    ModelNode existing = findNode(path);
+    require(
+        existing == null || (request.getReplace() && type == EntryType.FILE),
+        Status.ALREADY_EXISTS);
+    require(existing == null || !existing.isDirectory(), Status.IS_DIRECTORY);
+    ModelNode parent = resolveParent(path);
+    requirePermission(permissions.mayChangeChild(parent, existing));
+    Principal caller = operation.caller();
+    boolean inheritsGroup =
+        (parent.attributes().getMode() & SETGID) != 0 || caller.groups().isEmpty();
+    Attributes.Builder created =
+        Attributes.newBuilder()
+            .setId(UNKNOWN)
+            .setType(type)
+            .setMode(request.hasMode() ? request.getMode() : defaultMode)
+            .setOwner(caller.user())
+            .setGroup(inheritsGroup ? parent.attributes().getGroup() : caller.groups().get(0))
+            .setSize(type == EntryType.FILE ? request.getSize() : 0)
+            .setMtimeMicros(UNKNOWN)
+            .setCtimeMicros(UNKNOWN);
+    if (type == EntryType.SYMLINK) {
+      created
+          .setSymlinkTargetBytes(request.getDestination())
+          .setSize(request.getDestination().size());
+    } else if (type == EntryType.DIRECTORY) {
+      created.setMode(created.getMode() | (parent.attributes().getMode() & SETGID));
+    }
+    putNode(path, matchReply(ModelNode.fromAttributes(created.build())));
+  }
+
+  private void deleteEntry(List<ByteString> path) throws StepFailure {
+    require(!path.isEmpty(), Status.INVALID_ARGUMENT);
+    ModelNode node = resolveNode(path);
+    requireExpectedId(node);
+    requirePermission(permissions.mayChangeChild(resolveParent(path), node));
+    require(request.getRecursive() || node.children().isEmpty(), Status.NOT_EMPTY);
+    requirePermission(permissions.mayDeleteSubtree(node));
+    matchReply(node);
+    putNode(path, null);
+  }
+
+  private void renameEntry(List<ByteString> source, List<ByteString> destination)
+      throws StepFailure {
+    require(!source.isEmpty() && !destination.isEmpty(), Status.INVALID_ARGUMENT);
+    ModelNode node = resolveNode(source);
+    ModelNode replaced = findNode(destination);
+    if (source.equals(destination)) {
+      require(request.getReplace(), Status.ALREADY_EXISTS);
+      putNode(source, matchReply(node));
+      return;
+    }
+    require(Collections.indexOfSubList(destination, source) != 0, Status.INVALID_ARGUMENT);
+    requirePermission(permissions.mayChangeChild(resolveParent(source), node));
+    requirePermission(permissions.mayChangeChild(resolveParent(destination), null));
+    if (replaced != null) {
+      require(request.getReplace(), Status.ALREADY_EXISTS);
+      require(!node.isDirectory() || replaced.isDirectory(), Status.NOT_DIRECTORY);
+      require(node.isDirectory() || !replaced.isDirectory(), Status.IS_DIRECTORY);
+      requirePermission(permissions.mayChangeChild(resolveParent(destination), replaced));
+      require(replaced.children().isEmpty(), Status.NOT_EMPTY);
+    }
+    putNode(source, null);
+    putNode(destination, matchReply(node));
+  }
+
+  private void setAttributes(List<ByteString> path) throws StepFailure {
+    ModelNode node = resolveNode(path);
+    requireExpectedId(node);
+    require(!request.hasSize() || !node.isDirectory(), Status.IS_DIRECTORY);
+    require(
+        !request.hasSize() || node.attributes().getType() == EntryType.FILE,
+        Status.INVALID_ARGUMENT);
+    requirePermission(permissions.maySetAttributes(node, request));
+    Attributes.Builder changed = node.attributes().toBuilder().setCtimeMicros(UNKNOWN);
+    if (request.hasMode()) {
+      changed.setMode(request.getMode());
+    }
+    if (request.hasOwner()) {
+      changed.setOwner(request.getOwner());
+    }
+    if (request.hasGroup()) {
+      changed.setGroup(request.getGroup());
+    }
+    if (request.hasSize()) {
+      changed.setSize(request.getSize()).setMtimeMicros(UNKNOWN);
+    }
+    if (request.hasMtimeMicros() || request.getMtimeNow()) {
+      changed.setMtimeMicros(request.getMtimeNow() ? UNKNOWN : request.getMtimeMicros());
+    }
+    putNode(path, matchReply(node.withAttributes(changed.build())));
+  }
+
+  private ModelNode resolveParent(List<ByteString> path) throws StepFailure {
+    return resolveNode(path.subList(0, path.size() - 1));
+  }
+
+  private ModelNode resolveNode(List<ByteString> path) throws StepFailure {
+    ModelNode node = findNode(path);
+    if (node == null) {
+      throw new StepFailure(Status.NOT_FOUND);
+    }
+    return node;
+  }
+
+  /** Returns null if only the last name of {@code path} is missing. */
+  private @Nullable ModelNode findNode(List<ByteString> path) throws StepFailure {
+    ModelNode node = root;
+    for (ByteString name : path) {
+      if (node == null) {
+        throw new StepFailure(Status.NOT_FOUND);
+      }
+      require(node.isDirectory(), Status.NOT_DIRECTORY);
+      requirePermission(permissions.mayAccess(node, ModelPermissions.EXECUTE));
+      node = node.children().get(name);
+    }
+    return node;
+  }
+
+  private void putNode(List<ByteString> path, @Nullable ModelNode node) {
+    root = root.withDescendant(path, node);
+  }
+
+  private ModelNode matchReply(ModelNode node) throws StepFailure {
+    ClientReply reply = operation.reply();
+    return reply == null
+        ? node
+        : matchAttributes(node, Messages.parse(Attributes.parser(), reply.getAttributes()));
+  }
+
+  /** Returns {@code node} with its unknown fields taken from {@code reported}. */
+  private ModelNode matchAttributes(ModelNode node, Attributes reported) throws StepFailure {
+    Attributes observed = ModelNode.fromAttributes(reported).attributes();
+    if (observed.equals(node.attributes())) {
+      return node;
+    }
+    Attributes.Builder expected = node.attributes().toBuilder();
+    if (expected.getId() == UNKNOWN) {
+      boolean ownReply = operation.isCreation();
+      requireMatch(ownReply || !acknowledgedIds.contains(observed.getId()));
+      expected.setId(observed.getId());
+    }
+    if (expected.getMtimeMicros() == UNKNOWN) {
+      expected.setMtimeMicros(observed.getMtimeMicros());
+    }
+    if (expected.getCtimeMicros() == UNKNOWN) {
+      expected.setCtimeMicros(observed.getCtimeMicros());
+    }
+    requireMatch(expected.build().equals(observed));
+    return node.withAttributes(observed);
+  }
+
+  /** A caller learns an id from an earlier reply, so an unknown id never equals expected_id. */
+  private void requireExpectedId(ModelNode node) throws StepFailure {
+    long expectedId = request.getExpectedId();
+    require(expectedId == 0 || expectedId == node.attributes().getId(), Status.ID_MISMATCH);
+  }
+
+  private static void requirePermission(boolean permitted) throws StepFailure {
+    require(permitted, Status.PERMISSION_DENIED);
+  }
+
+  private static void requireMatch(boolean matches) throws StepFailure {
+    require(matches, null);
+  }
+
+  private static void require(boolean condition, @Nullable Status error) throws StepFailure {
+    if (!condition) {
+      throw new StepFailure(error);
+    }
+  }
+}
