@@ -44,6 +44,7 @@ public final class InvokerCommand implements Callable<Integer> {
       // A copy, because it includes the --set overrides.
       settings.store(configFile);
       runtime.runAndWait(invoker::start);
+      command.startTraining();
       Runtime.getRuntime().addShutdownHook(new Thread(invoker::close));
       Thread.currentThread().join();
     }

@@ -2,10 +2,12 @@ package io.spatefs.platform.invoker;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** The command line of a namenode's JVM. Secrets stay in the files that the configuration names. */
 final class NamenodeCommand implements InstanceCommand {
@@ -15,13 +17,25 @@ final class NamenodeCommand implements InstanceCommand {
   private static final int BASE_HEAP_MEBIBYTES = 512;
 
   private final Path configFile;
-  private final List<String> options = new ArrayList<>();
+  private final List<String> jvmCommand = new ArrayList<>();
+  private final Optional<AotCache> aotCache;
 
   NamenodeCommand(Settings settings, Path configFile) {
     this.configFile = configFile;
+    String classPath = System.getProperty("java.class.path");
+    jvmCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    jvmCommand.addAll(listJvmOptions(settings));
+    Collections.addAll(jvmCommand, "-cp", classPath);
+    // The JVM caches only classes from jars, and a test's class path has directories.
+    boolean cacheable = settings.getBoolean(Setting.INSTANCE_AOT_CACHE) && Files.isRegularFile(Path.of(classPath));
+    aotCache = cacheable ? Optional.of(new AotCache(jvmCommand, Path.of(classPath), configFile.resolveSibling(""))) : Optional.empty();
+  }
+
+  /** journal/instance-start.md has what each option gains. */
+  private static List<String> listJvmOptions(Settings settings) {
     int cacheMebibytes = settings.getInt(Setting.CACHE_MEBIBYTES, 0, 1 << 20);
-    Collections.addAll(
-        options,
+    List<String> options = new ArrayList<>();
+    Collections.addAll(options,
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xms32m",
@@ -29,31 +43,27 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
-        "-XX:ActiveProcessorCount=2");
-    List<String> configured =
-        settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
-            ? List.of(settings.getString(Setting.INSTANCE_JVM_OPTIONS).split("\\s+"))
-            : List.of();
+        "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
+    List<String> configured = settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
+        ? List.of(settings.getString(Setting.INSTANCE_JVM_OPTIONS).split("\\s+")) : List.of();
     // A later option overrides an earlier one, but the JVM refuses two collectors.
     if (configured.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5");
     }
     options.addAll(configured);
+    return options;
+  }
+
+  /** Creates the AOT cache in the background. Instances start without it until it exists. */
+  void startTraining() {
+    aotCache.ifPresent(cache -> Thread.ofPlatform().name("spate-training").daemon().start(cache::createIfMissing));
   }
 
   @Override
   public List<String> buildArguments(long instanceId, String address) {
-    List<String> arguments = new ArrayList<>();
-    arguments.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    arguments.addAll(options);
-    Collections.addAll(
-        arguments,
-        "-cp",
-        System.getProperty("java.class.path"),
-        MAIN_CLASS,
-        configFile.toString(),
-        Long.toString(instanceId),
-        address);
+    List<String> arguments = new ArrayList<>(jvmCommand);
+    aotCache.ifPresent(cache -> arguments.addAll(cache.getJvmOptions()));
+    Collections.addAll(arguments, MAIN_CLASS, configFile.toString(), Long.toString(instanceId), address);
     return arguments;
   }
 }
