@@ -49,12 +49,13 @@ public final class TrainingRun implements FunctionPlatform {
     Path secretFile = Files.createTempFile("spate-training", null);
     try {
       ClusterSecret.generate().write(secretFile);
-      Settings settings = Settings.DEFAULTS
-          .with(Setting.SECRET_FILE, secretFile)
-          .with(Setting.COORDINATOR_ADDRESSES, findFreeAddress())
-          .with(Setting.PARTITION_COUNT, 256)
-          .with(Setting.LEASE_DURATION, "1s")
-          .with(Setting.MIN_INSTANCES, INSTANCE_COUNT - 1);
+      Settings settings =
+          Settings.DEFAULTS
+              .with(Setting.SECRET_FILE, secretFile)
+              .with(Setting.COORDINATOR_ADDRESSES, findFreeAddress())
+              .with(Setting.PARTITION_COUNT, 256)
+              .with(Setting.LEASE_DURATION, "1s")
+              .with(Setting.MIN_INSTANCES, INSTANCE_COUNT - 1);
       new TrainingRun(settings).runWorkload();
     } finally {
       Files.delete(secretFile);
@@ -72,7 +73,10 @@ public final class TrainingRun implements FunctionPlatform {
       control.overrideLimits(INSTANCE_COUNT, INSTANCE_COUNT);
       long endNanos = System.nanoTime() + WORKLOAD_DURATION.toNanos();
       IntStream.range(0, WORKER_COUNT)
-          .mapToObj(worker -> CompletableFuture.runAsync(() -> runTasks(worker % 2 == 0 ? direct : light, worker, endNanos), workers))
+          .mapToObj(
+              worker ->
+                  CompletableFuture.runAsync(
+                      () -> runTasks(worker % 2 == 0 ? direct : light, worker, endNanos), workers))
           .toList()
           .forEach(CompletableFuture::join);
     }
@@ -117,10 +121,20 @@ public final class TrainingRun implements FunctionPlatform {
   public boolean startInstance(long instanceId) {
     NettyRuntime runtime = NettyRuntime.createOperator(settings);
     String address = findFreeAddress();
-    runtime.execute(() -> {
-      CoordinatorLease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
-      new Namenode(runtime, runtime, store.createView(runtime), lease, NamenodeOptions.from(settings), instanceId, address).start();
-    });
+    runtime.execute(
+        () -> {
+          CoordinatorLease lease =
+              new CoordinatorLease(runtime, runtime, settings, instanceId, address);
+          new Namenode(
+                  runtime,
+                  runtime,
+                  store.createView(runtime),
+                  lease,
+                  NamenodeOptions.from(settings),
+                  instanceId,
+                  address)
+              .start();
+        });
     return true;
   }
 

@@ -241,8 +241,10 @@ public final class Coordinator {
 
     @Override
     public void onClose(Connection connection) {
-      fleet.recordClose(connection);
-      publisher.recordClose(connection);
+      if (connection.getPrincipal().server()) {
+        fleet.recordClose(connection);
+        publisher.recordClose(connection);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.spatefs.coordinator;
 import io.spatefs.platform.InvokerPool;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.MultithreadedNetwork;
 import io.spatefs.protocol.transport.NettyRuntime;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Option;
     name = "coordinator",
     description = "Runs a coordinator: leases, assignment and autoscaling.")
 public final class CoordinatorCommand implements Callable<Integer> {
+  private static final int MAX_IO_THREAD_COUNT = 4;
+
   @Mixin private ConfigOptions config = new ConfigOptions();
 
   @Option(
@@ -25,11 +28,16 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Settings settings = config.loadSettings();
-    try (NettyRuntime runtime = NettyRuntime.createServer(settings)) {
+    try (NettyRuntime runtime = NettyRuntime.createServer(settings);
+        MultithreadedNetwork network =
+            new MultithreadedNetwork(
+                runtime,
+                settings,
+                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()))) {
       runtime.runAndWait(
           () -> {
             InvokerPool platform = new InvokerPool(runtime, runtime, settings);
-            new Coordinator(runtime, runtime, settings, index, platform).start();
+            new Coordinator(runtime, network, settings, index, platform).start();
             platform.start();
           });
       Thread.currentThread().join();

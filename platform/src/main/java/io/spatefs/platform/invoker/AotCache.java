@@ -39,10 +39,14 @@ final class AotCache {
     Path libraryDirectory = jar.toAbsolutePath().resolveSibling("");
     // Beside the installation, one cache serves every invoker and every later cluster.
     boolean writable = Files.isWritable(libraryDirectory.resolveSibling(""));
-    cacheDirectory = writable ? libraryDirectory.resolveSibling("aot") : invokerDirectory.resolve("aot");
-    newestJarMillis = listFiles(libraryDirectory, ".jar").mapToLong(File::lastModified).max().orElse(0);
+    cacheDirectory =
+        writable ? libraryDirectory.resolveSibling("aot") : invokerDirectory.resolve("aot");
+    newestJarMillis =
+        listFiles(libraryDirectory, ".jar").mapToLong(File::lastModified).max().orElse(0);
     String key = Runtime.version() + " " + jvmCommand + " " + newestJarMillis;
-    cacheFile = cacheDirectory.resolve(UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".aot");
+    cacheFile =
+        cacheDirectory.resolve(
+            UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".aot");
   }
 
   /** Returns no option until the cache exists. */
@@ -52,7 +56,11 @@ final class AotCache {
 
   /** Blocks for several seconds. A failure only makes instances start more slowly. */
   void createIfMissing() {
-    try (FileChannel lockFile = FileChannel.open(Files.createDirectories(cacheDirectory).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try (FileChannel lockFile =
+            FileChannel.open(
+                Files.createDirectories(cacheDirectory).resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
         FileLock _ = lockFile.lock()) {
       if (Files.exists(cacheFile)) {
         return;
@@ -77,8 +85,11 @@ final class AotCache {
   private void runJvm(String... arguments) throws IOException, InterruptedException {
     Path log = invokerDirectory.resolve("training.log");
     Path record = invokerDirectory.resolve("training" + ProcessRecord.SUFFIX);
-    Process process = new ProcessBuilder(Stream.concat(jvmCommand.stream(), Stream.of(arguments)).toList())
-        .redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    Process process =
+        new ProcessBuilder(Stream.concat(jvmCommand.stream(), Stream.of(arguments)).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
     try {
       ProcessRecord.write(record, process.toHandle());
       if (!process.waitFor(STEP_TIMEOUT) || process.exitValue() != 0) {
@@ -91,6 +102,7 @@ final class AotCache {
   }
 
   private static Stream<File> listFiles(Path directory, String suffix) {
-    return Stream.ofNullable(directory.toFile().listFiles((_, name) -> name.endsWith(suffix))).flatMap(Stream::of);
+    return Stream.ofNullable(directory.toFile().listFiles((_, name) -> name.endsWith(suffix)))
+        .flatMap(Stream::of);
   }
 }

@@ -27,15 +27,21 @@ final class NamenodeCommand implements InstanceCommand {
     jvmCommand.addAll(listJvmOptions(settings));
     Collections.addAll(jvmCommand, "-cp", classPath);
     // The JVM caches only classes from jars, and a test's class path has directories.
-    boolean cacheable = settings.getBoolean(Setting.INSTANCE_AOT_CACHE) && Files.isRegularFile(Path.of(classPath));
-    aotCache = cacheable ? Optional.of(new AotCache(jvmCommand, Path.of(classPath), configFile.resolveSibling(""))) : Optional.empty();
+    boolean cacheable =
+        settings.getBoolean(Setting.INSTANCE_AOT_CACHE) && Files.isRegularFile(Path.of(classPath));
+    aotCache =
+        cacheable
+            ? Optional.of(
+                new AotCache(jvmCommand, Path.of(classPath), configFile.resolveSibling("")))
+            : Optional.empty();
   }
 
   /** journal/instance-start.md has what each option gains. */
   private static List<String> listJvmOptions(Settings settings) {
     int cacheMebibytes = settings.getInt(Setting.CACHE_MEBIBYTES, 0, 1 << 20);
     List<String> options = new ArrayList<>();
-    Collections.addAll(options,
+    Collections.addAll(
+        options,
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xms32m",
@@ -44,8 +50,10 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
-    List<String> configured = settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
-        ? List.of(settings.getString(Setting.INSTANCE_JVM_OPTIONS).split("\\s+")) : List.of();
+    List<String> configured =
+        settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
+            ? List.of(settings.getString(Setting.INSTANCE_JVM_OPTIONS).split("\\s+"))
+            : List.of();
     // A later option overrides an earlier one, but the JVM refuses two collectors.
     if (configured.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5");
@@ -56,14 +64,16 @@ final class NamenodeCommand implements InstanceCommand {
 
   /** Creates the AOT cache in the background. Instances start without it until it exists. */
   void startTraining() {
-    aotCache.ifPresent(cache -> Thread.ofPlatform().name("spate-training").daemon().start(cache::createIfMissing));
+    aotCache.ifPresent(
+        cache -> Thread.ofPlatform().name("spate-training").daemon().start(cache::createIfMissing));
   }
 
   @Override
   public List<String> buildArguments(long instanceId, String address) {
     List<String> arguments = new ArrayList<>(jvmCommand);
     aotCache.ifPresent(cache -> arguments.addAll(cache.getJvmOptions()));
-    Collections.addAll(arguments, MAIN_CLASS, configFile.toString(), Long.toString(instanceId), address);
+    Collections.addAll(
+        arguments, MAIN_CLASS, configFile.toString(), Long.toString(instanceId), address);
     return arguments;
   }
 }

@@ -7,18 +7,29 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.spatefs.protocol.runtime.Network;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the sockets that a listener accepts into connections. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed registration closes the channel.
 final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final NettyRuntime runtime;
   private final Network.Handler handler;
   private final @Nullable SslContext tlsContext;
+  private final Dispatcher dispatcher;
 
-  Acceptor(NettyRuntime runtime, Network.Handler handler, @Nullable SslContext tlsContext) {
+  /** Chooses the runtime of an accepted socket, and runs {@code registration} on its thread. */
+  interface Dispatcher {
+    void dispatch(Channel listener, Consumer<NettyRuntime> registration);
+  }
+
+  Acceptor(
+      NettyRuntime runtime,
+      Network.Handler handler,
+      @Nullable SslContext tlsContext,
+      Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
     this.runtime = runtime;
     this.handler = handler;
     this.tlsContext = tlsContext;
@@ -26,21 +37,20 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    Channel socket = (Channel) message;
+    dispatcher.dispatch(context.channel(), owner -> registerSocket(owner, (Channel) message));
+  }
+
+  private void registerSocket(NettyRuntime owner, Channel socket) {
     if (tlsContext != null) {
       // FrameReader refuses plaintext where TLS is required, and can say why.
       socket.pipeline().addLast(new OptionalSslHandler(tlsContext));
     }
     var connection =
         new NettyConnection(
-            runtime,
-            runtime::getCredentials,
-            handler,
-            String.valueOf(socket.remoteAddress()),
-            true);
-    runtime.getConnections().add(connection);
+            owner, owner::getCredentials, handler, String.valueOf(socket.remoteAddress()), true);
+    owner.getConnections().add(connection);
     connection.attachChannel(socket);
-    context.channel().eventLoop().register(socket);
+    owner.registerChannel(socket);
   }
 
   /** Pauses accepting, because a lack of file descriptors would otherwise spin the loop. */

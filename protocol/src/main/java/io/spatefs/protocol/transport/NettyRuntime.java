@@ -285,6 +285,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   @Override
   public void listen(String address, Handler handler) {
+    listen(address, handler, (listener, registration) -> registration.accept(this));
+  }
+
+  void listen(String address, Handler handler, Acceptor.Dispatcher dispatcher) {
     InetSocketAddress advertised = Sockets.parseAddress(address);
     String host =
         settings.isSet(Setting.BIND_HOST)
@@ -295,7 +299,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     runAndWait(
         () -> {
           Channel listener = Sockets.createListener();
-          listener.pipeline().addLast(new Acceptor(this, handler, tlsContext));
+          listener.pipeline().addLast(new Acceptor(this, handler, tlsContext, dispatcher));
           // On the loop's thread, registering and binding complete before they return.
           loop.register(listener);
           Throwable failure = listener.bind(local).cause();
@@ -324,6 +328,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (!isInEventLoop()) {
       loop.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  void registerChannel(Channel channel) {
+    loop.register(channel);
   }
 
   ConnectionSet getConnections() {

@@ -64,19 +64,24 @@ abstract class TransportFixture {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
-    server.listen(
-        "127.0.0.1:" + port,
-        new Network.Handler() {
-          @Override
-          public void onAccept(Connection connection) {
-            accepted.add(connection);
-          }
+    createNetwork(settings.with(Setting.SECRET_FILE, getSecretFile()))
+        .listen(
+            "127.0.0.1:" + port,
+            new Network.Handler() {
+              @Override
+              public void onAccept(Connection connection) {
+                accepted.add(connection);
+              }
 
-          @Override
-          public void onMessage(Connection connection, Envelope envelope) {
-            connection.send(envelope);
-          }
-        });
+              @Override
+              public void onMessage(Connection connection, Envelope envelope) {
+                connection.send(envelope);
+              }
+            });
+  }
+
+  Network createNetwork(Settings settings) {
+    return server;
   }
 
   Token issueToken() {

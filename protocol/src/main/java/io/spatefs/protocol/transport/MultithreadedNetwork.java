@@ -1,0 +1,93 @@
+package io.spatefs.protocol.transport;
+
+import io.netty.channel.Channel;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A {@link Network} for a server with more packets than one core can move. Worker threads do the
+ * system calls, TLS and encoding of inbound connections; handlers still run on the one event loop.
+ */
+public final class MultithreadedNetwork implements Network, AutoCloseable {
+  /** Keeps few handshakes in progress, so that a flood of them cannot delay other connections. */
+  private static final int MAX_NEW_CONNECTIONS_PER_WORKER = 4;
+
+  /** A connection is new until a timer on its worker has run, which a busy worker postpones. */
+  private static final Duration NEW_CONNECTION_DURATION = Duration.ofMillis(2);
+
+  /** More are dropped, which bounds memory and the delay of servers' messages. Clients resend. */
+private static final int MAX_QUEUED_USER_MESSAGES = 1_024;
+
+private final NettyRuntime runtime;
+  private final List<NettyRuntime> workers;
+  private int nextWorkerIndex;
+  private int newConnectionCount;
+
+  public MultithreadedNetwork(NettyRuntime runtime, Settings settings, int workerCount) {
+    this.runtime = runtime;
+    workers =
+        Stream.generate(() -> NettyRuntime.createServer(settings)).limit(workerCount).toList();
+  }
+
+  @Override
+  public Connection connect(String address, Handler handler) {
+    return runtime.connect(address, handler);
+  }
+
+  @Override
+  public void listen(String address, Handler handler) {
+    runtime.listen(address, new ForwardingHandler(runtime, handler, new Semaphore(MAX_QUEUED_USER_MESSAGES)), this::dispatchSocket);
+  }
+
+  private void dispatchSocket(Channel listener, Consumer<NettyRuntime> registration) {
+    NettyRuntime worker = workers.get(nextWorkerIndex);
+    nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
+    addNewConnections(listener, 1);
+    worker.execute(
+        () -> {
+          registration.accept(worker);
+          worker.schedule(
+              NEW_CONNECTION_DURATION,
+              () -> runtime.execute(() -> addNewConnections(listener, -1)));
+        });
+  }
+
+  private void addNewConnections(Channel listener, int count) {
+    newConnectionCount += count;
+    listener
+        .config()
+        .setAutoRead(newConnectionCount < MAX_NEW_CONNECTIONS_PER_WORKER * workers.size());
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(NettyRuntime::close);
+  }
+
+  private record ForwardingHandler(EventLoop loop, Handler handler, Semaphore userPermits) implements Handler {
+    @Override
+    public void onAccept(Connection connection) {
+      loop.execute(() -> handler.onAccept(connection));
+    }
+
+    @Override
+    public void onMessage(Connection connection, Envelope envelope) {
+      if (connection.getPrincipal().server()) {
+ loop.execute(() -> handler.onMessage(connection, envelope));
+} else if (userPermits.tryAcquire()) { loop.execute(() -> { userPermits.release(); handler.onMessage(connection, envelope); }); }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      loop.execute(() -> handler.onClose(connection));
+    }
+  }
+}
