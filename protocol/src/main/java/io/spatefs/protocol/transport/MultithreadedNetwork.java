@@ -24,9 +24,9 @@ public final class MultithreadedNetwork implements Network, AutoCloseable {
   private static final Duration NEW_CONNECTION_DURATION = Duration.ofMillis(2);
 
   /** More are dropped, which bounds memory and the delay of servers' messages. Clients resend. */
-private static final int MAX_QUEUED_USER_MESSAGES = 1_024;
+  private static final int MAX_QUEUED_USER_MESSAGES = 1_024;
 
-private final NettyRuntime runtime;
+  private final NettyRuntime runtime;
   private final List<NettyRuntime> workers;
   private int nextWorkerIndex;
   private int newConnectionCount;
@@ -44,7 +44,10 @@ private final NettyRuntime runtime;
 
   @Override
   public void listen(String address, Handler handler) {
-    runtime.listen(address, new ForwardingHandler(runtime, handler, new Semaphore(MAX_QUEUED_USER_MESSAGES)), this::dispatchSocket);
+    runtime.listen(
+        address,
+        new ForwardingHandler(runtime, handler, new Semaphore(MAX_QUEUED_USER_MESSAGES)),
+        this::dispatchSocket);
   }
 
   private void dispatchSocket(Channel listener, Consumer<NettyRuntime> registration) {
@@ -72,7 +75,8 @@ private final NettyRuntime runtime;
     workers.forEach(NettyRuntime::close);
   }
 
-  private record ForwardingHandler(EventLoop loop, Handler handler, Semaphore userPermits) implements Handler {
+  private record ForwardingHandler(EventLoop loop, Handler handler, Semaphore userPermits)
+      implements Handler {
     @Override
     public void onAccept(Connection connection) {
       loop.execute(() -> handler.onAccept(connection));
@@ -81,8 +85,14 @@ private final NettyRuntime runtime;
     @Override
     public void onMessage(Connection connection, Envelope envelope) {
       if (connection.getPrincipal().server()) {
- loop.execute(() -> handler.onMessage(connection, envelope));
-} else if (userPermits.tryAcquire()) { loop.execute(() -> { userPermits.release(); handler.onMessage(connection, envelope); }); }
+        loop.execute(() -> handler.onMessage(connection, envelope));
+      } else if (userPermits.tryAcquire()) {
+        loop.execute(
+            () -> {
+              userPermits.release();
+              handler.onMessage(connection, envelope);
+            });
+      }
     }
 
     @Override
