@@ -249,6 +249,13 @@
 
   <profiles>
     <profile>
+      <!-- The comparison with HDFS, which is no part of the product. -->
+      <id>hdfs</id>
+      <modules>
+        <module>bench-hdfs</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- -Dquick only builds. Add -DskipTests=false for tests without the checkers. -->
       <id>quick</id>
       <activation>
