@@ -39,6 +39,10 @@ abstract class MutationTask extends ClientTask {
         reply.setContent(contentReply);
       }
     } catch (OperationException e) {
+      if (PeerTask.isRetryable(e.status)) {
+        // A refusal is not an outcome, so it must not be stored.
+        throw e;
+      }
       reply = createError(e.status, e.detail);
     }
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
