@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -22,6 +23,9 @@ final class Sockets {
 
   /** Bounds one loop iteration, so that timers such as lease renewals run under any load. */
   private static final int MAX_EVENTS_PER_ITERATION = 256;
+
+  /** For each direction. A handshake takes milliseconds of CPU until the JIT has compiled it. */
+  static final int MAX_NEW_CONNECTIONS_PER_ITERATION = 6;
 
   private static final int MAX_READS_PER_EVENT = 2;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_500;
@@ -43,6 +47,11 @@ final class Sockets {
   static Channel createListener() {
     Channel listener = EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    listener
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator()
+                .maxMessagesPerRead(MAX_NEW_CONNECTIONS_PER_ITERATION));
     return listener;
   }
 
