@@ -1,6 +1,7 @@
 package io.spatefs.cli;
 
 import io.spatefs.bench.command.BenchCommand;
+import io.spatefs.cli.fs.FsCommand;
 import io.spatefs.cli.security.SecretCommand;
 import io.spatefs.cli.security.TokenCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
@@ -10,13 +11,18 @@ import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.store.StoreCommand;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine;
 
 /** The entry point of {@code bin/spate}. */
 @Command(name = "spate", description = "An elastic file system metadata service.")
@@ -30,6 +36,7 @@ public final class SpateCommand {
   private static Map<String, Class<?>> listSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // Clusters and the namespace.
+    subcommands.put("fs", FsCommand.class);
 
     // Adapters.
     subcommands.put("mount", MountCommand.class);
@@ -58,7 +65,24 @@ public final class SpateCommand {
   }
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    // Unlike System.out, this writer reports a closed pipe through checkError.
+    PrintWriter output =
+        new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+    int exitStatus = createCommandLine(arguments).setOut(output).execute(arguments);
+    output.flush();
+    System.exit(exitStatus);
+  }
+
+  private static int executeCommand(CommandLine.ParseResult parsed) {
+    for (String argument : parsed.originalArgs()) {
+      // The JVM substitutes U+FFFD for invalid bytes, which would address a different name.
+      if (argument.indexOf(0xFFFD) >= 0) {
+        throw new ParameterException(
+            parsed.asCommandLineList().getLast(),
+            "argument '" + argument + "' is not valid UTF-8, or contains U+FFFD");
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /**
@@ -80,6 +104,7 @@ public final class SpateCommand {
         .registerConverter(Duration.class, SpateCommand::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(SpateCommand::executeCommand)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(
             (error, command, _) -> ErrorReporter.reportFailure(error, command));

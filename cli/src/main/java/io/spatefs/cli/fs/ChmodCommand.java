@@ -1,0 +1,62 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.wire.EntryType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "chmod",
+    description = "Changes the mode of entries.",
+    modelTransformer = ChmodCommand.LeadingMinusSupport.class)
+final class ChmodCommand extends OperandCommand {
+  @Option(
+      names = {"-R", "--recursive"},
+      description = "Changes descendants too, one at a time.")
+  boolean recursive;
+
+  @Parameters(index = "0", paramLabel = "MODE", description = "Such as 640 or u+x,go-w.")
+  String expression = "";
+
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATH")
+  List<String> paths = new ArrayList<>();
+
+  /** Makes a mode such as {@code -x} a parameter, not an unknown option. */
+  static final class LeadingMinusSupport implements CommandLine.IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      command.parser().unmatchedOptionsArePositionalParams(true);
+      return command;
+    }
+  }
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String root) throws IOException {
+    Entries.visitTree(
+        client,
+        root,
+        client.stat(root),
+        recursive,
+        (path, attributes) -> {
+          if (attributes.getType() != EntryType.SYMLINK) {
+            int mode =
+                Modes.applyExpression(
+                    expression, attributes.getMode(), Entries.isDirectory(attributes));
+            client.setAttributes(
+                path, new AttributeChanges().setMode(mode).setExpectedId(attributes.getId()));
+          } else if (path.equals(root)) {
+            throw new IllegalArgumentException(path + " is a symbolic link; name its target");
+          }
+        });
+  }
+}

@@ -1,0 +1,84 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.wire.Attributes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "du", description = "Sums the sizes of files by directory, in KiB rounded up.")
+final class DuCommand extends OperandCommand {
+  @Option(
+      names = {"-s", "--summarize"},
+      description = "Prints only the total of each PATH.")
+  boolean summarize;
+
+  @Option(
+      names = {"-a", "--all"},
+      description = "Prints files too.")
+  boolean all;
+
+  @Option(
+      names = {"-d", "--max-depth"},
+      paramLabel = "N",
+      description = "Prints entries at most N levels below PATH.")
+  int maxDepth = Integer.MAX_VALUE;
+
+  @Option(
+      names = {"-b", "--bytes"},
+      description = "Prints bytes.")
+  boolean bytes;
+
+  @Option(
+      names = {"-h", "--human-readable"},
+      description = "Prints sizes such as 1.5G.")
+  boolean humanReadable;
+
+  @Option(names = "--inodes", description = "Counts entries instead of bytes.")
+  boolean inodes;
+
+  @Parameters(paramLabel = "PATH", defaultValue = "/")
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String path) throws IOException {
+    sumTree(client, path, client.stat(path), 0);
+  }
+
+  private long sumTree(SpateClient client, String path, Attributes attributes, int depth)
+      throws IOException {
+    long total = inodes ? 1 : attributes.getSize();
+    boolean directory = Entries.isDirectory(attributes);
+    if (directory) {
+      for (DirectoryEntry child : client.list(path)) {
+        total +=
+            sumTree(client, Entries.joinPath(path, child.name()), child.attributes(), depth + 1);
+      }
+    }
+    if (depth == 0 || (!summarize && depth <= maxDepth && (directory || all))) {
+      printLine(formatTotal(total) + "\t" + path);
+    }
+    return total;
+  }
+
+  private String formatTotal(long total) {
+    if (!humanReadable) {
+      return Long.toString(bytes || inodes ? total : Math.ceilDiv(total, 1024));
+    }
+    if (total < 1024) {
+      return Long.toString(total);
+    }
+    int exponent = (63 - Long.numberOfLeadingZeros(total)) / 10;
+    long tenths = (long) Math.ceil(total * 10.0 / (1L << (10 * exponent)));
+    String number =
+        tenths < 100 ? tenths / 10 + "." + tenths % 10 : Long.toString(Math.ceilDiv(tenths, 10));
+    return number + "KMGTPE".charAt(exponent - 1);
+  }
+}

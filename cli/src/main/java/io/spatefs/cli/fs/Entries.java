@@ -1,0 +1,63 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Lookups that several commands share. */
+final class Entries {
+  private Entries() {}
+
+  /** Receives the entries of a subtree. */
+  interface Visitor {
+    void visitEntry(String path, Attributes attributes) throws IOException;
+  }
+
+  static boolean isDirectory(Attributes attributes) {
+    return attributes.getType() == EntryType.DIRECTORY;
+  }
+
+  static String joinPath(String directory, String name) {
+    return directory.endsWith("/") ? directory + name : directory + "/" + name;
+  }
+
+  static Optional<Attributes> findEntry(SpateClient client, String path) throws SpateException {
+    try {
+      return Optional.of(client.stat(path));
+    } catch (OperationFailedException e) {
+      ignoreStatus(e, Status.NOT_FOUND);
+      return Optional.empty();
+    }
+  }
+
+  /** Rethrows {@code failure} unless its status is {@code ignored}. */
+  static void ignoreStatus(SpateException failure, Status ignored) throws SpateException {
+    if (failure.getStatus() != ignored) {
+      throw failure;
+    }
+  }
+
+  /** Returns {@code destination}, or the last name of {@code source} in it if it is a directory. */
+  static String resolveDestination(SpateClient client, String source, String destination)
+      throws SpateException {
+    if (findEntry(client, destination).filter(Entries::isDirectory).isEmpty()) {
+      return destination;
+    }
+    String trimmed = source.replaceFirst("/+$", "");
+    return joinPath(destination, trimmed.substring(trimmed.lastIndexOf('/') + 1));
+  }
+
+  /** Visits {@code path} and then, if {@code recursive}, its descendants, parents first. */
+  static void visitTree(
+      SpateClient client, String path, Attributes attributes, boolean recursive, Visitor visitor)
+      throws IOException {
+    visitor.visitEntry(path, attributes);
+    if (recursive && isDirectory(attributes)) {
+      for (DirectoryEntry child : client.list(path)) {
+        visitTree(client, joinPath(path, child.name()), child.attributes(), true, visitor);
+      }
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Formats attributes by the directives of {@code stat --format}. */
+final class EntryFormat {
+  private static final Pattern DIRECTIVE = Pattern.compile("%(-?[1-9]\\d{0,2})?(.?)");
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss.SSSSSSSSS Z")
+          .withZone(ZoneId.systemDefault());
+
+  private EntryFormat() {}
+
+  static String formatEntry(String format, String name, Attributes attributes) {
+    return DIRECTIVE
+        .matcher(format)
+        .replaceAll(
+            directive -> {
+              String padding = "%" + Objects.requireNonNullElse(directive.group(1), "") + "s";
+              return Matcher.quoteReplacement(
+                  padding.formatted(getField(directive.group(2), name, attributes)));
+            });
+  }
+
+  static String formatTime(long micros) {
+    return TIME.format(Instant.EPOCH.plus(micros, java.time.temporal.ChronoUnit.MICROS));
+  }
+
+  private static Object getField(String letter, String name, Attributes attributes) {
+    return switch (letter) {
+      case "%" -> "%";
+      case "n" -> name;
+      case "N" ->
+          attributes.getType() == EntryType.SYMLINK
+              ? name + " -> " + attributes.getSymlinkTarget()
+              : name;
+      case "a" -> Integer.toOctalString(attributes.getMode());
+      case "A" -> Modes.formatMode(attributes);
+      case "F" ->
+          List.of("regular file", "directory", "symbolic link").get(attributes.getTypeValue());
+      case "h" -> 1;
+      case "i" -> Long.toUnsignedString(attributes.getId());
+      case "s" -> attributes.getSize();
+      case "U" -> attributes.getOwner();
+      case "G" -> attributes.getGroup();
+      case "y" -> formatTime(attributes.getMtimeMicros());
+      case "Y" -> Math.floorDiv(attributes.getMtimeMicros(), 1_000_000);
+      case "z" -> formatTime(attributes.getCtimeMicros());
+      case "Z" -> Math.floorDiv(attributes.getCtimeMicros(), 1_000_000);
+      default ->
+          throw new IllegalArgumentException("format has the unknown directive '%" + letter + "'");
+    };
+  }
+}

@@ -1,0 +1,23 @@
+package io.spatefs.cli.fs;
+
+import picocli.CommandLine.Command;
+
+/** {@code spate fs}: the namespace through the commands of coreutils. */
+@Command(
+    name = "fs",
+    description =
+        "Reads and changes the namespace, as coreutils do. Paths are absolute, and symbolic links are not followed.",
+    subcommands = {
+      LsCommand.class,
+      StatCommand.class,
+      DuCommand.class,
+      MkdirCommand.class,
+      TouchCommand.class,
+      MvCommand.class,
+      RmCommand.class,
+      ChmodCommand.class,
+      ChownCommand.class,
+      LnCommand.class,
+      ReadlinkCommand.class,
+    })
+public final class FsCommand {}

@@ -1,0 +1,47 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "mkdir", description = "Creates directories.")
+final class MkdirCommand extends OperandCommand {
+  @Option(
+      names = {"-p", "--parents"},
+      description = "Creates missing ancestors, and accepts an existing directory.")
+  boolean parents;
+
+  @Option(
+      names = {"-m", "--mode"},
+      paramLabel = "MODE",
+      description = "As in chmod. Default: 755.")
+  String modeExpression = "755";
+
+  @Parameters(arity = "1..*", paramLabel = "PATH")
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String path) throws IOException {
+    int mode = Modes.applyExpression(modeExpression, 0777, true);
+    try {
+      client.mkdir(path, mode);
+    } catch (OperationFailedException e) {
+      if (!parents || e.getStatus() == Status.INVALID_PATH) {
+        throw e;
+      }
+      // The mode applies to the last directory only.
+      client.mkdirs(SpatePath.parse(path).getParent().toString());
+      client.mkdirs(path, mode);
+    }
+  }
+}

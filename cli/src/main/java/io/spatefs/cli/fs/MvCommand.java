@@ -1,0 +1,51 @@
+package io.spatefs.cli.fs;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "mv",
+    description =
+        "Renames SOURCE to DESTINATION, or moves each SOURCE into that directory, atomically.")
+final class MvCommand extends OperandCommand {
+  @Option(
+      names = {"-n", "--no-clobber"},
+      description = "Fails instead of replacing an entry.")
+  boolean noClobber;
+
+  @Option(
+      names = {"-T", "--no-target-directory"},
+      description = "Never moves into DESTINATION.")
+  boolean noTargetDirectory;
+
+  @Option(
+      names = {"-f", "--force"},
+      hidden = true)
+  boolean force;
+
+  @Parameters(arity = "2..*", paramLabel = "SOURCE... DESTINATION", hideParamSyntax = true)
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths.subList(0, paths.size() - 1);
+  }
+
+  @Override
+  void processOperand(SpateClient client, String source) throws IOException {
+    String target = paths.getLast();
+    String destination =
+        noTargetDirectory ? target : Entries.resolveDestination(client, source, target);
+    if (destination.equals(target)
+        && (paths.size() > 2
+            || (target.endsWith("/") && !Entries.isDirectory(client.stat(source))))) {
+      throw new IllegalArgumentException(
+          "cannot move " + source + ": " + target + " is not a directory");
+    }
+    client.rename(source, destination, !noClobber);
+  }
+}

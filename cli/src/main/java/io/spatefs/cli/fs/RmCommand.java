@@ -1,0 +1,53 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "rm", description = "Deletes entries.")
+final class RmCommand extends OperandCommand {
+  @Option(
+      names = {"-r", "-R", "--recursive"},
+      description = "Deletes a directory with its subtree, atomically.")
+  boolean recursive;
+
+  @Option(
+      names = {"-d", "--dir"},
+      description = "Deletes an empty directory.")
+  boolean emptyDirectory;
+
+  @Option(
+      names = {"-f", "--force"},
+      description = "Ignores a missing entry.")
+  boolean force;
+
+  @Parameters(arity = "1..*", paramLabel = "PATH")
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String path) throws IOException {
+    try {
+      boolean directory = Entries.isDirectory(client.stat(path));
+      if (directory && !recursive && !emptyDirectory) {
+        throw new IllegalArgumentException(path + " is a directory; pass -r or -d");
+      }
+      if (!directory && path.endsWith("/")) {
+        throw new IllegalArgumentException(path + " is not a directory");
+      }
+      client.delete(path, recursive);
+    } catch (OperationFailedException e) {
+      if (!force || e.getStatus() != Status.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "touch", description = "Creates empty files, or sets the mtime of entries to now.")
+final class TouchCommand extends OperandCommand {
+  @Option(
+      names = {"-c", "--no-create"},
+      description = "Creates no file.")
+  boolean noCreate;
+
+  @Parameters(arity = "1..*", paramLabel = "PATH")
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String path) throws IOException {
+    try {
+      // The service's clock, unlike this machine's, is never behind an earlier write.
+      long nowMicros = client.execute(Requests.stat(SpatePath.parse(path))).getTimestampMicros();
+      client.setAttributes(path, new AttributeChanges().setMtimeMicros(nowMicros));
+    } catch (OperationFailedException e) {
+      Entries.ignoreStatus(e, Status.NOT_FOUND);
+      if (!noCreate) {
+        createFile(client, path);
+      }
+    }
+  }
+
+  private static void createFile(SpateClient client, String path) throws SpateException {
+    try {
+      client.create(path);
+    } catch (OperationFailedException e) {
+      Entries.ignoreStatus(e, Status.ALREADY_EXISTS);
+    }
+  }
+}
