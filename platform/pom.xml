@@ -17,5 +17,15 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-store</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-client</artifactId>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 </project>

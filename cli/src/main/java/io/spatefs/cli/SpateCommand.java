@@ -1,6 +1,7 @@
 package io.spatefs.cli;
 
 import io.spatefs.bench.command.BenchCommand;
+import io.spatefs.cli.cluster.ClusterCommand;
 import io.spatefs.cli.fs.FsCommand;
 import io.spatefs.cli.security.SecretCommand;
 import io.spatefs.cli.security.TokenCommand;
@@ -18,11 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine;
 
 /** The entry point of {@code bin/spate}. */
 @Command(name = "spate", description = "An elastic file system metadata service.")
@@ -36,6 +37,7 @@ public final class SpateCommand {
   private static Map<String, Class<?>> listSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // Clusters and the namespace.
+    subcommands.put("cluster", ClusterCommand.class);
     subcommands.put("fs", FsCommand.class);
 
     // Adapters.

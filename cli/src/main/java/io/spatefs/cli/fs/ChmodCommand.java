@@ -1,5 +1,7 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.ArrayList;

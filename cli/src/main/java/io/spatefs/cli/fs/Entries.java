@@ -1,5 +1,9 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.DirectoryEntry;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;

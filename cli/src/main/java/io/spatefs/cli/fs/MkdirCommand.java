@@ -1,5 +1,7 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;

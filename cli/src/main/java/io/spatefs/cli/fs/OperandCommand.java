@@ -1,6 +1,8 @@
 package io.spatefs.cli.fs;
 
 import io.spatefs.cli.ErrorReporter;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,5 +1,6 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.SpateClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

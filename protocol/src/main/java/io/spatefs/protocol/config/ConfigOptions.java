@@ -32,11 +32,14 @@ public final class ConfigOptions {
         configFile == null && !overrides.isEmpty()
             ? Settings.DEFAULTS
             : Settings.load(getConfigFile());
-    for (Map.Entry<String, String> override : overrides.entrySet()) {
-      settings =
-          settings.with(
-              Settings.findSetting(override.getKey().strip()), override.getValue().strip());
-    }
-    return settings;
+    return settings.withAll(parseOverrides(overrides)).validate();
+  }
+
+  /** Resolves the keys of {@code --set} options. */
+  public static Map<Setting, String> parseOverrides(Map<String, String> valuesByKey) {
+    Map<Setting, String> values = new LinkedHashMap<>();
+    valuesByKey.forEach(
+        (key, value) -> values.put(Settings.findSetting(key.strip()), value.strip()));
+    return values;
   }
 }

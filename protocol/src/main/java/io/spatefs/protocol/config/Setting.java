@@ -53,6 +53,9 @@ public enum Setting {
       "content.collection.interval", "1m", "Length of a collector's pass over all partitions."),
 
   // Observability.
+  HTTP_PORT_OFFSET(
+      "http.port.offset", "0", "HTTP port of a server minus its own port; 0: no HTTP."),
+  HTTP_HOST("http.host", "127.0.0.1", "Interface of the HTTP listeners."),
 
   // Namenode.
   AUDIT_DIRECTORY("audit.directory", null, "If set, namenodes log every mutation there."),

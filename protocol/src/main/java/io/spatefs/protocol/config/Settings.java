@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +80,29 @@ public final class Settings {
     EnumMap<Setting, String> copy = new EnumMap<>(values);
     copy.put(setting, value.toString());
     return new Settings(copy, baseDirectory);
+  }
+
+  public Settings withAll(Map<Setting, String> overrides) {
+    EnumMap<Setting, String> copy = new EnumMap<>(values);
+    copy.putAll(overrides);
+    return new Settings(copy, baseDirectory);
+  }
+
+  /** Returns this if each value has the type of its default. Its reader checks the range. */
+  public Settings validate() {
+    for (Setting setting : values.keySet()) {
+      String defaultValue = Objects.requireNonNullElse(setting.getDefaultValue(), "");
+      if (DURATION.matcher(defaultValue).matches()) {
+        getDuration(setting);
+      } else if (defaultValue.matches("true|false")) {
+        getBoolean(setting);
+      } else if (defaultValue.matches("\\d+") && !getString(setting).matches("\\d+")) {
+        throw createError(setting.getKey(), getString(setting), "a non-negative integer");
+      } else if (setting.getKey().endsWith(".addresses")) {
+        getAddresses(setting);
+      }
+    }
+    return this;
   }
 
   /** Returns whether {@code setting} was given a value explicitly. */

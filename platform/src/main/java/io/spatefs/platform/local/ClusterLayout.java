@@ -1,0 +1,124 @@
+package io.spatefs.platform.local;
+
+import io.spatefs.protocol.config.Setting;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the ports and sizes of a new cluster. */
+public final class ClusterLayout {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final int HTTP_PORT_OFFSET = 10;
+
+  /** The roles' listeners, then their HTTP listeners. */
+  private static final int ROLE_PORT_COUNT = 2 * HTTP_PORT_OFFSET;
+
+  private static final int MAX_PROCESSES_PER_ROLE_AND_HOST = 3;
+  private static final int INSTANCE_PORT_COUNT = 980;
+  private static final int MAX_BASE_PORT = 65_536 - ROLE_PORT_COUNT - INSTANCE_PORT_COUNT;
+
+  // Automatic ports lie below the kernel's ephemeral range. Namenodes have a range of their own,
+  // so that they cannot take the port of a stopped role of another cluster.
+  private static final int FIRST_AUTOMATIC_ROLE_PORT = 16_000;
+  private static final int FIRST_AUTOMATIC_INSTANCE_PORT = 22_000;
+  private static final int END_AUTOMATIC_PORT = 32_768;
+
+  private ClusterLayout() {}
+
+  /** Returns the address settings for one process of each role on each of its hosts. */
+  public static Map<Setting, String> assignPorts(
+      Map<Role, List<String>> hostsByRole, int basePort) {
+    if (basePort < 1 || basePort > MAX_BASE_PORT) {
+      throw new IllegalArgumentException(
+          "--base-port is " + basePort + "; expected 1 to " + MAX_BASE_PORT);
+    }
+    Map<Setting, String> values = new EnumMap<>(Setting.class);
+    hostsByRole.forEach(
+        (role, hosts) -> {
+          List<String> addresses = new ArrayList<>();
+          for (String host : hosts) {
+            int indexOnHost = Collections.frequency(hosts.subList(0, addresses.size()), host);
+            if (indexOnHost == MAX_PROCESSES_PER_ROLE_AND_HOST) {
+              throw new IllegalArgumentException(
+                  "host "
+                      + host
+                      + " has more than "
+                      + indexOnHost
+                      + " processes of role "
+                      + role.getCommandName());
+            }
+            addresses.add(host + ":" + (basePort + role.getPortOffset() + indexOnHost));
+          }
+          values.put(role.getAddressSetting(), String.join(",", addresses));
+        });
+    values.put(Setting.HTTP_PORT_OFFSET, Integer.toString(HTTP_PORT_OFFSET));
+    values.put(Setting.INVOKER_PORT_RANGE, formatInstancePorts(basePort + ROLE_PORT_COUNT));
+    return values;
+  }
+
+  /** Returns the settings of a cluster that has this whole machine and listens on loopback. */
+  static Map<Setting, String> createLocalValues(@Nullable Integer basePort) throws IOException {
+    List<String> threeHosts = Collections.nCopies(3, LOOPBACK);
+    Map<Setting, String> values =
+        assignPorts(
+            Map.of(
+                Role.STORE,
+                threeHosts,
+                Role.COORDINATOR,
+                threeHosts,
+                Role.INVOKER,
+                List.of(LOOPBACK)),
+            basePort == null ? findFreeBasePort() : basePort);
+    if (basePort == null) {
+      int firstPort =
+          ThreadLocalRandom.current()
+              .nextInt(FIRST_AUTOMATIC_INSTANCE_PORT, END_AUTOMATIC_PORT - INSTANCE_PORT_COUNT);
+      values.put(Setting.INVOKER_PORT_RANGE, formatInstancePorts(firstPort));
+    }
+    // The store and the clients need the other half of the cores.
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int minInstances = Math.clamp(coreCount / 8, 2, 10);
+    values.put(Setting.SHARD_COUNT, Integer.toString(Math.clamp(coreCount / 4, 2, 6)));
+    values.put(Setting.CONTENT_DIRECTORY, "content");
+    values.put(Setting.DEPLOYMENT_COUNT, Integer.toString(minInstances));
+    values.put(Setting.MIN_INSTANCES, Integer.toString(minInstances));
+    values.put(Setting.MAX_INSTANCES, Integer.toString(Math.max(4, coreCount / 2)));
+    return values;
+  }
+
+  private static String formatInstancePorts(int firstPort) {
+    return firstPort + "-" + (firstPort + INSTANCE_PORT_COUNT - 1);
+  }
+
+  private static int findFreeBasePort() throws IOException {
+    return ThreadLocalRandom.current()
+        .ints(
+            1000,
+            FIRST_AUTOMATIC_ROLE_PORT / ROLE_PORT_COUNT,
+            FIRST_AUTOMATIC_INSTANCE_PORT / ROLE_PORT_COUNT)
+        .map(block -> block * ROLE_PORT_COUNT)
+        .filter(
+            port -> IntStream.range(port, port + ROLE_PORT_COUNT).allMatch(ClusterLayout::isFree))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "found no " + ROLE_PORT_COUNT + " consecutive free ports; pass --base-port"));
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(LOOPBACK))) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.spatefs.platform.local;
+
+import io.spatefs.protocol.config.Setting;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How {@link LocalCluster#start} differs from the defaults. Settings are saved with the cluster.
+ */
+public final class ClusterOptions {
+  private final Map<Setting, String> overrides = new EnumMap<>(Setting.class);
+  private @Nullable Integer basePort;
+  private boolean detached;
+
+  public ClusterOptions set(Setting setting, Object value) {
+    overrides.put(setting, value.toString());
+    return this;
+  }
+
+  /** Fixes the number of namenodes. */
+  public ClusterOptions setInstanceCount(int instanceCount) {
+    return set(Setting.MIN_INSTANCES, instanceCount).set(Setting.MAX_INSTANCES, instanceCount);
+  }
+
+  /** Sets the first port of a new cluster. By default it takes free ports. */
+  public ClusterOptions setBasePort(@Nullable Integer basePort) {
+    this.basePort = basePort;
+    return this;
+  }
+
+  /** Starts the processes in sessions of their own, so that they outlive the terminal. */
+  public ClusterOptions setDetached(boolean detached) {
+    this.detached = detached;
+    return this;
+  }
+
+  public Map<Setting, String> getOverrides() {
+    return Collections.unmodifiableMap(overrides);
+  }
+
+  @Nullable Integer getBasePort() {
+    return basePort;
+  }
+
+  boolean isDetached() {
+    return detached;
+  }
+}

@@ -1,0 +1,154 @@
+package io.spatefs.platform.local;
+
+import io.spatefs.protocol.wire.InstanceSignal;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One store node, coordinator or invoker of a {@link LocalCluster}, running or not. */
+public final class RoleProcess {
+  private static final String MAIN_CLASS = "io.spatefs.cli.SpateCommand";
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final ClusterFiles files;
+  private final Role role;
+  private final int index;
+  private final String address;
+  private final boolean detached;
+
+  RoleProcess(ClusterFiles files, Role role, int index, String address, boolean detached) {
+    this.files = files;
+    this.role = role;
+    this.index = index;
+    this.address = address;
+    this.detached = detached;
+  }
+
+  /** Returns a name such as {@code store-0}. */
+  public String getName() {
+    return role.getCommandName() + "-" + index;
+  }
+
+  public String getAddress() {
+    return address;
+  }
+
+  /** Returns a store node's data, or an invoker's logs and records. A coordinator has none. */
+  public Path getDataDirectory() {
+    return files.directory().resolve(getName());
+  }
+
+  public Path getLogFile() {
+    return files.directory().resolve("logs").resolve(getName() + ".log");
+  }
+
+  private Path getRecordFile() {
+    return files
+        .directory()
+        .resolve(LocalCluster.RECORD_DIRECTORY)
+        .resolve(getName() + ProcessRecord.SUFFIX);
+  }
+
+  /** Returns the process, if it is running or paused. */
+  public Optional<ProcessHandle> findProcess() throws IOException {
+    return ProcessRecord.findProcess(getRecordFile());
+  }
+
+  /** Starts the process unless it is running. Does not wait until it is ready. */
+  public void start() throws IOException {
+    if (findProcess().isPresent()) {
+      return;
+    }
+    Files.createDirectories(getLogFile().resolveSibling(""));
+    Process process =
+        new ProcessBuilder(buildCommand())
+            .directory(files.directory().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .start();
+    try {
+      process.getOutputStream().close();
+      // The record must hold the command line that setsid replaces itself with.
+      while (process.isAlive()
+          && !process.info().commandLine().orElse("").startsWith(getJavaCommand() + " -")) {
+        Processes.pauseBetweenPolls();
+      }
+      ProcessRecord.write(getRecordFile(), process.toHandle());
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+  }
+
+  /** Ends the process as a service manager would, and waits for its exit. */
+  public void stop() throws IOException {
+    Processes.terminateAll(findProcess().stream().toList());
+  }
+
+  /** Ends the process as a crash would, and waits for its exit. */
+  public void kill() throws IOException {
+    Processes.killAll(findProcess().stream().toList());
+  }
+
+  /** Kills, pauses or resumes the process, if it is running. */
+  public void sendSignal(InstanceSignal signal) throws IOException {
+    Processes.sendSignal(findProcess().stream().toList(), signal);
+  }
+
+  /** Returns the error with which the process exited, from its log. */
+  String readFailure() throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(getLogFile()), StandardCharsets.UTF_8).lines().toList();
+    return lines.reversed().stream()
+        .filter(line -> !line.isEmpty() && !Character.isWhitespace(line.charAt(0)))
+        .findFirst()
+        .orElse("no output")
+        .replaceFirst("^spate [\\w ]+: ", "");
+  }
+
+  private static String getJavaCommand() throws IOException {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toRealPath().toString();
+  }
+
+  private List<String> buildCommand() throws IOException {
+    List<String> command = new ArrayList<>();
+    if (detached && Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    Collections.addAll(
+        command,
+        getJavaCommand(),
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-UsePerfData");
+    command.addAll(
+        role == Role.STORE
+            ? List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
+            : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC"));
+    Collections.addAll(command, "-cp", findClassPath(), MAIN_CLASS);
+    command.addAll(role.buildArguments(index, address, getDataDirectory()));
+    command.add(
+        "--config=" + (role == Role.COLLECTOR ? files.getClientConfig() : files.getServerConfig()));
+    return command;
+  }
+
+  /** Prefers spate.jar, whose manifest names every other jar, to a test's long class path. */
+  private static String findClassPath() {
+    List<String> entries =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .toList();
+    return entries.stream()
+        .filter(entry -> entry.endsWith("/lib/spate.jar"))
+        .findFirst()
+        .orElse(String.join(File.pathSeparator, entries));
+  }
+}
