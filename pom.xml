@@ -21,6 +21,7 @@
     <module>fuse</module>
     <module>gateway</module>
     <module>cli</module>
+    <module>integration</module>
   </modules>
 
   <properties>

@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,7 +40,8 @@ final class LsCommand extends OperandCommand {
   @Parameters(paramLabel = "PATH", defaultValue = "/")
   List<String> paths = new ArrayList<>();
 
-  private final boolean terminal = System.console() != null;
+  private final boolean terminal =
+      Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent();
   private boolean firstSection = true;
 
   @Override

@@ -1,0 +1,42 @@
+package io.spatefs.integration;
+
+import io.spatefs.platform.local.ClusterOptions;
+import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.protocol.config.Setting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** Starts a cluster for one test alone, under target/clusters, where its logs stay. */
+public final class FreshCluster {
+  private FreshCluster() {}
+
+  /** The caller closes the cluster. If the JVM is interrupted first, a hook does. */
+  public static LocalCluster start(String name, ClusterOptions options) throws IOException {
+    LocalCluster cluster = prepare(name, options);
+    cluster.start();
+    return cluster;
+  }
+
+  /** As {@link #start}, but the directory is empty and nothing runs yet. */
+  public static LocalCluster prepare(String name, ClusterOptions options) throws IOException {
+    // The same topology on every machine.
+    if (!options.getOverrides().containsKey(Setting.SHARD_COUNT)) {
+      options.set(Setting.SHARD_COUNT, 2);
+    }
+    LocalCluster cluster = new LocalCluster(Path.of("target", "clusters", name), options);
+    // A JVM that was killed may have left this cluster running.
+    cluster.killAll();
+    LocalCluster.deleteRecursively(cluster.getDirectory());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> killCluster(cluster)));
+    return cluster;
+  }
+
+  private static void killCluster(LocalCluster cluster) {
+    try {
+      cluster.killAll();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.spatefs.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.wire.Attributes;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code spate fs} against the behavior of coreutils. A {@code ~} is the test's directory. */
+class FsCommandIT {
+  private String root;
+
+  @BeforeEach
+  void createRoot() throws IOException {
+    root = SharedCluster.createDirectory();
+  }
+
+  @Test
+  void mkdirNeedsParentsOptionForMissingAncestors() throws IOException {
+    runFs("mkdir ~/a/b").assertError("/a/b", "not found");
+    readOutput("mkdir -p -m 700 ~/a/b");
+    readOutput("mkdir -p ~/a/b /");
+    runFs("mkdir ~/a").assertError("already exists");
+    assertThat(readOutput("stat -c %a,%F ~/a ~/a/b"))
+        .containsExactly("755,directory", "700,directory");
+    readOutput("touch ~/file");
+    runFs("mkdir -p ~/file").assertError("/file");
+  }
+
+  @Test
+  void lsPrintsOneNamePerLineInByteOrder() throws IOException {
+    readOutput("touch ~/b ~/.hidden ~/a ~/B");
+    assertThat(readOutput("ls ~")).containsExactly("B", "a", "b");
+    assertThat(readOutput("ls -a ~")).containsExactly(".hidden", "B", "a", "b");
+    assertThat(readOutput("ls ~/a")).containsExactly("~/a");
+    assertThat(readOutput("ls -l ~").getFirst()).matches("-rw-r--r-- 1 root +root +0 .* B");
+  }
+
+  @Test
+  void touchKeepsIdentityAndAdvancesMtime() throws IOException {
+    try (SpateClient client = SharedCluster.connect()) {
+      Attributes before = client.create(root + "/file");
+      readOutput("touch -c ~/file ~/absent");
+      Attributes after = client.stat(root + "/file");
+      assertThat(after.getId()).isEqualTo(before.getId());
+      assertThat(after.getMtimeMicros()).isGreaterThan(before.getMtimeMicros());
+      assertThat(readOutput("ls ~")).containsExactly("file");
+    }
+  }
+
+  @Test
+  void mvRenamesReplacesAndMovesIntoDirectory() throws IOException {
+    readOutput("mkdir ~/d");
+    readOutput("touch ~/a ~/b ~/c");
+    runFs("mv -n ~/a ~/b").assertError("already exists");
+    runFs("mv ~/a ~/absent/").assertError("not a directory");
+    assertThat(runFs("mv ~/a ~/b ~/c").exitStatus()).isEqualTo(1);
+    assertThat(readOutput("ls ~")).containsExactly("a", "b", "c", "d");
+    List<String> id = readOutput("stat -c %i ~/a");
+    readOutput("mv ~/a ~/b");
+    readOutput("mv ~/b ~/c ~/d");
+    assertThat(readOutput("ls -R ~")).containsExactly("~:", "d", "", "~/d:", "b", "c");
+    assertThat(readOutput("stat -c %i ~/d/b")).isEqualTo(id);
+  }
+
+  @Test
+  void rmContinuesAfterFailedOperand() throws IOException {
+    readOutput("mkdir -p ~/d/e");
+    readOutput("touch ~/f");
+    runFs("rm ~/absent ~/f").assertError("absent", "not found");
+    runFs("rm ~/d/e").assertError("is a directory");
+    runFs("rm -d ~/d").assertError("not empty");
+    assertThat(readOutput("ls ~")).containsExactly("d");
+    readOutput("rm -rf ~/d ~/absent");
+    assertThat(readOutput("ls ~")).isEmpty();
+  }
+
+  @Test
+  void chmodAndChownChangeSubtrees() throws IOException {
+    readOutput("mkdir ~/d");
+    readOutput("touch ~/d/f");
+    readOutput("chmod -R g+w,o= ~/d");
+    readOutput("chmod -w ~/d/f");
+    readOutput("chown -R alice:lab ~/d");
+    readOutput("chown :staff ~/d");
+    runFs("chmod 999 ~/d").assertError("mode is '999'");
+    assertThat(readOutput("stat -c %a,%U,%G ~/d ~/d/f"))
+        .containsExactly("770,alice,staff", "460,alice,lab");
+  }
+
+  @Test
+  void lnCreatesOnlySymbolicLinks() throws IOException {
+    readOutput("touch ~/file");
+    runFs("ln ~/file ~/hard").assertError("hard links are not supported");
+    readOutput("ln -s ../elsewhere/target ~");
+    assertThat(readOutput("readlink ~/target")).containsExactly("../elsewhere/target");
+    assertThat(readOutput("ls ~")).containsExactly("file", "target");
+  }
+
+  @Test
+  void duSumsSizes() throws IOException {
+    readOutput("mkdir ~/d");
+    readOutput("touch ~/d/f ~/g");
+    try (SpateClient client = SharedCluster.connect()) {
+      client.setAttributes(root + "/d/f", new AttributeChanges().setSize(1500));
+      client.setAttributes(root + "/g", new AttributeChanges().setSize(1 << 20));
+    }
+    assertThat(readOutput("du ~")).containsExactly("2\t~/d", "1026\t~");
+    assertThat(readOutput("du -sb ~")).containsExactly("1050076\t~");
+    assertThat(readOutput("du -h ~")).containsExactly("1.5K\t~/d", "1.1M\t~");
+    assertThat(readOutput("du -s --inodes ~")).containsExactly("4\t~");
+  }
+
+  @Test
+  void launcherKeepsUtf8NamesInPosixLocale() throws IOException {
+    Cli.run(SharedCluster.get(), "fs", "touch", root + "/é 基因 🧬").requireOutput();
+    assertThat(readOutput("ls ~")).containsExactly("é 基因 🧬");
+    assertThat(Cli.run(SharedCluster.get(), "fs", "ls", root).requireOutput())
+        .isEqualTo("é 基因 🧬\n");
+  }
+
+  @Test
+  void invalidPathsChangeNothing() throws IOException {
+    runFs("touch relative").assertError("must start with '/'");
+    runFs("mkdir -p ~/a/../b").assertError("'..'");
+    runFs("mkdir -p ~/a/" + "x".repeat(256)).assertError("256 bytes");
+    String script = "\"$0\" fs touch --config \"$1\" \"$2/$(printf 'a\\377')\"";
+    Cli.run(
+            new ProcessBuilder(
+                "sh",
+                "-c",
+                script,
+                Cli.ROOT + "/bin/spate",
+                SharedCluster.get().getClientConfig().toString(),
+                root))
+        .assertError("not valid UTF-8");
+    assertThat(readOutput("ls -a ~")).isEmpty();
+  }
+
+  private Cli.Result runFs(String arguments) throws IOException {
+    return Cli.runInProcess(SharedCluster.get(), ("fs " + arguments.replace("~", root)).split(" "));
+  }
+
+  private List<String> readOutput(String arguments) throws IOException {
+    return runFs(arguments).requireOutput().replace(root, "~").lines().toList();
+  }
+}
