@@ -1,0 +1,118 @@
+#!/bin/sh
+# Times every operation on this machine, beside HDFS and the bare transport, and prints a table.
+#
+#   bench/single-machine.sh [PATTERN]
+#
+# PATTERN, an extended regular expression, selects rows by their whole name. The variables DURATION
+# and WARMUP apply to each row, and JIT_WARMUP to the first row of each cluster. The reports stay
+# in REPORT_DIRECTORY.
+set -eu
+
+root=$(dirname "$(dirname "$(readlink -f "$0")")")
+spate="$root/bin/spate"
+pattern=${1:-.*}
+: "${DURATION:=8s}" "${WARMUP:=3s}" "${JIT_WARMUP:=30s}"
+: "${REPORT_DIRECTORY:=$root/bench/target/single-machine}"
+core_count=$(nproc)
+: "${INSTANCE_COUNT:=$(((core_count + 2) / 3))}" "${THREAD_COUNT:=$(((core_count + 5) / 6))}"
+
+data_directory=$(mktemp -d)
+cluster="$data_directory/cluster"
+export SPATE_CONFIG="$cluster/client.properties"
+running_instance_count=0
+exit_status=0
+mkdir -p "$REPORT_DIRECTORY"
+: >"$data_directory/reports"
+
+remove_cluster() {
+  [ ! -d "$cluster" ] || "$spate" cluster down --dir "$cluster" >/dev/null
+  rm -rf "$cluster"
+  running_instance_count=0
+}
+trap 'remove_cluster; rm -rf "$data_directory"' EXIT
+trap 'exit 130' INT TERM
+
+is_selected() {
+  echo "$1" | grep -Eqx -- "$pattern"
+}
+
+# Starts a cluster of $1 instances unless one is running, and sets $warmup accordingly.
+ensure_cluster() {
+  warmup=$WARMUP
+  if [ "$running_instance_count" != "$1" ]; then
+    remove_cluster
+    "$spate" cluster up --dir "$cluster" --instances "$1" >/dev/null
+    running_instance_count=$1
+    warmup=$JIT_WARMUP
+  fi
+}
+
+# record_row NAME COMMAND...
+record_row() {
+  echo "running $1" >&2
+  report="$REPORT_DIRECTORY/$1.json"
+  shift
+  rm -f "$report"
+  "$@" --duration "$DURATION" --threads "$THREAD_COUNT" --quiet --report "$report" >/dev/null ||
+    exit_status=1
+  [ ! -f "$report" ] || printf '%s\0' "$report" >>"$data_directory/reports"
+}
+
+# run_spate NAME INSTANCE_COUNT WORKLOAD OPTION...
+run_spate() {
+  is_selected "$1" || return 0
+  name=$1
+  ensure_cluster "$2"
+  shift 2
+  record_row "$name" "$spate" bench run "$@" --warmup "$warmup"
+}
+
+# run_hdfs NAME WORKLOAD OPTION...
+run_hdfs() {
+  is_selected "$1" || return 0
+  name=$1
+  shift
+  remove_cluster
+  record_row "$name" "$root/bench-hdfs/run.sh" "$@" --warmup "$JIT_WARMUP" --workers 1024 \
+    --dir "$data_directory"
+}
+
+many=$INSTANCE_COUNT
+for workload in pipeline write-heavy spotify stat stat-missing list create mkdir mkdirs \
+  rename rename-across rename-directory setattr; do
+  run_spate "$workload" "$many" "$workload"
+done
+run_spate create-delete "$many" delete --files 1
+run_spate stat-shallow "$many" stat --depth 2
+run_spate stat-deep "$many" stat --depth 20
+run_spate create-deep "$many" create --depth 20
+for workload in stat list create mkdir rename; do
+  run_spate "$workload-hot" "$many" "$workload" --directories 1
+done
+for workload in stat setattr; do
+  run_spate "$workload-hot-file" "$many" "$workload" --directories 1 --files 1
+done
+run_spate stat-huge "$many" stat --directories 1 --files 1000000
+run_spate list-huge "$many" list --directories 1 --files 1000000 --workers 1
+
+# One core against the bare transport, and one unloaded client against the round trip and fsync.
+run_spate core-pipelined 1 stat --workers 1024
+run_spate core-unpipelined 1 stat --workers 64 --clients separate
+run_spate unloaded-stat 1 stat --workers 1
+run_spate unloaded-create 1 create --workers 1
+
+# HDFS needs the least CPU time when it is pinned to a few cores.
+few_cores="0-$((core_count < 6 ? core_count - 1 : 5))"
+run_hdfs hdfs-pipeline pipeline --cpu-list "$few_cores"
+run_hdfs hdfs-pipeline-unpinned pipeline
+run_hdfs hdfs-spotify spotify --cpu-list "$few_cores"
+
+remove_cluster
+if is_selected probes; then
+  "$spate" bench probe fsync --dir "$data_directory"
+  "$spate" bench probe echo --connections 1
+  "$spate" bench probe echo
+  "$spate" bench probe echo --depth 16
+fi
+xargs -0 -r "$spate" bench table <"$data_directory/reports"
+exit "$exit_status"
