@@ -29,14 +29,18 @@ public record ShardView(int shard, Map<StoreMember, ReplicaStatus> replicas) {
     return replicas.values().stream().max(LOG_ORDER).orElse(ReplicaStatus.getDefaultInstance());
   }
 
-  /** Returns the voters and learners of the newest configuration. */
+  /** Returns the voters of the newest configuration, and the nodes that are joining. */
   public List<StoreMember> getMembers() {
-    return listMembers(getNewestReplica());
+    Stream<StoreMember> joining =
+        replicas.values().stream()
+            .filter(ReplicaStatus::hasJoiningMember)
+            .map(ReplicaStatus::getJoiningMember);
+    return Stream.concat(listVoters(getNewestReplica()).stream(), joining).distinct().toList();
   }
 
-  static List<StoreMember> listMembers(ReplicaStatus replica) {
-    return Stream.of(replica.getVotersList(), replica.getOldVotersList(), replica.getLearnersList())
-        .flatMap(List::stream)
+  /** Returns the new and the old voters that {@code replica} knows. */
+  public static List<StoreMember> listVoters(ReplicaStatus replica) {
+    return Stream.concat(replica.getVotersList().stream(), replica.getOldVotersList().stream())
         .distinct()
         .toList();
   }

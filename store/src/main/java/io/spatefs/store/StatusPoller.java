@@ -84,7 +84,7 @@ public final class StatusPoller {
               reply -> {
                 reply.stream()
                     .flatMap(node -> node.getReplicasList().stream())
-                    .flatMap(replica -> ShardView.listMembers(replica).stream())
+                    .flatMap(replica -> ShardView.listVoters(replica).stream())
                     .forEach(member -> pollNode(member.getAddress(), request, replies));
                 future.complete(reply);
               });

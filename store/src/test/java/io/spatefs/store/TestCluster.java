@@ -1,10 +1,17 @@
 package io.spatefs.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.StoreMessage;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreRequest;
+import io.spatefs.protocol.wire.StoreResult;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -21,13 +28,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 
 /** Store nodes on loopback, in this JVM or as processes, and a client of them. */
 final class TestCluster implements AutoCloseable {
-  static final Duration TIMEOUT = Duration.ofSeconds(90);
+  static final Duration TIMEOUT = Duration.ofSeconds(45);
   private static final int SPARE_NODE_COUNT = 3;
 
   private final Path directory;
@@ -36,7 +44,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, StoreNode> inProcessNodes = new HashMap<>();
   private final Map<Integer, Process> processes = new HashMap<>();
   private final NettyRuntime runtime;
-  private final StoreAdmin admin;
+  private StoreAdmin admin;
   private final BlockingStore store;
 
   /** Runs a store node until it is killed or its parent exits. */
@@ -83,8 +91,49 @@ final class TestCluster implements AutoCloseable {
     return List.copyOf(addresses);
   }
 
+  void reconnectAdmin(int node) {
+    admin.close();
+    admin = new StoreAdmin(settings.with(Setting.STORE_ADDRESSES, getAddress(node)));
+  }
+
   BlockingStore createStore(Settings clientSettings) {
     return new BlockingStore(runtime, new RemoteStore(runtime, runtime, clientSettings));
+  }
+
+  /** Sends {@code operation} once, to one node. The result is empty if the connection fails. */
+  StoreResult executeOnNode(String address, StoreOperation.Builder operation) {
+    var request =
+        StoreRequest.newBuilder()
+            .setPartitionCount(admin.getPartitionCount())
+            .addOperations(operation);
+    StoreResult.Builder merged = StoreResult.newBuilder();
+    return store
+        .<StoreResult>submitCall(
+            callback ->
+                runtime
+                    .connect(
+                        address,
+                        new Network.Handler() {
+                          @Override
+                          public void onMessage(Connection connection, Envelope envelope) {
+                            List<StoreResult> parts =
+                                envelope.getStore().getReply().getResultsList();
+                            parts.forEach(merged::mergeFrom);
+                            if (!parts.getLast().getHasMore()) {
+                              connection.close();
+                            }
+                          }
+
+                          @Override
+                          public void onClose(Connection connection) {
+                            callback.accept(merged.build());
+                          }
+                        })
+                    .send(
+                        Envelope.newBuilder()
+                            .setStore(StoreMessage.newBuilder().setRequest(request))
+                            .build()))
+        .join();
   }
 
   void startInProcess(int... nodes) {
@@ -144,9 +193,27 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void runCommand(String... command) throws IOException {
-    assertThat(new ProcessBuilder(command).start().onExit().join().exitValue())
-        .as("exit status of %s", List.of(command))
-        .isZero();
+    int exitStatus = new ProcessBuilder(command).start().onExit().join().exitValue();
+    if (exitStatus != 0) {
+      throw new IOException(List.of(command) + " exited with status " + exitStatus);
+    }
+  }
+
+  static void pollUntil(String description, BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new AssertionError("timeout while waiting until " + description);
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  long getCpuMicros() {
+    return processes.values().stream()
+        .mapToLong(
+            process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000)
+        .sum();
   }
 
   StoreStatus waitUntil(Predicate<StoreStatus> condition) {

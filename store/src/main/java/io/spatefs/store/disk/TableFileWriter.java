@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 
 /** Builds one compressed RocksDB table file, which replicas ingest without rewriting it. */
@@ -31,6 +33,24 @@ public final class TableFileWriter implements AutoCloseable {
       writer.open(file.toString());
     } catch (IOException | RocksDBException e) {
       throw new StoreException("cannot create a temporary table file", e);
+    }
+  }
+
+  /** Returns why RocksDB cannot read {@code content}, or null if all its checksums are valid. */
+  public static @Nullable String findCorruption(ByteString content, Path scratchDirectory)
+      throws IOException {
+    Path file =
+        Files.write(
+            scratchDirectory.resolve("verify-" + Thread.currentThread().threadId()),
+            content.toByteArray());
+    try (SstFileReader reader = new SstFileReader(FILE_OPTIONS)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+      return null;
+    } catch (RocksDBException e) {
+      return "invalid table file: " + e.getMessage();
+    } finally {
+      Files.delete(file);
     }
   }
 

@@ -27,7 +27,7 @@ final class NodeInternals {
 
   /**
    * Checks for a silent leader at {@code intervalMillis}. JRaft alone checks once per election
-   * timeout, which doubles the worst failover time, and never on a node that started as a learner.
+   * timeout, which doubles the worst failover time.
    */
   void startElectionTimer(int intervalMillis) {
     RepeatedTimer timer = readField("electionTimer", RepeatedTimer.class);

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -93,6 +94,14 @@ public final class RaftNode implements AutoCloseable {
               Endpoint endpoint, Message request, InvokeCallback callback, Duration timeout) {
             RaftNode.this.sendRequest(endpoint.toString(), request, callback, timeout);
           }
+
+          /**
+           * No read relies on the lease, so a leader need not resign over briefly slow followers.
+           */
+          @Override
+          public int getLeaderLeaseTimeoutMs() {
+            return 4 * getElectionTimeoutMs();
+          }
         };
     options.setServiceFactory(
         new DefaultJRaftServiceFactory() {
@@ -107,6 +116,7 @@ public final class RaftNode implements AutoCloseable {
     options.setRaftMetaUri(directory.resolve("vote").toString());
     options.setSnapshotUri(directory.resolve("snapshot").toString());
     options.setSnapshotIntervalSecs(0);
+    options.setCatchupMargin(100);
     options.setElectionTimeoutMs((int) context.tuning().electionTimeout().toMillis());
     options.setRpcInstallSnapshotTimeout((int) Duration.ofHours(6).toMillis());
     options.setRpcProcessorThreadPoolSize(6);
@@ -128,10 +138,11 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private boolean admitRequest(Message request) {
-    return gate.allowsRequest(request)
-        && !(request instanceof RequestVoteRequest vote
-            && vote.getPreVote()
-            && !arbiter.admitPreVote(vote));
+    if (!gate.allowsRequest(request)) {
+      return false;
+    }
+    return !(request instanceof RequestVoteRequest vote && vote.getPreVote())
+        || (!node.isLeader(false) && arbiter.admitPreVote(vote));
   }
 
   private void sendRequest(
@@ -241,13 +252,19 @@ public final class RaftNode implements AutoCloseable {
     node.snapshot(null);
   }
 
-  /** Starts a configuration change. It may fail, so the caller observes the status and repeats. */
-  public void requestConfiguration(List<StoreMember> voters, List<StoreMember> learners) {
-    Configuration configuration =
-        new Configuration(RaftCodec.toPeers(voters), RaftCodec.toPeers(learners));
+  /**
+   * Starts a change of voters, which takes effect once new ones have caught up. It may fail, so the
+   * caller observes the status and repeats.
+   */
+  public void requestVoters(List<StoreMember> voters) {
+    Configuration configuration = new Configuration(RaftCodec.toPeers(voters));
     node.changePeers(
         configuration,
-        status -> LOG.info("Shard {}: change of members to {}: {}", shard, configuration, status));
+        status -> {
+          if (status.getRaftError() != RaftError.EBUSY) {
+            LOG.info("Shard {}: change of voters to {}: {}", shard, configuration, status);
+          }
+        });
   }
 
   public void transferLeadership(StoreMember successor) {
@@ -267,7 +284,6 @@ public final class RaftNode implements AutoCloseable {
             .setConfigurationIndex(configuration.getId().getIndex())
             .addAllVoters(RaftCodec.toMembers(configuration.getConf().getPeers()))
             .addAllOldVoters(RaftCodec.toMembers(configuration.getOldConf().getPeers()))
-            .addAllLearners(RaftCodec.toMembers(configuration.getConf().getLearners()))
             .setLogBytes(logStorage.getUsedBytes());
     if (!isRecovered()) {
       return status.setRole(ReplicaStatus.Role.RECOVERING).setDetail(gate.getWaitReason());

@@ -44,8 +44,7 @@ public final class RecoveryGate {
     if (recovered || newest.getVotersCount() == 0) {
       return;
     }
-    Set<StoreMember> voters = new LinkedHashSet<>(newest.getVotersList());
-    voters.addAll(newest.getOldVotersList());
+    Set<StoreMember> voters = new LinkedHashSet<>(ShardView.listVoters(newest));
     voters.remove(self);
     Map<StoreMember, ReplicaStatus> heard = new HashMap<>(shard.replicas());
     heard.keySet().retainAll(voters);

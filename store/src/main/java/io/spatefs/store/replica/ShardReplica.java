@@ -7,14 +7,17 @@ import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.disk.TableFileWriter;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.RaftNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -23,11 +26,16 @@ public final class ShardReplica implements AutoCloseable {
   /** How many snapshot intervals of log are kept for a member that is behind or unreachable. */
   private static final int MAX_POSTPONED_SNAPSHOTS = 16;
 
+  private static final long INVITATION_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Invitation(StoreMember member, long timeNanos) {}
+
   private final NodeContext context;
   private final int shard;
   private final ShardStateMachine stateMachine;
   private final RaftNode raft;
   private final ProposalBatcher batcher;
+  private volatile @Nullable Invitation invitation;
 
   /** The applied index at the previous maintenance. A member that has reached it is up to date. */
   private volatile long previousAppliedIndex = Long.MAX_VALUE;
@@ -63,26 +71,53 @@ public final class ShardReplica implements AutoCloseable {
           StoreResult.newBuilder()
               .setState(stateMachine.getState().getState(operation.getPartition())));
     } else if (operation.hasRead() || operation.hasReadState()) {
-      submitRead(operation, callback);
-    } else if (stateMachine.getLeadership().local()) {
-      batcher.submitWrite(operation, callback);
-    } else {
+      Executor executor =
+          operation.getCutIndex() == 0 ? context.readExecutor() : context.scanExecutor();
+      submitTask(executor, () -> executeRead(operation), callback);
+    } else if (!stateMachine.getLeadership().local()) {
       callback.accept(null);
+    } else if (operation.hasIngest()) {
+      submitTask(
+          context.scanExecutor(),
+          () -> verifyTableFile(operation),
+          verdict -> {
+            if (verdict == null || verdict.hasError()) {
+              callback.accept(verdict);
+            } else {
+              batcher.submitWrite(operation, callback);
+            }
+          });
+    } else {
+      batcher.submitWrite(operation, callback);
     }
   }
 
-  private void submitRead(
-      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
-    Executor executor =
-        operation.getCutIndex() == 0 ? context.readExecutor() : context.scanExecutor();
+  /** Runs {@code task} on a bounded pool, and {@code callback} on the loop. */
+  private void submitTask(
+      Executor executor,
+      Supplier<StoreResult.@Nullable Builder> task,
+      Consumer<StoreResult.@Nullable Builder> callback) {
     try {
       executor.execute(
           () -> {
-            StoreResult.Builder result = executeRead(operation);
+            StoreResult.Builder result = task.get();
             context.loop().execute(() -> callback.accept(result));
           });
     } catch (RejectedExecutionException e) {
       callback.accept(null);
+    }
+  }
+
+  /** A corrupt file in the log would stop every replica, at every restart. */
+  private StoreResult.@Nullable Builder verifyTableFile(StoreOperation operation) {
+    try {
+      String error =
+          TableFileWriter.findCorruption(
+              operation.getIngest().getTableFile(), stateMachine.getRowsDirectory());
+      return error == null ? StoreResult.newBuilder() : StoreResult.newBuilder().setError(error);
+    } catch (IOException e) {
+      stateMachine.recordFailure("cannot write a table file: " + e.getMessage());
+      return null;
     }
   }
 
@@ -146,7 +181,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /**
    * On the leader, takes the next step of replacing the voter at {@code sourceAddress}: {@code
-   * target} first becomes a learner, and a voter once it is up to date.
+   * target} is told to create a replica, and becomes a voter once that has caught up.
    */
   public void advanceMove(String sourceAddress, StoreMember target, ShardView view) {
     ReplicaStatus status = raft.getStatus().build();
@@ -160,10 +195,9 @@ public final class ShardReplica implements AutoCloseable {
         || voters.stream().map(StoreMember::getAddress).distinct().count() < voters.size()) {
       return;
     }
-    if (!status.getLearnersList().contains(target)) {
-      raft.requestConfiguration(status.getVotersList(), List.of(target));
-    } else if (isUpToDate(target, view)) {
-      raft.requestConfiguration(voters, List.of());
+    invitation = new Invitation(target, System.nanoTime());
+    if (view.replicas().containsKey(target)) {
+      raft.requestVoters(voters);
     }
   }
 
@@ -174,12 +208,16 @@ public final class ShardReplica implements AutoCloseable {
 
   public ReplicaStatus getStatus() {
     try {
-      ReplicaStatus status =
-          raft.getStatus().setTableBytes(stateMachine.getState().getTableBytes()).build();
+      ReplicaStatus.Builder status =
+          raft.getStatus().setTableBytes(stateMachine.getState().getTableBytes());
+      Invitation latest = invitation;
+      if (latest != null && System.nanoTime() - latest.timeNanos < INVITATION_LIFETIME_NANOS) {
+        status.setJoiningMember(latest.member);
+      }
       // Checked last: a log that was closed meanwhile reports too little, and peers recover from
       // it.
       String failure = getFailure();
-      return failure == null ? status : createFailedStatus(shard, failure);
+      return failure == null ? status.build() : createFailedStatus(shard, failure);
     } catch (RocksDBException | UncheckedIOException e) {
       return createFailedStatus(shard, e.toString());
     }

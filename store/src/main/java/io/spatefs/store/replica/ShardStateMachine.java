@@ -77,10 +77,10 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   private void openState(StoreSnapshot snapshot, List<Path> checkpointFiles)
       throws IOException, RocksDBException {
     close();
-    Path directory = context.directory().getShardDirectory(shard).resolve("rows");
+
     state =
         new ShardState(
-            new RowDatabase(context.rocksOptions(), directory, checkpointFiles),
+            new RowDatabase(context.rocksOptions(), getRowsDirectory(), checkpointFiles),
             context.getLayout().getFirstPartition(shard),
             snapshot,
             snapshotIndex);
@@ -192,6 +192,11 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
 
   @Nullable String getFailure() {
     return failure;
+  }
+
+  /** Returns the database directory, which is replaced at every start. */
+  Path getRowsDirectory() {
+    return context.directory().getShardDirectory(shard).resolve("rows");
   }
 
   ShardState getState() {

@@ -30,8 +30,7 @@ final class OperationValidator {
           case COMMIT -> isValidCommit(operation.getCommit(), partition);
           case INGEST ->
               isValidCommit(ingest.getCommit(), partition)
-                  && ingest.getTable() != Table.UNRECOGNIZED
-                  && !ingest.getTableFile().isEmpty();
+                  && ingest.getTable() != Table.UNRECOGNIZED;
           case CUT_STEP -> operation.getCutStep() != StoreOperation.CutStep.UNRECOGNIZED;
           case KIND_NOT_SET -> false;
         };

@@ -1,0 +1,190 @@
+package io.spatefs.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Measures the store alone, on three node processes that it starts in a temporary directory. */
+@Command(name = "StoreBenchmark", mixinStandardHelpOptions = true)
+final class StoreBenchmark implements Callable<Integer> {
+  private static final int PARTITION_COUNT = 8192;
+
+  private enum Fault {
+    NONE,
+    KILL,
+    STOP
+  }
+
+  @Option(names = "--rate", description = "Commits per second.")
+  private int commitRate = 100_000;
+
+  @Option(names = "--read-rate", description = "Point reads per second.")
+  private int readRate;
+
+  @Option(names = "--clients", description = "Number of store clients.")
+  private int clientCount = 8;
+
+  @Option(names = "--windows", description = "Number of 5-second windows.")
+  private int windowCount = 8;
+
+  @Option(names = "--fault", description = "KILL or STOP one node in every other window.")
+  private Fault fault = Fault.NONE;
+
+  @Option(
+      names = "--load",
+      description = "Instead, bulk-load and scan this many partitions of 280,000 entries.")
+  private int loadedPartitionCount;
+
+  @Option(names = "--set", description = "A setting of the nodes.")
+  private List<String> settingLines = new ArrayList<>();
+
+  @Option(names = "--jvm", description = "A JVM option of the nodes.")
+  private List<String> jvmOptions = List.of("-Xmx1g");
+
+  private final Recorder latencies = new Recorder(2);
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new StoreBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    Path directory = Files.createTempDirectory("store-benchmark");
+    try (TestCluster cluster = new TestCluster(directory, 3, settingLines.toArray(String[]::new))) {
+      for (int node = 0; node < 3; node++) {
+        cluster.startProcess(node, jvmOptions);
+      }
+      cluster.waitUntilHealthy();
+      if (loadedPartitionCount > 0) {
+        measureBulkLoad(cluster);
+      } else {
+        measureCommits(cluster);
+      }
+    } finally {
+      DurableFiles.deleteDirectory(directory);
+    }
+    return 0;
+  }
+
+  private void measureCommits(TestCluster cluster) throws IOException {
+    List<BenchmarkClient> clients =
+        IntStream.range(0, clientCount)
+            .mapToObj(
+                index ->
+                    new BenchmarkClient(
+                        cluster.getSettings(),
+                        Partitioning.getRangeStart(index, PARTITION_COUNT, clientCount),
+                        Partitioning.getRangeStart(index + 1, PARTITION_COUNT, clientCount),
+                        latencies))
+            .toList();
+    long startNanos = System.nanoTime();
+    clients.stream()
+        .map(BenchmarkClient::claimPartitions)
+        .toList()
+        .forEach(CompletableFuture::join);
+    System.out.printf(
+        "claimed %d partitions in %.0f ms%n",
+        PARTITION_COUNT, (System.nanoTime() - startNanos) / 1e6);
+    clients.forEach(
+        client ->
+            client.startLoad((double) commitRate / clientCount, (double) readRate / clientCount));
+    for (int window = 0; window < windowCount; window++) {
+      Fault windowFault = window % 2 == 1 ? fault : Fault.NONE;
+      if (windowFault != Fault.NONE) {
+        cluster.sendSignal(window % 3, windowFault.name());
+      }
+      long cpuMicros = cluster.getCpuMicros();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+      cpuMicros = cluster.getCpuMicros() - cpuMicros;
+      Histogram histogram = latencies.getIntervalHistogram();
+      System.out.printf(
+          "%7d ops/s  p50 %5.1f  p99 %5.1f  max %6.1f ms  %4.2f cores  %5.1f us/op  fault %s%n",
+          histogram.getTotalCount() / 5,
+          histogram.getValueAtPercentile(50) / 1e6,
+          histogram.getValueAtPercentile(99) / 1e6,
+          histogram.getMaxValue() / 1e6,
+          cpuMicros / 5e6,
+          (double) cpuMicros / histogram.getTotalCount(),
+          windowFault);
+      if (windowFault == Fault.STOP) {
+        cluster.sendSignal(window % 3, "CONT");
+      } else if (windowFault == Fault.KILL) {
+        cluster.startProcess(window % 3, jvmOptions);
+      }
+    }
+    clients.forEach(BenchmarkClient::stopLoad);
+  }
+
+  private void measureBulkLoad(TestCluster cluster) {
+    int rowsPerPartition = 280_000;
+    double rowCount = (double) loadedPartitionCount * rowsPerPartition;
+    measurePartitions(
+        cluster,
+        "loaded",
+        rowCount,
+        partition -> {
+          SplittableRandom random = new SplittableRandom(partition);
+          try (PartitionLoader loader = cluster.getAdmin().openLoader(partition)) {
+            for (int row = 0; row < rowsPerPartition; row++) {
+              loader.addRow(
+                  Table.NAMESPACE,
+                  BenchmarkClient.createEntryKey(partition, row),
+                  BenchmarkClient.createAttributes(partition, row, random));
+            }
+            loader.commitHeader(ByteString.EMPTY);
+          }
+        });
+    try (StoreCut cut = cluster.getAdmin().openCut()) {
+      measurePartitions(
+          cluster,
+          "scanned",
+          rowCount,
+          partition -> cut.scanTable(partition, Table.NAMESPACE, (_, _) -> {}));
+    }
+    long tableBytes =
+        cluster.waitUntilHealthy().shards().stream()
+            .mapToLong(shard -> shard.getNewestReplica().getTableBytes())
+            .sum();
+    System.out.printf("%.1f bytes per entry and replica%n", tableBytes / rowCount);
+  }
+
+  private void measurePartitions(
+      TestCluster cluster, String verb, double rowCount, IntConsumer task) {
+    long startNanos = System.nanoTime();
+    long startCpuMicros = cluster.getCpuMicros();
+    try (ExecutorService pool = Executors.newFixedThreadPool(clientCount)) {
+      // Reversing the bits spreads consecutive tasks over the shards.
+      IntStream.range(0, loadedPartitionCount)
+          .map(
+              index -> Integer.reverse(index) >>> Integer.numberOfLeadingZeros(PARTITION_COUNT - 1))
+          .mapToObj(partition -> CompletableFuture.runAsync(() -> task.accept(partition), pool))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    System.out.printf(
+        "%s %.0f entries/s, %.2f us of store CPU each%n",
+        verb,
+        rowCount * 1e9 / (System.nanoTime() - startNanos),
+        (cluster.getCpuMicros() - startCpuMicros) / rowCount);
+  }
+}
