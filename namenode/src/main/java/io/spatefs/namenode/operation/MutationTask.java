@@ -44,6 +44,10 @@ abstract class MutationTask extends ClientTask {
         throw e;
       }
       reply = createError(e.status, e.detail);
+      if (PeerTask.isRetryable(e.status)) {
+        // Not an outcome: if it were stored, every later attempt would get it too.
+        return reply;
+      }
     }
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
     if (reply.getStatus() == Status.OK || request.getAttempt() != 1) {
