@@ -128,6 +128,12 @@ public final class CommitLog {
     getOpenBatch().childChangeMicros.put(directoryId, micros);
   }
 
+  /** Appends the removal of a directory's child change time, one in the same commit included. */
+  public long appendChildChangeRemoval(long directoryId) {
+    getOpenBatch().childChangeMicros.remove(directoryId);
+    return append(RecordKeys.encodeChildChangeKey(directoryId), ByteString.EMPTY);
+  }
+
   public long appendRecord(PendingRecord record) {
     header.setPendingRecordCount(header.getPendingRecordCount() + 1);
     return append(RecordKeys.encodePendingKey(record), record.toByteString());

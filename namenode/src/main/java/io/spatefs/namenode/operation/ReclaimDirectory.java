@@ -1,9 +1,7 @@
 package io.spatefs.namenode.operation;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -36,10 +34,7 @@ final class ReclaimDirectory extends PeerTask {
     }
     hasMore = page.hasMore();
     if (!hasMore) {
-      requireDurable(
-          getPartition()
-              .getLog()
-              .append(RecordKeys.encodeChildChangeKey(directory.getId()), ByteString.EMPTY));
+      requireDurable(getPartition().getLog().appendChildChangeRemoval(directory.getId()));
     }
     return PartitionReply.newBuilder().setPage(ListingPage.newBuilder().setHasMore(hasMore));
   }
