@@ -14,6 +14,12 @@ public final class SharerRegistry {
   private static final Duration EVICTION_DELAY = Duration.ofMillis(20);
   private static final int MAX_VISITS_PER_PASS = 4096;
 
+  /** A sharer needs all the copies of a path at once, so it gets time to fetch the others. */
+  private static final long MIN_AGE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** How far younger records may exceed the bound. It fits the deepest path. */
+  private static final long MAX_EXCESS_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final Invalidator invalidator;
   private final LoadMeter meter;
@@ -52,6 +58,11 @@ public final class SharerRegistry {
 
   Holder intern(Holder holder) {
     return holders.intern(holder);
+  }
+
+  boolean mayEvict(long registrationNanos) {
+    return byteCount - maxBytes > MAX_EXCESS_BYTES
+        || getNanos() - registrationNanos >= MIN_AGE_NANOS;
   }
 
   void remove(SharerTable table) {

@@ -41,6 +41,7 @@ public final class SharerTable {
     @Nullable WaitList pingWaiters;
     boolean pinged;
     long pingNanos;
+    long registrationNanos;
   }
 
   /** Writers are woken first, or else the key would be shared again before they decide. */
@@ -66,6 +67,7 @@ public final class SharerTable {
       registration = new Registration();
       registrations.put(key, registration);
     }
+    registration.registrationNanos = registry.getNanos();
     Holder interned = registry.intern(sharer);
     for (Holder existing : registration.sharers) {
       if (existing == interned) {
@@ -195,7 +197,8 @@ public final class SharerTable {
     }
     registrations.putLast(oldest.getKey(), oldest.getValue());
     // The owner does not see its sharers' hits, so their number stands in for popularity.
-    if (random.nextInt(oldest.getValue().sharers.size()) == 0) {
+    if (registry.mayEvict(oldest.getValue().registrationNanos)
+        && random.nextInt(oldest.getValue().sharers.size()) == 0) {
       invalidate(oldest.getKey());
     }
     return true;
