@@ -43,6 +43,10 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
+      <artifactId>spate-simulation</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
       <artifactId>spate-fuse</artifactId>
     </dependency>
     <dependency>

@@ -25,5 +25,9 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-chaos</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import io.spatefs.gateway.GatewayCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.simulation.SimulateCommand;
 import io.spatefs.store.StoreCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -55,6 +56,7 @@ public final class SpateCommand {
     subcommands.put("bench", BenchCommand.class);
 
     // Fault injection.
+    subcommands.put("simulate", SimulateCommand.class);
 
     // Store role.
     subcommands.put("store", StoreCommand.class);

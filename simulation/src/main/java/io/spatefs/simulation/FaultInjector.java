@@ -1,0 +1,235 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
+import static io.spatefs.simulation.runtime.Scheduler.SECOND;
+
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.LinkFaults;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedConnection;
+import io.spatefs.simulation.runtime.SimulatedNetwork;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects random faults. Each seed enables a random subset of the kinds, because one kind at a high
+ * rate reaches states that the others would prevent.
+ */
+final class FaultInjector {
+  private static final long MAX_DURATION_NANOS = 2 * SECOND;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final RoutingFaults routing;
+  private final boolean strictLease;
+  private final List<Runnable> faults = new ArrayList<>();
+  private final long meanGapNanos;
+  private final double holdProbability;
+
+  /** Strikes the next namenode that sends a store write or a peer message. */
+  private @Nullable Consumer<SimulatedProcess> armedFault;
+
+  private boolean stopped;
+
+  FaultInjector(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+    network = cluster.getNetwork();
+    routing = new RoutingFaults(cluster);
+    strictLease = cluster.getOptions().getNamenodeOptions().strictLease();
+    meanGapNanos = scheduler.drawNanos(50 * MILLISECOND, SECOND);
+    holdProbability = drawProbability();
+    enableFault(() -> selectNamenode(SimulatedProcess::crash));
+    enableFault(() -> selectNamenode(this::freezeProcess));
+    enableFault(() -> selectNamenode(this::cutProcess));
+    enableFault(() -> selectNamenode(this::isolateFromServers));
+    enableFault(() -> selectNamenode(this::resetConnections));
+    enableFault(() -> selectNamenode(this::stallConnection));
+    enableFault(() -> selectNamenode(this::startStoreOutage));
+    enableFault(() -> selectCoordinators(SimulatedProcess::crash));
+    enableFault(() -> selectCoordinators(this::freezeProcess));
+    enableFault(() -> selectCoordinators(this::cutProcess));
+    enableFault(() -> routing.resizeFleet(scheduler.getRandom().nextInt(1, 8)));
+    enableFault(routing::publishRandomTable);
+    enableFault(routing::publishRandomTable);
+    enableFault(workload::crashClient);
+    enableFault(this::stepWallClock);
+    enableFault(this::partitionNetwork);
+  }
+
+  void startFaults() {
+    network.setFaults(drawLinkFaults(cluster.getOptions().latencyNanos()));
+    network.setInterceptor(this::interceptMessage);
+    cluster.getStore().setFaults(drawLinkFaults(cluster.getOptions().storeLatencyNanos()));
+    cluster.getStore().setWriteListener(this::triggerArmedFault);
+    scheduleFault();
+  }
+
+  /** Starts no further fault. Those that have started end within a few seconds. */
+  void stopFaults() {
+    stopped = true;
+    armedFault = null;
+    network.setFaults(LinkFaults.createReliable(cluster.getOptions().latencyNanos()));
+    network.setInterceptor((_, _) -> false);
+    cluster
+        .getStore()
+        .setFaults(LinkFaults.createReliable(cluster.getOptions().storeLatencyNanos()));
+    scheduler.traceEvent(() -> "FAULT injection ends");
+  }
+
+  private void enableFault(Runnable fault) {
+    faults.addAll(Collections.nCopies(scheduler.drawElement(List.of(0, 0, 0, 1, 1, 3)), fault));
+  }
+
+  private void scheduleFault() {
+    scheduler.schedule(
+        scheduler.getRandom().nextLong(2 * meanGapNanos),
+        () -> {
+          if (!stopped && !faults.isEmpty()) {
+            scheduleFault();
+            do {
+              scheduler.drawElement(faults).run();
+            } while (scheduler.drawBoolean(0.3));
+          }
+        });
+  }
+
+  private double drawProbability() {
+    return scheduler.drawElement(List.of(0.0, 0.0, 0.002, 0.02));
+  }
+
+  private LinkFaults drawLinkFaults(long latencyNanos) {
+    return new LinkFaults(latencyNanos, drawProbability(), drawProbability(), drawProbability());
+  }
+
+  private long drawDurationNanos() {
+    return scheduler.drawNanos(20 * MILLISECOND, MAX_DURATION_NANOS);
+  }
+
+  private <T> List<T> drawSubset(List<T> candidates) {
+    return candidates.stream().filter(_ -> scheduler.drawBoolean(0.5)).toList();
+  }
+
+  private boolean interceptMessage(SimulatedConnection sender, Envelope envelope) {
+    routing.observeMessage(envelope);
+    if (SimulatedNetwork.isAttempt(envelope) && scheduler.drawBoolean(holdProbability)) {
+      scheduler.schedule(
+          scheduler.drawNanos(100 * MILLISECOND, 2 * MAX_DURATION_NANOS),
+          () -> sender.getPeer().injectMessage(envelope));
+      if (envelope.hasClientRequest()) {
+        // The silence makes the client retry early, which overtakes the held attempt.
+        sender.stallArrivals(250 * MILLISECOND);
+      }
+      return true;
+    }
+    if (envelope.hasPeer()) {
+      triggerArmedFault(sender.getProcess());
+    }
+    return false;
+  }
+
+  private void triggerArmedFault(SimulatedProcess process) {
+    Consumer<SimulatedProcess> fault = armedFault;
+    if (fault != null && scheduler.drawBoolean(0.1)) {
+      armedFault = null;
+      fault.accept(process);
+    }
+  }
+
+  private void selectNamenode(Consumer<SimulatedProcess> fault) {
+    List<SimulatedProcess> namenodes = cluster.getNamenodes();
+    if (namenodes.isEmpty() || scheduler.drawBoolean(0.6)) {
+      armedFault = fault;
+    } else if (scheduler.drawBoolean(0.1)) {
+      namenodes.forEach(fault);
+    } else {
+      fault.accept(scheduler.drawElement(namenodes));
+    }
+  }
+
+  private void selectCoordinators(Consumer<SimulatedProcess> fault) {
+    do {
+      fault.accept(scheduler.drawElement(cluster.getCoordinators()));
+    } while (scheduler.drawBoolean(0.4));
+  }
+
+  /** Only strict mode tolerates a pause that stops both clocks (L5). */
+  private void freezeProcess(SimulatedProcess process) {
+    if (scheduler.drawBoolean(0.5)) {
+      process.freeze(drawDurationNanos(), strictLease);
+    } else {
+      process.freezeAtClockRead(
+          scheduler.getRandom().nextInt(1, 30), drawDurationNanos(), strictLease);
+    }
+  }
+
+  private void cutProcess(SimulatedProcess process) {
+    cutBetween(List.of(process), drawSubset(cluster.getProcesses()));
+  }
+
+  /** Leaves a namenode that clients still reach, with its cache and without its lease. */
+  private void isolateFromServers(SimulatedProcess process) {
+    cutBetween(
+        List.of(process),
+        cluster.getProcesses().stream().filter(other -> other.getPrincipal().server()).toList());
+  }
+
+  private void partitionNetwork() {
+    List<SimulatedProcess> side = drawSubset(cluster.getProcesses());
+    cutBetween(
+        side, cluster.getProcesses().stream().filter(process -> !side.contains(process)).toList());
+  }
+
+  private void cutBetween(List<SimulatedProcess> left, List<SimulatedProcess> right) {
+    long durationNanos = drawDurationNanos();
+    boolean lossy = scheduler.drawBoolean(0.5);
+    String direction = scheduler.drawElement(List.of("->", "<-", "<->", "<->"));
+    scheduler.traceEvent(
+        () ->
+            "FAULT cut %s %s %s for %d ms"
+                .formatted(left, direction, right, durationNanos / MILLISECOND));
+    if (direction.endsWith(">")) {
+      network.cutLinks(left::contains, right::contains, durationNanos, lossy);
+    }
+    if (direction.startsWith("<")) {
+      network.cutLinks(right::contains, left::contains, durationNanos, lossy);
+    }
+  }
+
+  private void resetConnections(SimulatedProcess process) {
+    scheduler.traceEvent(() -> "FAULT connections of " + process + " are reset");
+    drawSubset(network.listConnections(process)).forEach(SimulatedConnection::reset);
+  }
+
+  private void stallConnection(SimulatedProcess process) {
+    List<SimulatedConnection> connections = network.listConnections(process);
+    if (!connections.isEmpty()) {
+      scheduler.drawElement(connections).stallArrivals(drawDurationNanos());
+    }
+  }
+
+  private void startStoreOutage(SimulatedProcess process) {
+    long partitionMask = scheduler.drawBoolean(0.5) ? -1 : scheduler.getRandom().nextLong();
+    boolean everyCaller = scheduler.drawBoolean(0.3);
+    scheduler.traceEvent(() -> "FAULT store outage for " + (everyCaller ? "all" : process));
+    cluster
+        .getStore()
+        .startOutage(
+            partition -> (partitionMask >> partition & 1) != 0,
+            caller -> everyCaller || caller == process,
+            drawDurationNanos());
+  }
+
+  private void stepWallClock() {
+    long maxMicros = cluster.getOptions().maxSkewMicros();
+    scheduler
+        .drawElement(cluster.getProcesses())
+        .stepWallClock(scheduler.getRandom().nextLong(-maxMicros, maxMicros + 1));
+  }
+}

@@ -1,0 +1,143 @@
+package io.spatefs.simulation;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.simulation.check.StoredNamespace;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.store.InMemoryStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws requests that race on a few names. It looks at the store, so that many requests succeed,
+ * and returns to the paths of recent requests, so that they conflict and would expose a stale
+ * cache.
+ */
+final class RequestGenerator {
+  private static final int RECENT_PATH_COUNT = 6;
+  private static final int MAX_DEPTH = 4;
+  private static final long REFRESH_NANOS = 20 * Scheduler.MILLISECOND;
+  private static final List<Integer> MODES =
+      List.of(0777, 0777, 0777, 01777, 02777, 0775, 0755, 0733, 0700);
+
+  private final Scheduler scheduler;
+  private final InMemoryStore store;
+  private final int partitionCount;
+  private final List<String> names;
+  private final double recentProbability;
+  private final List<OperationType> types = new ArrayList<>();
+  private final List<SpatePath> recentPaths = new ArrayList<>(List.of(SpatePath.ROOT));
+  private final Map<ByteString, Long> observedIds = new HashMap<>();
+  private List<SpatePath> directories = List.of(SpatePath.ROOT);
+  private long refreshNanos;
+
+  RequestGenerator(SimulatedCluster cluster) {
+    scheduler = cluster.getScheduler();
+    store = cluster.getStore().getContents();
+    partitionCount = cluster.getPartitionCount();
+    names = List.of("a", "b", "c", "d").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
+    recentProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.85));
+    addType(OperationType.STAT, 2, 30);
+    addType(OperationType.LIST, 1, 20);
+    addType(OperationType.MKDIR, 3, 10);
+    addType(OperationType.RENAME, 0, 20);
+    addType(OperationType.DELETE, 1, 8);
+    addType(OperationType.CREATE, 0, 5);
+    addType(OperationType.SET_ATTRIBUTES, 0, 8);
+    addType(OperationType.CREATE_SYMLINK, 0, 1);
+    addType(OperationType.GET_CHILD_CHANGE_TIME, 0, 1);
+  }
+
+  ClientRequest.Builder drawRequest() {
+    RandomGenerator random = scheduler.getRandom();
+    OperationType type = scheduler.drawElement(types);
+    SpatePath path =
+        drawPath(type == OperationType.MKDIR || type == OperationType.CREATE ? 0 : 0.5);
+    long expectedId = scheduler.drawBoolean(0.1) ? observedIds.getOrDefault(path.encode(), 0L) : 0;
+    return switch (type) {
+      case LIST ->
+          Requests.list(
+                  scheduler.drawBoolean(0.5) ? path.getParent() : path,
+                  scheduler.drawElement(List.of(1, 2, 100, 100)))
+              .setStartAfter(
+                  ByteString.copyFromUtf8(
+                      scheduler.drawBoolean(0.2) ? scheduler.drawElement(names) : ""))
+              .setExpectedId(expectedId);
+      case MKDIR ->
+          Requests.mkdir(path, scheduler.drawBoolean(0.8) ? 0777 : scheduler.drawElement(MODES));
+      case CREATE ->
+          Requests.create(path, 0666, random.nextBoolean()).setSize(random.nextInt(1_000));
+      case CREATE_SYMLINK -> Requests.createSymlink(path, "target");
+      case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
+      case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
+      case SET_ATTRIBUTES -> drawChange(Requests.setAttributes(path).setExpectedId(expectedId));
+      case GET_CHILD_CHANGE_TIME -> Requests.getChildChangeTime(path);
+      default -> Requests.stat(path);
+    };
+  }
+
+  /** Remembers the id in {@code reply}, for conditional requests. */
+  void recordReply(ByteString path, ClientReply reply) {
+    if (!reply.getAttributes().isEmpty()) {
+      observedIds.put(path, Messages.parse(Attributes.parser(), reply.getAttributes()).getId());
+    }
+  }
+
+  private void addType(OperationType type, int minWeight, int maxWeight) {
+    types.addAll(
+        Collections.nCopies(scheduler.getRandom().nextInt(minWeight, maxWeight + 1), type));
+  }
+
+  private ClientRequest.Builder drawChange(ClientRequest.Builder request) {
+    RandomGenerator random = scheduler.getRandom();
+    return switch (random.nextInt(10)) {
+      case 0 -> request.setOwner(scheduler.drawElement(List.of("alice", "bob")));
+      case 1 -> request.setGroup(scheduler.drawElement(List.of("staff", "lab")));
+      case 2 -> request.setSize(random.nextInt(1_000));
+      case 3, 4 -> request.setMode(scheduler.drawElement(MODES));
+      default -> request.setMtimeMicros(random.nextInt(1_000_000));
+    };
+  }
+
+  private SpatePath drawPath(double directoryProbability) {
+    if (scheduler.drawBoolean(recentProbability)) {
+      SpatePath recent = scheduler.drawElement(recentPaths);
+      return switch (scheduler.getRandom().nextInt(8)) {
+        case 0 -> recent.getParent();
+        case 1 -> drawChild(recent.getParent());
+        case 2, 3 -> drawChild(recent);
+        default -> recent;
+      };
+    }
+    if (scheduler.getNanos() >= refreshNanos) {
+      refreshNanos = scheduler.getNanos() + REFRESH_NANOS;
+      directories =
+          List.copyOf(
+              new StoredNamespace(store, partitionCount).listReachableDirectories().keySet());
+    }
+    SpatePath directory = scheduler.drawElement(directories);
+    SpatePath path = scheduler.drawBoolean(directoryProbability) ? directory : drawChild(directory);
+    recentPaths.add(path);
+    if (recentPaths.size() > RECENT_PATH_COUNT) {
+      recentPaths.removeFirst();
+    }
+    return path;
+  }
+
+  private SpatePath drawChild(SpatePath directory) {
+    return directory
+        .getPrefix(Math.min(directory.getDepth(), MAX_DEPTH - 1))
+        .resolve(scheduler.drawElement(names));
+  }
+}

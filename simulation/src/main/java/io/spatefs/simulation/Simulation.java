@@ -1,0 +1,68 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.runtime.Scheduler.SECOND;
+
+import io.spatefs.chaos.history.Operation;
+import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.check.StoredNamespace;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.cluster.SimulatedClient;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a cluster, a workload and faults that all follow from a seed, and then the checks. */
+public final class Simulation {
+  private static final long FAULT_PHASE_NANOS = 6 * SECOND;
+  private static final long RECOVERY_TIMEOUT_NANOS = 30 * SECOND;
+
+  /** What one or more runs did. */
+  public record Totals(
+      long operationCount, long mutationCount, long eventCount, long simulatedNanos) {
+    Totals addTotals(Totals other) {
+      return new Totals(
+          operationCount + other.operationCount,
+          mutationCount + other.mutationCount,
+          eventCount + other.eventCount,
+          simulatedNanos + other.simulatedNanos);
+    }
+  }
+
+  private Simulation() {}
+
+  /** Throws an {@link AssertionError} if a check fails, and whatever production code throws. */
+  public static Totals runSeed(long seed, @Nullable Consumer<String> traceSink) {
+    Scheduler scheduler = new Scheduler(seed, traceSink);
+    ClusterOptions options = ClusterOptions.drawOptions(scheduler);
+    scheduler.traceEvent(() -> options.getNamenodeOptions().toString());
+    SimulatedCluster cluster = new SimulatedCluster(scheduler, options);
+    SimulatedClient auditor = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
+    if (scheduler.drawBoolean(0.9)) {
+      auditor.runOperation(Requests.stat(SpatePath.ROOT));
+    }
+    Workload workload = new Workload(cluster, scheduler.getRandom().nextInt(3, 11));
+    FaultInjector faults = new FaultInjector(cluster, workload);
+    faults.startFaults();
+    scheduler.runFor(FAULT_PHASE_NANOS);
+    faults.stopFaults();
+    workload.stopClients(RECOVERY_TIMEOUT_NANOS);
+    // Every directory must be readable and writable again, and the caches must agree with the
+    // store.
+    var stored = new StoredNamespace(cluster.getStore().getContents(), cluster.getPartitionCount());
+    for (SpatePath directory : stored.listReachableDirectories().keySet()) {
+      auditor.runOperation(Requests.create(directory.resolve("a"), 0644, false));
+      auditor.runOperation(Requests.list(directory, Requests.DEFAULT_PAGE_SIZE));
+    }
+    ClusterChecker.checkCluster(cluster);
+    return new Totals(
+        cluster.getHistory().size(),
+        cluster.getHistory().stream().filter(Operation::mayMutate).count(),
+        scheduler.getEventCount(),
+        scheduler.getNanos());
+  }
+}

@@ -1,0 +1,94 @@
+package io.spatefs.simulation;
+
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.cluster.SimulatedClient;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Clients that each run one random operation after another. */
+final class Workload {
+  private static final List<Principal> USERS =
+      List.of(
+          new Principal("admin", List.of("staff"), true, false),
+          new Principal("alice", List.of("staff", "lab"), false, false),
+          new Principal("bob", List.of("lab"), false, false));
+
+  /** Each crash can leave a mutation of unknown outcome, which doubles the checker's worst case. */
+  private static final int MAX_CRASH_COUNT = 3;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RequestGenerator generator;
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<Principal> users;
+  private final long roundNanos;
+  private int crashCount;
+  private boolean stopped;
+
+  Workload(SimulatedCluster cluster, int clientCount) {
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+    generator = new RequestGenerator(cluster);
+    users = USERS.subList(0, scheduler.getRandom().nextInt(1, USERS.size() + 1));
+    roundNanos = scheduler.drawNanos(8 * Scheduler.MILLISECOND, 60 * Scheduler.MILLISECOND);
+    for (int index = 0; index < clientCount; index++) {
+      startClient(users.get(index % users.size()));
+    }
+  }
+
+  /** Replaces a random client, whose operation may still take effect. */
+  void crashClient() {
+    if (!stopped && crashCount++ < MAX_CRASH_COUNT) {
+      SimulatedProcess crashed =
+          clients.remove(scheduler.getRandom().nextInt(clients.size())).getProcess();
+      crashed.crash();
+      startClient(crashed.getPrincipal());
+    }
+  }
+
+  /** Starts no further operation, and fails unless the running ones end in time. */
+  void stopClients(long timeoutNanos) {
+    stopped = true;
+    if (!scheduler.runUntil(clients::isEmpty, timeoutNanos)) {
+      ClusterChecker.checkHistory(cluster);
+      throw new AssertionError(
+          "no progress: these have no outcome, %d s after the last fault: %s"
+              .formatted(
+                  timeoutNanos / Scheduler.SECOND,
+                  cluster.getHistory().stream()
+                      .filter(operation -> operation.reply() == null)
+                      .toList()));
+    }
+  }
+
+  private void startClient(Principal user) {
+    SimulatedClient client =
+        cluster.addClient(user, scheduler.drawElement(List.of(ClientMode.values())));
+    clients.add(client);
+    startOperation(client);
+  }
+
+  private void startOperation(SimulatedClient client) {
+    if (stopped) {
+      clients.remove(client);
+      return;
+    }
+    ClientRequest.Builder request = generator.drawRequest();
+    client.startOperation(
+        request,
+        reply -> {
+          generator.recordReply(request.getPath(), reply);
+          // Clients mostly start together, so that they race even if operations are short.
+          long delayNanos =
+              scheduler.drawBoolean(0.4) ? 0 : roundNanos - scheduler.getNanos() % roundNanos;
+          long jitterNanos = scheduler.drawNanos(1_000, 8 * cluster.getOptions().latencyNanos());
+          scheduler.schedule(delayNanos + jitterNanos, () -> startOperation(client));
+        });
+  }
+}

@@ -1,0 +1,61 @@
+package io.spatefs.simulation.check;
+
+import io.spatefs.chaos.history.HistoryChecker;
+import io.spatefs.chaos.history.Operation;
+import io.spatefs.chaos.history.Verdict;
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The checks that end a simulation. Each throws an {@link AssertionError}. */
+public final class ClusterChecker {
+  private static final long CLEANUP_TIMEOUT_NANOS = 60 * Scheduler.SECOND;
+
+  private ClusterChecker() {}
+
+  /** Checks the clients' history alone. */
+  public static void checkHistory(SimulatedCluster cluster) {
+    requireValid(HistoryChecker.checkHistory(cluster.getHistory()));
+  }
+
+  /**
+   * Checks that background work ends and leaves no orphan, and that the history is linearizable and
+   * ends in what the store holds. Faults and operations must have ended.
+   */
+  public static void checkCluster(SimulatedCluster cluster) {
+    Scheduler scheduler = cluster.getScheduler();
+    long deadlineNanos = scheduler.getNanos() + CLEANUP_TIMEOUT_NANOS;
+    StoredNamespace stored;
+    do {
+      scheduler.runFor(100 * Scheduler.MILLISECOND);
+      stored = new StoredNamespace(cluster.getStore().getContents(), cluster.getPartitionCount());
+    } while (!stored.getPendingRecords().isEmpty() && scheduler.getNanos() < deadlineNanos);
+    if (!stored.getPendingRecords().isEmpty()) {
+      throw new AssertionError("leftover records: " + stored.getPendingRecords());
+    }
+    List<Operation> history = new ArrayList<>(cluster.getHistory());
+    long nowNanos = scheduler.getNanos();
+    for (var listing : stored.listReachableDirectories().entrySet()) {
+      ClientRequest request = Requests.list(listing.getKey(), Integer.MAX_VALUE).build();
+      ClientReply reply =
+          ClientReply.newBuilder().setPage(listing.getValue().toByteString()).build();
+      nowNanos++;
+      history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
+    }
+    requireValid(HistoryChecker.checkHistory(history));
+    if (!stored.findOrphans().isEmpty()) {
+      throw new AssertionError("orphans: " + stored.findOrphans());
+    }
+  }
+
+  private static void requireValid(Verdict verdict) {
+    if (!verdict.isValid()) {
+      throw new AssertionError(verdict.explanation());
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.spatefs.simulation.check;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.InMemoryStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The namespace as the store has it at one instant. */
+public final class StoredNamespace {
+  private record DirectoryKey(int partition, long id) {}
+
+  private final Map<DirectoryKey, ListingPage.Builder> directories = new LinkedHashMap<>();
+  private final List<String> pendingRecords = new ArrayList<>();
+
+  public StoredNamespace(InMemoryStore store, int partitionCount) {
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int recordCount = 0;
+      for (var row : store.copyRows(partition, Table.NAMESPACE).entrySet()) {
+        ByteString key = row.getKey();
+        switch (key.byteAt(0)) {
+          case RecordKeys.ENTRY_TAG ->
+              getPage(partition, RecordKeys.decodeDirectoryId(key))
+                  .addNames(ByteString.copyFrom(RecordKeys.decodeName(key)))
+                  .addAttributes(row.getValue());
+          case RecordKeys.CHILD_CHANGE_TAG -> getPage(partition, RecordKeys.decodeDirectoryId(key));
+          case RecordKeys.PENDING_TAG -> {
+            recordCount++;
+            pendingRecords.add(
+                Messages.parse(PendingRecord.parser(), row.getValue()).getRecordCase()
+                    + " in partition "
+                    + partition);
+          }
+          default -> {}
+        }
+      }
+      var header = Messages.parse(PartitionHeader.parser(), store.getState(partition).getHeader());
+      if (header.getPendingRecordCount() != recordCount) {
+        throw new AssertionError(
+            "wrong header: partition %d has %d pending records and %s"
+                .formatted(partition, recordCount, header));
+      }
+    }
+  }
+
+  /** Describes the stored intents, decisions and reclamations. */
+  public List<String> getPendingRecords() {
+    return pendingRecords;
+  }
+
+  /** Returns the whole listing of every directory that is reachable from the root. */
+  public Map<SpatePath, ListingPage> listReachableDirectories() {
+    Map<SpatePath, ListingPage> listings = new LinkedHashMap<>();
+    visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, listings, new HashSet<>());
+    return listings;
+  }
+
+  /** Describes the directories that have rows and are not reachable from the root. */
+  public List<String> findOrphans() {
+    Set<DirectoryKey> visited = new HashSet<>();
+    visited.add(new DirectoryKey(Partitioning.ROOT_PARTITION, RecordKeys.ROOT_PARENT_ID));
+    visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, new HashMap<>(), visited);
+    return directories.keySet().stream()
+        .filter(key -> !visited.contains(key))
+        .map(DirectoryKey::toString)
+        .toList();
+  }
+
+  private void visitDirectory(
+      SpatePath path,
+      Attributes directory,
+      Map<SpatePath, ListingPage> listings,
+      Set<DirectoryKey> visited) {
+    if (!visited.add(new DirectoryKey(directory.getChildPartition(), directory.getId()))) {
+      throw new AssertionError(
+          "two entries: directory " + directory.getId() + " is also at " + path);
+    }
+    ListingPage page = getPage(directory.getChildPartition(), directory.getId()).build();
+    listings.put(path, page);
+    for (int index = 0; index < page.getNamesCount(); index++) {
+      Attributes child = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      if (child.getType() == EntryType.DIRECTORY) {
+        visitDirectory(path.resolve(page.getNames(index).toStringUtf8()), child, listings, visited);
+      }
+    }
+  }
+
+  private ListingPage.Builder getPage(int partition, long directoryId) {
+    return directories.computeIfAbsent(
+        new DirectoryKey(partition, directoryId),
+        _ -> ListingPage.newBuilder().setDirectoryId(directoryId));
+  }
+}

@@ -1,0 +1,87 @@
+package io.spatefs.simulation.cluster;
+
+import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.List;
+
+/**
+ * The configuration and the environment of a simulated cluster.
+ *
+ * @param latencyNanos the mean one-way delay between processes
+ * @param storeLatencyNanos the mean one-way delay to the store
+ * @param iterationNanos how long an input waits for others to join its loop iteration
+ * @param maxSkewMicros the largest initial error of a wall clock
+ * @param maxDrift the largest relative error of a clock's rate
+ */
+public record ClusterOptions(
+    Settings settings,
+    long cacheBytes,
+    long latencyNanos,
+    long storeLatencyNanos,
+    long iterationNanos,
+    long maxSkewMicros,
+    double maxDrift) {
+
+  /** Returns production defaults with a fixed fleet, exact clocks and a 2 ms round trip. */
+  public static ClusterOptions createDefault(int instanceCount, int partitionCount) {
+    Settings settings =
+        Settings.DEFAULTS
+            .with(Setting.COORDINATOR_ADDRESSES, "coordinator0:1,coordinator1:1,coordinator2:1")
+            .with(Setting.PARTITION_COUNT, partitionCount)
+            .with(Setting.DEPLOYMENT_COUNT, 1)
+            .with(Setting.MIN_INSTANCES, instanceCount)
+            .with(Setting.MAX_INSTANCES, instanceCount);
+    return new ClusterOptions(settings, 1 << 28, 1_000_000, 1_500_000, 10_000, 0, 0);
+  }
+
+  /** Draws a small cluster. Each bound is sometimes tiny, so that the code behind it runs. */
+  public static ClusterOptions drawOptions(Scheduler scheduler) {
+    int instanceCount = scheduler.drawElement(List.of(1, 2, 2, 3, 3, 4, 6));
+    Settings settings =
+        createDefault(instanceCount, scheduler.drawElement(List.of(1, 2, 3, 4, 4, 8, 8, 16)))
+            .settings
+            .with(Setting.MAX_INSTANCES, instanceCount + scheduler.getRandom().nextInt(3))
+            .with(Setting.TARGET_RATE, scheduler.drawElement(List.of(10, 20_000)))
+            .with(Setting.SCALE_IN_DELAY, "1s")
+            .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
+            .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
+            .with(Setting.LEASE_STRICT, scheduler.drawBoolean(0.15))
+            .with(Setting.MAX_PENDING_OPERATIONS, scheduler.drawBoolean(0.1) ? 4 : 20_000)
+            .with(Setting.STORE_READ_BUDGET, scheduler.drawBoolean(0.1) ? 1_000 : 200_000)
+            .with(Setting.OUTCOME_RETENTION, scheduler.drawBoolean(0.15) ? "1s" : "10m")
+            .with(Setting.CLIENT_DEADLINE, scheduler.drawBoolean(0.2) ? "700ms" : "2m");
+    return new ClusterOptions(
+        settings,
+        scheduler.drawElement(List.of(0, 2_000, 8_000, 1 << 28, 1 << 28, 1 << 28)),
+        scheduler.drawNanos(50_000, 4_000_000),
+        scheduler.drawNanos(100_000, 8_000_000),
+        scheduler.drawNanos(5_000, 1_000_000),
+        scheduler.drawElement(List.of(0, 5_000, 5_000_000)),
+        scheduler.drawElement(List.of(0.0, 0.02)));
+  }
+
+  public ClusterOptions withSetting(Setting setting, Object value) {
+    return new ClusterOptions(
+        settings.with(setting, value),
+        cacheBytes,
+        latencyNanos,
+        storeLatencyNanos,
+        iterationNanos,
+        maxSkewMicros,
+        maxDrift);
+  }
+
+  public NamenodeOptions getNamenodeOptions() {
+    NamenodeOptions configured = NamenodeOptions.from(settings);
+    return new NamenodeOptions(
+        configured.partitionCount(),
+        cacheBytes,
+        configured.maxPendingOperations(),
+        configured.maxClientConnections(),
+        configured.storeReadsPerSecond(),
+        configured.outcomeRetention(),
+        configured.strictLease());
+  }
+}

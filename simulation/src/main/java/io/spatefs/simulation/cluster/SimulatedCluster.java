@@ -1,0 +1,120 @@
+package io.spatefs.simulation.cluster;
+
+import io.spatefs.chaos.history.Operation;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.coordinator.Coordinator;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.simulation.runtime.LinkFaults;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedNetwork;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** Production coordinators, namenodes and clients on a simulated network and store. */
+public final class SimulatedCluster {
+  private final Scheduler scheduler;
+  private final ClusterOptions options;
+  private final SimulatedNetwork network;
+  private final SimulatedStore store;
+  private final SimulatedPlatform platform;
+  private final Map<Integer, SimulatedProcess> coordinators = new TreeMap<>();
+  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<Operation> history = new ArrayList<>();
+  private int clientCount;
+
+  /** Starts the coordinators, which start the namenodes. */
+  public SimulatedCluster(Scheduler scheduler, ClusterOptions options) {
+    this.scheduler = scheduler;
+    this.options = options;
+    network = new SimulatedNetwork(scheduler, LinkFaults.createReliable(options.latencyNanos()));
+    store = new SimulatedStore(scheduler, LinkFaults.createReliable(options.storeLatencyNanos()));
+    platform = new SimulatedPlatform(this);
+    for (int index = 0; index < getCoordinatorAddresses().size(); index++) {
+      startCoordinator(index);
+    }
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public ClusterOptions getOptions() {
+    return options;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedStore getStore() {
+    return store;
+  }
+
+  public SimulatedPlatform getPlatform() {
+    return platform;
+  }
+
+  public int getPartitionCount() {
+    return options.getNamenodeOptions().partitionCount();
+  }
+
+  public List<String> getCoordinatorAddresses() {
+    return options.settings().getAddresses(Setting.COORDINATOR_ADDRESSES);
+  }
+
+  /** Returns the last process of each coordinator. One that has crashed restarts by itself. */
+  public List<SimulatedProcess> getCoordinators() {
+    return List.copyOf(coordinators.values());
+  }
+
+  public List<SimulatedProcess> getNamenodes() {
+    return platform.getInstances().stream().map(SimulatedPlatform.Instance::process).toList();
+  }
+
+  /** Returns every process that has not exited, clients included. */
+  public List<SimulatedProcess> getProcesses() {
+    return List.copyOf(processes);
+  }
+
+  /** Returns the operations of all clients. Those that have not ended have no reply. */
+  public List<Operation> getHistory() {
+    return history;
+  }
+
+  public SimulatedClient addClient(Principal principal, ClientMode mode) {
+    int index = clientCount++;
+    return new SimulatedClient(this, index, createProcess("client" + index, principal), mode);
+  }
+
+  /** Creates a process with clocks of a random skew and drift. */
+  public SimulatedProcess createProcess(String name, Principal principal) {
+    RandomGenerator random = scheduler.getRandom();
+    double clockRate = 1 + options.maxDrift() * random.nextInt(-1, 2);
+    var process =
+        new SimulatedProcess(scheduler, name, principal, options.iterationNanos(), clockRate);
+    process.stepWallClock(random.nextLong(-options.maxSkewMicros(), options.maxSkewMicros() + 1));
+    processes.add(process);
+    process.addCrashListener(() -> processes.remove(process));
+    return process;
+  }
+
+  private void startCoordinator(int index) {
+    SimulatedProcess process = createProcess("coordinator" + index, Principal.SERVER);
+    coordinators.put(index, process);
+    Network attached = network.attachProcess(process);
+    process.execute(
+        () -> new Coordinator(process, attached, options.settings(), index, platform).start());
+    process.addCrashListener(
+        () ->
+            scheduler.schedule(
+                scheduler.drawNanos(Scheduler.MILLISECOND, Scheduler.SECOND),
+                () -> startCoordinator(index)));
+  }
+}

@@ -1,0 +1,106 @@
+package io.spatefs.simulation.cluster;
+
+import io.spatefs.namenode.Namenode;
+import io.spatefs.namenode.lease.CoordinatorLease;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.store.MetadataStore;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs production namenodes as simulated processes. Like an invoker, it reuses addresses. */
+public final class SimulatedPlatform implements FunctionPlatform {
+  private static final int CAPACITY = 2_000;
+
+  private final SimulatedCluster cluster;
+  private final Map<Long, Instance> instances = new LinkedHashMap<>();
+  private final BitSet usedPorts = new BitSet();
+  private int startCount;
+
+  /** A namenode process that has not exited. */
+  public record Instance(long id, String address, SimulatedProcess process) {}
+
+  SimulatedPlatform(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public List<Instance> getInstances() {
+    return List.copyOf(instances.values());
+  }
+
+  public @Nullable Instance findInstance(long instanceId) {
+    return instances.get(instanceId);
+  }
+
+  @Override
+  public int getCapacity() {
+    return CAPACITY;
+  }
+
+  @Override
+  public boolean startInstance(long instanceId) {
+    int port = usedPorts.nextClearBit(1);
+    usedPorts.set(port);
+    String address = "namenode:" + port;
+    SimulatedProcess process =
+        cluster.createProcess(address + "#" + ++startCount, Principal.SERVER);
+    instances.put(instanceId, new Instance(instanceId, address, process));
+    process.addCrashListener(
+        () -> {
+          instances.remove(instanceId);
+          usedPorts.clear(port);
+        });
+    Network network = cluster.getNetwork().attachProcess(process);
+    ClusterOptions options = cluster.getOptions();
+    long startupNanos =
+        cluster.getScheduler().drawNanos(Scheduler.MILLISECOND, 200 * Scheduler.MILLISECOND);
+    process.schedule(
+        Duration.ofNanos(startupNanos),
+        () -> {
+          Lease lease =
+              new CoordinatorLease(process, network, options.settings(), instanceId, address);
+          MetadataStore store = cluster.getStore().attachProcess(process);
+          new Namenode(
+                  process, network, store, lease, options.getNamenodeOptions(), instanceId, address)
+              .start();
+        });
+    return true;
+  }
+
+  @Override
+  public void stopInstance(long instanceId) {
+    Instance instance = instances.get(instanceId);
+    if (instance != null) {
+      instance.process.crash();
+    }
+  }
+
+  /** Declines: the simulator injects faults into processes directly. */
+  @Override
+  public void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
+    callback.accept(false);
+  }
+
+  @Override
+  public List<InstanceProcess> listInstances() {
+    return instances.values().stream()
+        .map(
+            instance ->
+                InstanceProcess.newBuilder()
+                    .setInstanceId(instance.id)
+                    .setAddress(instance.address)
+                    .build())
+        .toList();
+  }
+}

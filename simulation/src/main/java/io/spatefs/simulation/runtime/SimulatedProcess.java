@@ -1,0 +1,231 @@
+package io.spatefs.simulation.runtime;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Principal;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+
+/**
+ * One process: an event loop with its own clocks, which can freeze and crash. An iteration takes
+ * the ready inputs in random order, then runs the tasks, then sends the output.
+ */
+public final class SimulatedProcess implements EventLoop {
+  /** 2027-01-01T00:00:00Z. */
+  private static final long START_MICROS = 1_798_761_600_000_000L;
+
+  private static final int MAX_TASKS_PER_ITERATION = 1_000_000;
+
+  private final Scheduler scheduler;
+  private final String name;
+  private final Principal principal;
+  private final long iterationNanos;
+  private final double clockRate;
+  private final long monotonicOriginNanos;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<ScheduledTask> dueTimers = new ArrayDeque<>();
+  private final Queue<Runnable> outputs = new ArrayDeque<>();
+  private final List<Runnable> crashListeners = new ArrayList<>();
+  private List<Runnable> inputs = new ArrayList<>();
+  private long wallOriginMicros = START_MICROS;
+  private long stoppedClockNanos;
+  private long wakeNanos;
+  private boolean iterationPending;
+  private boolean alive = true;
+  private int clockReadsUntilInterrupt;
+  private Runnable interrupt = () -> {};
+
+  private static final class ScheduledTask implements Timer {
+    private Runnable task;
+
+    ScheduledTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = () -> {};
+    }
+  }
+
+  /**
+   * Creates a running process.
+   *
+   * @param iterationNanos how long an input waits for others to join its iteration
+   * @param clockRate the speed of this process's clocks relative to virtual time
+   */
+  public SimulatedProcess(
+      Scheduler scheduler,
+      String name,
+      Principal principal,
+      long iterationNanos,
+      double clockRate) {
+    this.scheduler = scheduler;
+    this.name = name;
+    this.principal = principal;
+    this.iterationNanos = iterationNanos;
+    this.clockRate = clockRate;
+    monotonicOriginNanos = scheduler.getRandom().nextLong(-1L << 50, 1L << 50);
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return monotonicOriginNanos + readClock();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return readClock() / 1_000 + wallOriginMicros;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return scheduler.getRandom();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    scheduleIteration();
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    ScheduledTask timer = new ScheduledTask(task);
+    armTimer(timer, getLocalNanos() + delay.toNanos());
+    return timer;
+  }
+
+  /** Runs {@code input} in a later iteration, in no particular order with other inputs. */
+  public void addInput(Runnable input) {
+    if (alive) {
+      inputs.add(input);
+      scheduleIteration();
+    }
+  }
+
+  /** Runs {@code output} at the end of the iteration, unless the process crashes first. */
+  public void addOutput(Runnable output) {
+    outputs.add(output);
+    scheduleIteration();
+  }
+
+  /** Stops the loop. With {@code stopClocks}, its clocks do not advance meanwhile. */
+  public void freeze(long durationNanos, boolean stopClocks) {
+    scheduler.traceEvent(() -> "FAULT " + name + " freezes for " + durationNanos / 1e6 + " ms");
+    long addedNanos = durationNanos - Math.max(0, wakeNanos - scheduler.getNanos());
+    if (addedNanos > 0) {
+      wakeNanos = scheduler.getNanos() + durationNanos;
+      stoppedClockNanos += stopClocks ? addedNanos : 0;
+    }
+  }
+
+  /**
+   * Freezes in the middle of a step, at the {@code clockReadCount}th next read of a clock. The rest
+   * of the simulation runs meanwhile, nested in that read.
+   */
+  public void freezeAtClockRead(int clockReadCount, long durationNanos, boolean stopClocks) {
+    clockReadsUntilInterrupt = clockReadCount;
+    interrupt =
+        () -> {
+          freeze(durationNanos, stopClocks);
+          while (scheduler.getNanos() < wakeNanos) {
+            scheduler.runFor(wakeNanos - scheduler.getNanos());
+          }
+        };
+  }
+
+  public void stepWallClock(long deltaMicros) {
+    wallOriginMicros += deltaMicros;
+  }
+
+  public void addCrashListener(Runnable listener) {
+    crashListeners.add(listener);
+  }
+
+  public void crash() {
+    if (alive) {
+      scheduler.traceEvent(() -> "FAULT " + name + " exits");
+      alive = false;
+      crashListeners.forEach(Runnable::run);
+    }
+  }
+
+  private long getLocalNanos() {
+    long runningNanos = Math.max(0, scheduler.getNanos() - stoppedClockNanos);
+    return (long) (runningNanos * clockRate);
+  }
+
+  private long readClock() {
+    long beforeNanos = getLocalNanos();
+    if (clockReadsUntilInterrupt > 0 && --clockReadsUntilInterrupt == 0) {
+      interrupt.run();
+      return scheduler.drawBoolean(0.5) ? beforeNanos : getLocalNanos();
+    }
+    return beforeNanos;
+  }
+
+  private void armTimer(ScheduledTask timer, long deadlineNanos) {
+    scheduler.schedule(
+        1 + (long) ((deadlineNanos - getLocalNanos()) / clockRate),
+        () -> {
+          if (getLocalNanos() < deadlineNanos) {
+            armTimer(timer, deadlineNanos);
+          } else {
+            // Inputs are shuffled, but timers must fire in the order of their deadlines.
+            dueTimers.add(timer);
+            addInput(() -> dueTimers.remove().task.run());
+          }
+        });
+  }
+
+  private void scheduleIteration() {
+    if (!iterationPending) {
+      iterationPending = true;
+      scheduler.schedule(iterationNanos, this::runIteration);
+    }
+  }
+
+  private void runIteration() {
+    if (wakeNanos > scheduler.getNanos()) {
+      scheduler.schedule(wakeNanos - scheduler.getNanos(), this::runIteration);
+      return;
+    }
+    List<Runnable> ready = inputs;
+    inputs = new ArrayList<>();
+    Collections.shuffle(ready, scheduler.getRandom());
+    for (int index = 0; alive && index < ready.size(); index++) {
+      ready.get(index).run();
+    }
+    for (int taskCount = 0; alive && !tasks.isEmpty(); taskCount++) {
+      if (taskCount == MAX_TASKS_PER_ITERATION) {
+        throw new AssertionError(name + " ran " + taskCount + " tasks without reading its sockets");
+      }
+      tasks.remove().run();
+    }
+    while (alive && !outputs.isEmpty()) {
+      outputs.remove().run();
+    }
+    iterationPending = false;
+    if (alive && !(inputs.isEmpty() && tasks.isEmpty())) {
+      scheduleIteration();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

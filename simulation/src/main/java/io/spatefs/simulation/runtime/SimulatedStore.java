@@ -1,0 +1,172 @@
+package io.spatefs.simulation.runtime;
+
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.store.InMemoryStore;
+import io.spatefs.store.MetadataStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The weakest store that {@link MetadataStore} allows. Calls are delayed, reordered and repeated,
+ * and land after their caller has crashed. Reads may come from a replica that lags.
+ */
+public final class SimulatedStore {
+  private final Scheduler scheduler;
+  private final InMemoryStore leader = new InMemoryStore();
+  private final InMemoryStore follower = new InMemoryStore();
+  private final Queue<Function<InMemoryStore, ?>> unreplicatedWrites = new ArrayDeque<>();
+  private final List<Outage> outages = new ArrayList<>();
+  private long writeCount;
+  private LinkFaults faults;
+  private Consumer<SimulatedProcess> writeListener = _ -> {};
+
+  private record Outage(
+      IntPredicate partitions, Predicate<SimulatedProcess> callers, long endNanos) {}
+
+  public SimulatedStore(Scheduler scheduler, LinkFaults faults) {
+    this.scheduler = scheduler;
+    this.faults = faults;
+  }
+
+  /** Returns the committed state. */
+  public InMemoryStore getContents() {
+    return leader;
+  }
+
+  public void setFaults(LinkFaults faults) {
+    this.faults = faults;
+  }
+
+  /** {@code listener} receives the caller of each claim or commit, as that leaves the process. */
+  public void setWriteListener(Consumer<SimulatedProcess> listener) {
+    writeListener = listener;
+  }
+
+  /** Holds the requests and replies between {@code callers} and {@code partitions}. */
+  public void startOutage(
+      IntPredicate partitions, Predicate<SimulatedProcess> callers, long durationNanos) {
+    Outage outage = new Outage(partitions, callers, scheduler.getNanos() + durationNanos);
+    outages.add(outage);
+    scheduler.schedule(durationNanos, () -> outages.remove(outage));
+  }
+
+  /** Returns the store client of {@code process}. */
+  public MetadataStore attachProcess(SimulatedProcess process) {
+    return new View(process);
+  }
+
+  private <T> T applyWrite(Function<InMemoryStore, T> write) {
+    unreplicatedWrites.add(write);
+    long writeIndex = ++writeCount;
+    scheduler.schedule(
+        faults.stallProbability() > 0 ? Scheduler.SECOND : faults.latencyNanos(),
+        () -> replicateUntil(() -> writeCount - unreplicatedWrites.size() >= writeIndex));
+    return write.apply(leader);
+  }
+
+  private void replicateUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      var _ = unreplicatedWrites.remove().apply(follower);
+    }
+  }
+
+  private InMemoryStore drawReplica() {
+    return scheduler.drawBoolean(0.5) ? leader : follower;
+  }
+
+  private ReadResult readRows(Read read) {
+    InMemoryStore replica = drawReplica();
+    replicateUntil(
+        () -> {
+          PartitionState state = replica.getState(read.getPartition());
+          return state.getEpoch() > read.getEpoch()
+              || (state.getEpoch() == read.getEpoch()
+                  && state.getSequence() >= read.getMinSequence());
+        });
+    return replica.readRows(read);
+  }
+
+  private final class View implements MetadataStore {
+    private final SimulatedProcess process;
+
+    View(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void readState(int partition, Consumer<PartitionState> callback) {
+      sendCall(partition, "readState", () -> drawReplica().getState(partition), callback);
+    }
+
+    @Override
+    public void claim(
+        int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+      sendWrite(
+          partition,
+          "claim",
+          store -> store.applyClaim(partition, expectedEpoch, claimant),
+          callback);
+    }
+
+    @Override
+    public void read(Read read, Consumer<ReadResult> callback) {
+      sendCall(read.getPartition(), read, () -> readRows(read), callback);
+    }
+
+    @Override
+    public void commit(Commit commit, Consumer<CommitResult> callback) {
+      sendWrite(commit.getPartition(), commit, store -> store.applyCommit(commit), callback);
+    }
+
+    private <T> void sendWrite(
+        int partition, Object request, Function<InMemoryStore, T> write, Consumer<T> callback) {
+      sendCall(partition, request, () -> applyWrite(write), callback);
+      process.addOutput(() -> writeListener.accept(process));
+    }
+
+    private <T> void sendCall(
+        int partition, Object request, Supplier<T> call, Consumer<T> callback) {
+      Runnable arrival =
+          () -> {
+            T result = call.get();
+            scheduler.traceEvent(
+                () ->
+                    "%s -> partition %d: %s = %s"
+                        .formatted(
+                            process,
+                            partition,
+                            TraceFormat.formatMessage(request),
+                            TraceFormat.formatMessage(result)));
+            // The store client resends a call whose reply is lost.
+            Runnable continuation =
+                scheduler.drawBoolean(faults.lossProbability())
+                    ? () -> sendCall(partition, request, call, callback)
+                    : () -> callback.accept(result);
+            scheduler.schedule(drawDelayNanos(partition), () -> process.addInput(continuation));
+          };
+      process.addOutput(() -> scheduler.schedule(drawDelayNanos(partition), arrival));
+    }
+
+    private long drawDelayNanos(int partition) {
+      long outageNanos = 0;
+      for (Outage outage : outages) {
+        if (outage.partitions.test(partition) && outage.callers.test(process)) {
+          outageNanos = Math.max(outageNanos, outage.endNanos - scheduler.getNanos());
+        }
+      }
+      return outageNanos + faults.drawDelayNanos(scheduler);
+    }
+  }
+}
