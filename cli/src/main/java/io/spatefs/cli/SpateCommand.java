@@ -1,5 +1,9 @@
 package io.spatefs.cli;
 
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.fsck.FsckCommand;
+import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.bench.command.BenchCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
 import io.spatefs.cli.fs.FsCommand;
@@ -47,6 +51,10 @@ public final class SpateCommand {
     subcommands.put("collector", CollectorCommand.class);
 
     // Administration.
+    subcommands.put("fsck", FsckCommand.class);
+    subcommands.put("import", ImportCommand.class);
+    subcommands.put("backup", BackupCommand.class);
+    subcommands.put("restore", RestoreCommand.class);
 
     // Security.
     subcommands.put("token", TokenCommand.class);

@@ -1,5 +1,7 @@
 package io.spatefs.protocol;
 
+import java.util.zip.CRC32C;
+
 /** Maps directories to partitions, and partitions to shards and deployments. */
 public final class Partitioning {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
@@ -14,8 +16,19 @@ public final class Partitioning {
     if (directory.isRoot()) {
       return ROOT_PARTITION;
     }
+    return hashChecksum(directory.computeChecksum(), partitionCount);
+  }
+
+  /** Like {@link #hashDirectory}, for the canonical form of a valid path other than the root. */
+  public static int hashEncodedDirectory(byte[] directory, int partitionCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(directory);
+    return hashChecksum((int) checksum.getValue(), partitionCount);
+  }
+
+  private static int hashChecksum(int checksum, int partitionCount) {
     // A CRC is linear, so multiply to spread similar paths.
-    long hash = (directory.computeChecksum() * 0x9E3779B97F4A7C15L) >>> 32;
+    long hash = (checksum * 0x9E3779B97F4A7C15L) >>> 32;
     return (int) ((hash * partitionCount) >>> 32);
   }
 

@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
  * NAMESPACE  'c' directory id             last child change: 8 bytes, microseconds
  *            'e' directory id, name       Attributes
  *            'g' index                    Garbage
+ *            'i' top directory id         ImportPlan
+ *            'j' top directory id         the import has loaded this partition: 8 bytes, its row count
  *            'p' 'd' rename id            PendingRecord.decision
  *            'p' 'i' rename id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation
@@ -40,6 +42,8 @@ public final class RecordKeys {
   public static final byte CHILD_CHANGE_TAG = 'c';
   public static final byte ENTRY_TAG = 'e';
   public static final byte GARBAGE_TAG = 'g';
+  public static final byte IMPORT_PLAN_TAG = 'i';
+  public static final byte IMPORT_MARKER_TAG = 'j';
   public static final byte PENDING_TAG = 'p';
   public static final ByteString PENDING_START = ByteString.copyFrom(new byte[] {PENDING_TAG});
   public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
@@ -76,6 +80,11 @@ public final class RecordKeys {
 
   public static ByteString encodeGarbageKey(long index) {
     return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
+  }
+
+  /** Returns the key of an import's plan or marker, as {@code tag} selects. */
+  public static ByteString encodeImportKey(byte tag, long topDirectoryId) {
+    return wrap(ByteBuffer.allocate(NAME_OFFSET).put(tag).putLong(topDirectoryId));
   }
 
   public static ByteString encodePendingKey(PendingRecord record) {

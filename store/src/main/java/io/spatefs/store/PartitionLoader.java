@@ -32,7 +32,7 @@ public final class PartitionLoader implements AutoCloseable {
   private final StoreAdmin admin;
   private final int partition;
   private final List<Mutation> bufferedRows = new ArrayList<>();
-  private PartitionState previousState;
+
   private final PartitionState claimedState;
   private ByteString header;
   private long sequence;
@@ -43,7 +43,7 @@ public final class PartitionLoader implements AutoCloseable {
   private boolean sorted = true;
   private int unsentBytes;
 
-  PartitionLoader(StoreAdmin admin, int partition) {
+  PartitionLoader(StoreAdmin admin, int partition, long expectedEpoch) {
     this.admin = admin;
     this.partition = partition;
     Holder claimant =
@@ -51,26 +51,13 @@ public final class PartitionLoader implements AutoCloseable {
             .setInstanceId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
             .setGeneration(1)
             .build();
-    PartitionState state = admin.executeOperation(createOperation().setReadState(true)).getState();
-    do {
-      previousState = state;
-      state =
-          admin
-              .executeOperation(
-                  createOperation()
-                      .setClaim(
-                          StoreOperation.Claim.newBuilder()
-                              .setExpectedEpoch(state.getEpoch())
-                              .setClaimant(claimant)))
-              .getState();
-    } while (!state.getOwner().equals(claimant));
-    claimedState = state;
-    header = state.getHeader();
-  }
-
-  /** Returns the owner that the claim fenced. A live namenode may still serve cached rows. */
-  public Holder getPreviousOwner() {
-    return previousState.getOwner();
+    var claim =
+        StoreOperation.Claim.newBuilder().setExpectedEpoch(expectedEpoch).setClaimant(claimant);
+    claimedState = admin.executeOperation(createOperation().setClaim(claim)).getState();
+    if (!claimedState.getOwner().equals(claimant)) {
+      throw createFencedException();
+    }
+    header = claimedState.getHeader();
   }
 
   /** Returns the header at the time of the claim, or of the last {@link #commitHeader}. */
@@ -135,9 +122,13 @@ public final class PartitionLoader implements AutoCloseable {
 
   private void awaitCommit() {
     if (inflightCommit != null && !admin.awaitSuccess(inflightCommit).getDurable()) {
-      throw new StoreException(
-          "another process claimed partition " + partition + " during the load");
+      throw createFencedException();
     }
+  }
+
+  private StoreException createFencedException() {
+    return new StoreException(
+        "another process claimed partition " + partition + " during the load");
   }
 
   private StoreOperation.Builder createOperation() {

@@ -5,6 +5,7 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.protocol.wire.StoreOperation;
@@ -90,7 +91,18 @@ public final class StoreAdmin implements AutoCloseable {
 
   /** Claims {@code partition}, which fences its current owner, and returns a loader for it. */
   public PartitionLoader openLoader(int partition) {
-    return new PartitionLoader(this, partition);
+    return openLoader(partition, readState(partition).getEpoch());
+  }
+
+  /** Like {@link #openLoader(int)}, but fails unless the partition has {@code expectedEpoch}. */
+  public PartitionLoader openLoader(int partition, long expectedEpoch) {
+    return new PartitionLoader(this, partition, expectedEpoch);
+  }
+
+  /** Returns a committed state, which may be stale. */
+  public PartitionState readState(int partition) {
+    return executeOperation(StoreOperation.newBuilder().setPartition(partition).setReadState(true))
+        .getState();
   }
 
   public int getPartitionCount() {

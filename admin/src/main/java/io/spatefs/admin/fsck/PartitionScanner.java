@@ -1,0 +1,170 @@
+package io.spatefs.admin.fsck;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.ImportPlan;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.ProblemKind;
+import io.spatefs.protocol.wire.ScanSummary;
+import io.spatefs.protocol.wire.ScanSummary.PendingName;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Checks each row of one partition by itself, and summarizes the rows for {@link SummaryMerger}.
+ */
+final class PartitionScanner {
+  private static final ByteString ROOT_KEY =
+      RecordKeys.encodeEntryKey(RecordKeys.ROOT_PARENT_ID, new byte[0]);
+
+  private final NamespaceRows rows;
+  private final int partition;
+  private final SummaryWriter writer;
+  private final Problems problems = new Problems();
+  private final Map<ByteString, PendingName.Builder> pendingNames = new LinkedHashMap<>();
+  private PartitionHeader header = PartitionHeader.getDefaultInstance();
+  private long pendingRecordCount;
+
+  private boolean rootStored;
+
+  PartitionScanner(NamespaceRows rows, int partition, Consumer<ScanSummary> output) {
+    this.rows = rows;
+    this.partition = partition;
+    writer = new SummaryWriter(partition, output);
+  }
+
+  void scanPartition() {
+    try {
+      header = PartitionHeader.parseFrom(rows.readHeader(partition));
+    } catch (InvalidProtocolBufferException e) {
+      problems.addProblem(
+          ProblemKind.HEADER_MISMATCH,
+          () -> "partition " + partition + " has a malformed header: " + e.getMessage());
+    }
+    // Intents sort after the entries that they may replace, but must be known first.
+    rows.scanRows(
+        partition, new KeyRange(RecordKeys.PENDING_START, KeyRange.ALL.end()), this::visitRow);
+    rows.scanRows(
+        partition, new KeyRange(KeyRange.ALL.start(), RecordKeys.PENDING_START), this::visitRow);
+    if (partition == Partitioning.ROOT_PARTITION && !rootStored) {
+      writer.addEntry(RecordKeys.ROOT_PARENT_ID, RecordKeys.DEFAULT_ROOT);
+    }
+    if (pendingRecordCount != header.getPendingRecordCount()) {
+      problems.addProblem(
+          ProblemKind.HEADER_MISMATCH,
+          () ->
+              "partition %d has %d pending records, but pending_record_count is %d"
+                  .formatted(partition, pendingRecordCount, header.getPendingRecordCount()));
+    }
+    pendingNames.values().forEach(writer.getSummary()::addPendingNames);
+    writer.getSummary().setHeader(header).addAllProblems(problems.listGroups());
+    writer.flush();
+  }
+
+  private void visitRow(ByteString key, ByteString value) {
+
+    try {
+      checkArgument(key.size() >= ROOT_KEY.size(), "the key is too short");
+      switch (key.byteAt(0)) {
+        case RecordKeys.ENTRY_TAG -> visitEntry(key, Attributes.parseFrom(value));
+        case RecordKeys.PENDING_TAG -> visitPendingRecord(key, PendingRecord.parseFrom(value));
+        case RecordKeys.CHILD_CHANGE_TAG, RecordKeys.IMPORT_MARKER_TAG ->
+            checkArgument(
+                value.size() == Long.BYTES, "the value has %s bytes; expected 8", value.size());
+        case RecordKeys.GARBAGE_TAG -> {
+          var _ = Garbage.parseFrom(value);
+        }
+        case RecordKeys.IMPORT_PLAN_TAG -> visitImportPlan(ImportPlan.parseFrom(value));
+
+        default -> throw new IllegalArgumentException("the tag is unknown");
+      }
+    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+      problems.addProblem(
+          ProblemKind.MALFORMED_ROW,
+          () ->
+              "partition %d, key \"%s\": %s"
+                  .formatted(partition, TextFormat.escapeBytes(key), e.getMessage()));
+    }
+  }
+
+  private void visitEntry(ByteString key, Attributes attributes) {
+    if (partition == Partitioning.ROOT_PARTITION && key.equals(ROOT_KEY)) {
+      checkArgument(
+          attributes.getId() == RecordKeys.ROOT_ID
+              && attributes.getType() == EntryType.DIRECTORY
+              && attributes.getChildPartition() == Partitioning.ROOT_PARTITION,
+          "the root has the wrong id, type or child partition");
+      rootStored = true;
+    } else {
+      validateEntry(key, attributes);
+    }
+    PendingName.Builder pendingName = pendingNames.isEmpty() ? null : pendingNames.get(key);
+    if (pendingName == null) {
+      writer.addEntry(RecordKeys.decodeDirectoryId(key), attributes);
+    } else {
+      pendingName.setStored(attributes);
+    }
+  }
+
+  private void visitPendingRecord(ByteString key, PendingRecord record) {
+    pendingRecordCount++;
+    checkArgument(key.equals(RecordKeys.encodePendingKey(record)), "the key is not the record's");
+    if (record.hasDecision()) {
+      writer.getSummary().addDecisions(record.getDecision());
+    } else if (record.hasIntent()) {
+      Intent intent = record.getIntent();
+      ByteString entryKey =
+          RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray());
+      validateEntry(entryKey, intent.getAttributes());
+      pendingNames.computeIfAbsent(entryKey, _ -> PendingName.newBuilder()).addIntents(intent);
+    } else {
+      writer.addEntry(
+          Anchor.GARBAGE.getParentId(),
+          Attributes.newBuilder()
+              .setType(EntryType.DIRECTORY)
+              .setId(record.getReclamation().getDirectoryId())
+              .setChildPartition(record.getReclamation().getChildPartition())
+              .build());
+    }
+  }
+
+  private void visitImportPlan(ImportPlan plan) {
+    if (!plan.getPublished()) {
+      writer.addEntry(Anchor.IMPORT.getParentId(), plan.getTop());
+      writer.getSummary().addUnpublishedImports(plan);
+    }
+  }
+
+  private void validateEntry(ByteString key, Attributes attributes) {
+    checkArgument(
+        Anchor.fromParentId(RecordKeys.decodeDirectoryId(key)) == null,
+        "the directory id is reserved");
+    byte[] path = key.substring(ROOT_KEY.size() - 1).toByteArray();
+    path[0] = '/';
+    checkArgument(
+        SpatePath.decode(UnsafeByteOperations.unsafeWrap(path)).getDepth() == 1,
+        "the name is empty or contains '/'");
+    checkArgument(
+        attributes.getId() >= RecordKeys.composeId(0, 1), "id %s is reserved", attributes.getId());
+    checkArgument(attributes.getType() != EntryType.UNRECOGNIZED, "the type is unknown");
+    checkArgument(
+        Integer.compareUnsigned(attributes.getChildPartition(), rows.getPartitionCount()) < 0,
+        "child partition %s does not exist",
+        attributes.getChildPartition());
+  }
+}

@@ -1,0 +1,159 @@
+package io.spatefs.admin.fsck;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Decision;
+import io.spatefs.protocol.wire.DirectoryGraph;
+import io.spatefs.protocol.wire.ImportPlan;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.ProblemKind;
+import io.spatefs.protocol.wire.ScanSummary;
+import io.spatefs.protocol.wire.ScanSummary.PendingName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Collects the summaries of all partitions, and runs the checks that span them. Thread-safe. */
+final class SummaryMerger {
+  private final int partitionCount;
+  private final int[] summaryCounts;
+  private final Problems problems = new Problems();
+  private final IdSet entryIds = new IdSet();
+  private final IdSet directoryIds = new IdSet();
+  private final Map<Integer, PartitionHeader> headers = new HashMap<>();
+
+  /** By the partition that allocated the id. */
+  private final Map<Integer, Long> largestIds = new HashMap<>();
+
+  /** Kept encoded, which takes a quarter of the memory. */
+  private final List<ByteString> graphs = new ArrayList<>();
+
+  private final Map<Integer, List<PendingName>> pendingNames = new TreeMap<>();
+  private final Set<Decision> decisions = new HashSet<>();
+  private final List<ImportPlan> unpublishedImports = new ArrayList<>();
+
+  SummaryMerger(int partitionCount) {
+    this.partitionCount = partitionCount;
+    summaryCounts = new int[partitionCount];
+  }
+
+  synchronized void addSummary(ScanSummary summary) {
+    int partition = summary.getPartition();
+    if (summary.getSequence() != summaryCounts[partition]) {
+      throw new IllegalArgumentException("partition " + partition + " was scanned twice");
+    }
+    summaryCounts[partition]++;
+    addEntries(summary);
+    decisions.addAll(summary.getDecisionsList());
+    unpublishedImports.addAll(summary.getUnpublishedImportsList());
+    summary.getProblemsList().forEach(problems::addGroup);
+    if (summary.hasHeader()) {
+      headers.put(partition, summary.getHeader());
+      pendingNames.put(partition, summary.getPendingNamesList());
+    }
+  }
+
+  synchronized List<Integer> listMissingPartitions() {
+    return IntStream.range(0, partitionCount)
+        .filter(partition -> !headers.containsKey(partition))
+        .boxed()
+        .toList();
+  }
+
+  /** Must be called once, after the last summary. */
+  synchronized FsckReport createReport(int threadCount) {
+    List<FsckReport.OpenIntent> openIntents = resolvePendingNames();
+    checkIdCounters();
+    var tree = new DirectoryTree(directoryIds, this::getHeader, unpublishedImports, problems);
+    tree.checkGraphs(graphs, threadCount);
+    return new FsckReport(
+        tree.getReachableDirectoryCount(),
+        tree.getEntryCount(Anchor.ROOT) - tree.getReachableDirectoryCount(),
+        tree.getEntryCount(Anchor.GARBAGE),
+        tree.getEntryCount(Anchor.IMPORT),
+        tree.getEntryCount(Anchor.LOST),
+        openIntents,
+        problems.listGroups());
+  }
+
+  private void addEntries(ScanSummary summary) {
+    long start = 0;
+    for (int index = 0; index < summary.getRunLengthsCount(); index++) {
+      start += summary.getRunStartDeltas(index);
+      entryIds.addRun(start, summary.getRunLengths(index), this::reportDuplicate);
+      long lastId = IdSet.toId(start + summary.getRunLengths(index) - 1);
+      largestIds.merge(Math.floorMod(lastId, Partitioning.MAX_PARTITION_COUNT), lastId, Math::max);
+    }
+    DirectoryGraph graph = summary.getGraph();
+    long directory = 0;
+    for (int index = 0; index < graph.getDirectoryDeltasCount(); index++) {
+      directory += graph.getDirectoryDeltas(index);
+      directoryIds.addRun(directory, 1, _ -> {});
+    }
+    graphs.add(graph.toByteString());
+  }
+
+  private void reportDuplicate(long position) {
+    problems.addProblem(
+        ProblemKind.DUPLICATE_ID,
+        () ->
+            "id " + IdSet.toId(position) + " belongs to more than one entry or reclamation record");
+  }
+
+  private List<FsckReport.OpenIntent> resolvePendingNames() {
+    List<FsckReport.OpenIntent> openIntents = new ArrayList<>();
+    pendingNames.forEach(
+        (partition, names) -> {
+          SummaryWriter writer = new SummaryWriter(partition, this::addEntries);
+          for (PendingName name : names) {
+            Attributes entry = name.hasStored() ? name.getStored() : null;
+            for (Intent intent : name.getIntentsList()) {
+              openIntents.add(new FsckReport.OpenIntent(partition, intent));
+              if (isDecided(partition, intent)) {
+                entry = intent.getAttributes();
+              }
+            }
+            if (entry != null) {
+              writer.addEntry(name.getIntents(0).getDirectoryId(), entry);
+            }
+          }
+          writer.flush();
+        });
+    return openIntents;
+  }
+
+  private boolean isDecided(int partition, Intent intent) {
+    return decisions.contains(
+        Decision.newBuilder()
+            .setRenameId(intent.getRenameId())
+            .setDestinationPartition(partition)
+            .setIntentId(intent.getIntentId())
+            .build());
+  }
+
+  private void checkIdCounters() {
+    largestIds.forEach(
+        (partition, id) -> {
+          long idCount = getHeader(partition).getIdCount();
+          if (id > RecordKeys.composeId(partition, idCount)) {
+            problems.addProblem(
+                ProblemKind.UNALLOCATED_ID,
+                () ->
+                    "id %d is above the counter of partition %d, whose id_count is %d"
+                        .formatted(id, partition, idCount));
+          }
+        });
+  }
+
+  private PartitionHeader getHeader(int partition) {
+    return headers.getOrDefault(partition, PartitionHeader.getDefaultInstance());
+  }
+}

@@ -1,0 +1,86 @@
+package io.spatefs.admin.fsck;
+
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.DirectoryGraph;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ScanSummary;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** Reduces the entries of one partition to {@link ScanSummary} messages of bounded size. */
+final class SummaryWriter {
+  private static final int MAX_ENTRIES_PER_SUMMARY = 1 << 16;
+
+  private final Consumer<ScanSummary> output;
+  private final LongArrayList positions = new LongArrayList();
+  private ScanSummary.Builder summary;
+  private long previousDirectory;
+  private long previousParent;
+  private long previousBirthMicros;
+  private long previousPopulated;
+
+  SummaryWriter(int partition, Consumer<ScanSummary> output) {
+    this.output = output;
+    summary = ScanSummary.newBuilder().setPartition(partition);
+  }
+
+  /** Returns the summary that the next {@link #flush} sends. */
+  ScanSummary.Builder getSummary() {
+    return summary;
+  }
+
+  void addEntry(long parentId, Attributes attributes) {
+    long position = IdSet.toPosition(attributes.getId());
+    long parent = IdSet.toPosition(parentId);
+    positions.add(position);
+    DirectoryGraph.Builder graph = summary.getGraphBuilder();
+    int lastIndex = graph.getChildCountsCount() - 1;
+    if (lastIndex >= 0 && parent == previousPopulated) {
+      graph.setChildCounts(lastIndex, graph.getChildCounts(lastIndex) + 1);
+    } else {
+      graph.addPopulatedDeltas(parent - previousPopulated).addChildCounts(1);
+      previousPopulated = parent;
+    }
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      graph
+          .addDirectoryDeltas(position - previousDirectory)
+          .addParentDeltas(parent - previousParent)
+          .addChildPartitions(attributes.getChildPartition())
+          .addBirthDeltas(attributes.getBirthMicros() - previousBirthMicros);
+      previousDirectory = position;
+      previousParent = parent;
+      previousBirthMicros = attributes.getBirthMicros();
+    }
+    if (positions.size() == MAX_ENTRIES_PER_SUMMARY) {
+      flush();
+    }
+  }
+
+  void flush() {
+    long[] sorted = positions.toLongArray();
+    Arrays.sort(sorted);
+    long previousStart = 0;
+    int startIndex = 0;
+    for (int index = 1; index <= sorted.length; index++) {
+      if (index == sorted.length || sorted[index] != sorted[index - 1] + 1) {
+        summary
+            .addRunStartDeltas(sorted[startIndex] - previousStart)
+            .addRunLengths(index - startIndex);
+        previousStart = sorted[startIndex];
+        startIndex = index;
+      }
+    }
+    summary.getGraphBuilder().setPartition(summary.getPartition());
+    output.accept(summary.setEntryCount(sorted.length).build());
+    summary =
+        ScanSummary.newBuilder()
+            .setPartition(summary.getPartition())
+            .setSequence(summary.getSequence() + 1);
+    positions.clear();
+    previousDirectory = 0;
+    previousParent = 0;
+    previousBirthMicros = 0;
+    previousPopulated = 0;
+  }
+}

@@ -1,0 +1,82 @@
+package io.spatefs.admin.importer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ImportPlan;
+import io.spatefs.protocol.wire.PendingRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored state of the name under which a bulk import publishes its top directory. */
+record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) {
+  /** Throws {@link IllegalArgumentException} unless the parent of {@code path} is a directory. */
+  static ImportDestination resolve(NamespaceRows rows, SpatePath path) {
+    if (path.getDepth() == 1) {
+      return new ImportDestination(rows, path, RecordKeys.DEFAULT_ROOT);
+    }
+    Attributes parent = resolve(rows, path.getParent()).findEntry();
+    if (parent == null || parent.getType() != EntryType.DIRECTORY) {
+      throw new IllegalArgumentException(path.getParent() + " is not an existing directory");
+    }
+    return new ImportDestination(rows, path, parent);
+  }
+
+  int getPartition() {
+    return parent.getChildPartition();
+  }
+
+  ByteString getEntryKey() {
+    return RecordKeys.encodeEntryKey(parent.getId(), path.getNameBytes(path.getDepth() - 1));
+  }
+
+  /**
+   * Returns the plan of {@code source} that is unfinished or whose top directory has this path, or
+   * null.
+   *
+   * @throws IllegalArgumentException if anything else has the name
+   */
+  @Nullable ImportPlan findPlan(String source) {
+    Attributes entry = findEntry();
+    for (ImportPlan plan : readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser())) {
+      if (plan.getSource().equals(source)
+          && plan.getParentId() == parent.getId()
+          && plan.getDestination().equals(path.toString())
+          && (entry == null ? !plan.getPublished() : entry.getId() == plan.getTop().getId())) {
+        return plan;
+      }
+    }
+    if (entry != null) {
+      throw new IllegalArgumentException(path + " already exists");
+    }
+    return null;
+  }
+
+  private @Nullable Attributes findEntry() {
+    for (PendingRecord record : readMessages(RecordKeys.PENDING_TAG, PendingRecord.parser())) {
+      if (record.getIntent().getDirectoryId() == parent.getId()
+          && record.getIntent().getName().toStringUtf8().equals(path.getName())) {
+        throw new IllegalStateException(
+            "a rename to " + path + " is unresolved; run the cluster until fsck is clean");
+      }
+    }
+    ByteString value = rows.readRow(getPartition(), getEntryKey());
+    return value == null ? null : Messages.parse(Attributes.parser(), value);
+  }
+
+  private <T> List<T> readMessages(byte tag, Parser<T> parser) {
+    List<T> messages = new ArrayList<>();
+    rows.scanRows(
+        getPartition(),
+        KeyRange.ofTag(tag),
+        (_, value) -> messages.add(Messages.parse(parser, value)));
+    return messages;
+  }
+}

@@ -1,0 +1,21 @@
+package io.spatefs.admin.source;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import java.io.IOException;
+
+/** Produces the entries of a source in any order, possibly on several threads. */
+public interface EntryReader {
+  /** Receives entries. Thread-safe. */
+  interface EntrySink {
+    /**
+     * Adds an entry.
+     *
+     * @param path the path in the source, whose top directory is the root
+     * @param origin locates the entry in the input, for error messages
+     */
+    void addEntry(SpatePath path, Attributes attributes, String origin);
+  }
+
+  void readEntries(EntrySink sink) throws IOException;
+}

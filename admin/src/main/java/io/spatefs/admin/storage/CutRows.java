@@ -1,0 +1,24 @@
+package io.spatefs.admin.storage;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.StoreCut;
+import java.util.function.BiConsumer;
+
+/** The rows of a consistent cut. */
+public record CutRows(StoreCut cut) implements NamespaceRows {
+  @Override
+  public int getPartitionCount() {
+    return cut.getLayout().partitionCount();
+  }
+
+  @Override
+  public ByteString readHeader(int partition) {
+    return cut.readState(partition).getHeader();
+  }
+
+  @Override
+  public void scanRows(int partition, KeyRange range, BiConsumer<ByteString, ByteString> visitor) {
+    cut.scanRange(partition, Table.NAMESPACE, range.start(), range.end(), visitor);
+  }
+}

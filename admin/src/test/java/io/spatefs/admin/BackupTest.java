@@ -1,0 +1,87 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.importer.ImportCommand;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  private static TestStore source;
+
+  @BeforeAll
+  static void startStore(@TempDir Path directory) throws Exception {
+    source = new TestStore(directory);
+    source.runCommand(new ImportCommand(), "--bulk", "--synthetic", "files=50000", "/data");
+  }
+
+  @AfterAll
+  static void stopStore() {
+    source.close();
+  }
+
+  @Test
+  void restoresOnlyAnIntactBackupIntoAStoreWithoutOtherData(
+      @TempDir Path backup, @TempDir Path directory) throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), backup))
+        .hasMessageContaining("is not empty");
+    try (TestStore target = new TestStore(directory)) {
+      Path segment = backup.resolve("segment-001.gz");
+      byte[] content = Files.readAllBytes(segment);
+      Files.write(segment, Arrays.copyOf(content, content.length - 1));
+      assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+          .hasMessageContaining("segment-001.gz is truncated or corrupt");
+      assertThat(target.assertClean().fileCount()).isZero();
+
+      Files.write(segment, content);
+      target.runCommand(new RestoreCommand(), backup);
+      target.runCommand(new RestoreCommand(), backup);
+      assertThat(target.readNamespace()).isEqualTo(source.readNamespace());
+
+      target.runCommand(new ImportCommand(), "--bulk", "--synthetic", "files=7", "/later");
+      assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+          .hasMessageContaining("the store is not empty");
+      assertThat(target.assertClean().fileCount()).isEqualTo(50_007);
+    }
+  }
+
+  @Test
+  void verificationNamesTheDamage(@TempDir Path backup) throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    assertThat(source.runCommand(new RestoreCommand(), "--verify-only", backup))
+        .contains("is intact");
+    Path manifest = backup.resolve("manifest.json");
+    String json = Files.readString(manifest);
+    Files.writeString(manifest, json.replace(": 1,", ": 2,"));
+    assertRefused(backup, "has format_version '2'; expected 1");
+    Files.writeString(manifest, json.replace(": 40,", ": 39,"));
+    assertRefused(backup, "has more partitions");
+    Files.writeString(manifest, json.substring(0, json.length() / 2));
+    assertRefused(backup, "manifest.json is corrupt");
+    Files.delete(manifest);
+    assertRefused(backup, "is not a complete backup");
+
+    Files.writeString(manifest, json);
+    Path segment = backup.resolve("segment-000.gz");
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length / 2] ^= 1;
+    Files.write(segment, content);
+    assertRefused(backup, "is truncated or corrupt");
+    Files.delete(segment);
+    assertRefused(backup, "segment-000.gz is missing");
+  }
+
+  private static void assertRefused(Path backup, String expectedMessage) {
+    assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), "--verify-only", backup))
+        .hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,191 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import io.spatefs.admin.fsck.FsckCommand;
+import io.spatefs.admin.importer.BulkImport;
+import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.source.SyntheticTree;
+import io.spatefs.admin.storage.OfflineStore;
+import io.spatefs.admin.task.ProgressMeter;
+import io.spatefs.admin.task.WorkShare;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.SyntheticNamespace;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.store.StoreAdmin;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkImportTest {
+  private static TestStore store;
+
+  @BeforeAll
+  static void startStore(@TempDir Path directory) throws IOException {
+    store = new TestStore(directory);
+  }
+
+  @AfterAll
+  static void stopStore() {
+    store.close();
+  }
+
+  private static String runImport(Object... arguments) throws Exception {
+    return store.runCommand(
+        new ImportCommand(), Stream.concat(Stream.of("--bulk"), Stream.of(arguments)).toArray());
+  }
+
+  private static List<String> runShares(IntFunction<Callable<String>> share) throws Exception {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<String> outputs = new ArrayList<>();
+      for (Future<String> output :
+          executor.invokeAll(IntStream.range(0, 3).mapToObj(share).toList())) {
+        outputs.add(output.get());
+      }
+      return outputs;
+    }
+  }
+
+  private static void assertImported(String specification, String top) {
+    var namespace = SyntheticNamespace.parse(specification);
+    Map<String, Attributes> entries = store.readNamespace();
+    assertThat(entries.keySet())
+        .filteredOn(path -> path.startsWith(top))
+        .hasSize((int) namespace.getEntryCount());
+    for (long index = 0; index < namespace.getEntryCount(); index++) {
+      String path = top + namespace.getPath(index);
+      Attributes actual = Objects.requireNonNull(entries.get(path), path);
+      Attributes.Builder expected =
+          namespace.getAttributes(index).toBuilder().setId(actual.getId());
+      if (index < namespace.getDirectoryCount()) {
+        expected.setChildPartition(
+            Partitioning.hashDirectory(SpatePath.parse(path), TestStore.PARTITION_COUNT));
+      }
+      assertThat(actual).as(path).isEqualTo(expected.build());
+    }
+    assertThat(store.assertClean().unpublishedCount()).isZero();
+  }
+
+  @Test
+  void sharesImportAndCheckOneNamespace() throws Exception {
+    String specification = "files=30000,directories=40000";
+    runShares(
+        index -> () -> runImport("--synthetic", specification, "--shard", index + "/3", "/shares"));
+    assertImported(specification, "/shares");
+
+    String address = TestStore.findFreeAddresses(1).getFirst();
+    List<String> outputs =
+        runShares(
+            index ->
+                () ->
+                    store.runCommand(
+                        new FsckCommand(), "--shard", index + "/3", "--merge", address));
+    assertThat(outputs.getFirst()).contains(store.assertClean().toString());
+    assertThatThrownBy(
+            () ->
+                store.runCommand(
+                    new FsckCommand(),
+                    "--shard",
+                    "0/3",
+                    "--merge",
+                    address,
+                    "--merge-timeout",
+                    "PT0.2S"))
+        .hasMessageContaining("no verdict: shares [1, 2]");
+  }
+
+  @Test
+  void interruptedImportIsInvisibleAndResumes() throws Exception {
+    Settings settings = store.loadSettings();
+    try (StoreAdmin admin = new StoreAdmin(settings);
+        var progress = new ProgressMeter("entries", new PrintWriter(new StringWriter()))) {
+      var offlineStore = new OfflineStore(admin, settings, WorkShare.WHOLE, 1);
+      // The claim of a namenode that started after the import.
+      admin.openLoader(TestStore.PARTITION_COUNT / 2).close();
+      var bulkImport =
+          new BulkImport(
+              offlineStore,
+              new SyntheticTree(SyntheticNamespace.parse("files=5000")),
+              SpatePath.parse("/resumed"),
+              progress);
+      assertThatThrownBy(() -> bulkImport.importShare(1))
+          .hasMessageContaining("another process claimed partition 20");
+    }
+    assertThat(store.readNamespace()).doesNotContainKey("/resumed");
+    long loadedCount = store.assertClean().unpublishedCount();
+    assertThat(loadedCount).isBetween(1000L, 5000L);
+
+    assertThat(runImport("--synthetic", "files=5000", "/resumed"))
+        .contains(String.format(Locale.ROOT, "\n%,d entries imported", 5750 - loadedCount));
+    assertImported("files=5000", "/resumed");
+    assertThat(runImport("--synthetic", "files=5000", "/resumed")).contains("\n0 entries imported");
+    assertThatThrownBy(() -> runImport("--synthetic", "files=5001", "/resumed"))
+        .hasMessage("/resumed already exists");
+  }
+
+  @Test
+  void importsDirectoryTreeBelowEarlierImport(@TempDir Path tree) throws Exception {
+    Path file =
+        Files.writeString(Files.createDirectory(tree.resolve("a b")).resolve("x\ty"), "12345");
+    Files.setAttribute(file, "unix:mode", 02640);
+    Files.setLastModifiedTime(file, FileTime.from(1_234_567, TimeUnit.MICROSECONDS));
+    Files.createSymbolicLink(tree.resolve("link"), Path.of("a b"));
+    assertThatThrownBy(() -> runImport("--tree", tree, "/parent/tree"))
+        .hasMessage("/parent is not an existing directory");
+    runImport("--synthetic", "files=0", "/parent");
+    runImport("--tree", tree, "/parent/tree");
+
+    Map<String, Attributes> entries = store.readNamespace();
+    assertThat(entries.keySet()).filteredOn(path -> path.startsWith("/parent/")).hasSize(4);
+    assertThat(entries.get("/parent/tree/a b/x\ty"))
+        .extracting(
+            Attributes::getSize,
+            Attributes::getMode,
+            Attributes::getMtimeMicros,
+            Attributes::getOwner)
+        .containsExactly(5L, 02640, 1_234_567L, Files.getOwner(file).getName());
+    assertThat(entries.get("/parent/tree/link"))
+        .extracting(Attributes::getSymlinkTarget)
+        .isEqualTo("a b");
+    store.assertClean();
+  }
+
+  @Test
+  void refusesWhileCoordinatorListens() throws Exception {
+    int port =
+        HostAndPort.fromString(store.loadSettings().getString(Setting.COORDINATOR_ADDRESSES))
+            .getPort();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> runImport("--synthetic", "files=1", "/refused"))
+          .hasMessageContaining("is running");
+    }
+    assertThat(store.readNamespace()).doesNotContainKey("/refused");
+  }
+}

@@ -1,0 +1,126 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.admin.fsck.FsckReport;
+import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreCut;
+import io.spatefs.store.StoreNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+
+/** Three store nodes in this process, and no other role. */
+final class TestStore implements AutoCloseable {
+  static final int PARTITION_COUNT = 40;
+
+  private final Path configFile;
+  private final List<StoreNode> nodes = new ArrayList<>();
+
+  TestStore(Path directory) throws IOException {
+    List<String> addresses = findFreeAddresses(4);
+    ClusterSecret.generate().write(Files.createDirectories(directory).resolve("secret"));
+    configFile =
+        Files.write(
+            directory.resolve("cluster.properties"),
+            List.of(
+                "secret.file=secret",
+                "lease.duration=1ms",
+                "store.shard.count=2",
+                "partition.count=" + PARTITION_COUNT,
+                "coordinator.addresses=" + addresses.removeLast(),
+                "store.addresses=" + String.join(",", addresses)));
+    for (String address : addresses) {
+      nodes.add(
+          StoreNode.start(loadSettings(), address, directory.resolve("store-" + nodes.size())));
+    }
+  }
+
+  static List<String> findFreeAddresses(int count) throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      List<String> addresses = count == 1 ? new ArrayList<>() : findFreeAddresses(count - 1);
+      addresses.add("127.0.0.1:" + socket.getLocalPort());
+      return addresses;
+    }
+  }
+
+  Settings loadSettings() {
+    return Settings.load(configFile);
+  }
+
+  /** Runs a command on this store, expects exit status 0, and returns its standard output. */
+  String runCommand(Callable<Integer> command, Object... arguments) throws Exception {
+    StringWriter output = new StringWriter();
+    new CommandLine(command)
+        .setOut(new PrintWriter(output))
+        .parseArgs(
+            Stream.concat(Stream.of("--config", configFile), Stream.of(arguments))
+                .map(String::valueOf)
+                .toArray(String[]::new));
+    assertThat(command.call()).as("%s", output).isZero();
+    return output.toString();
+  }
+
+  FsckReport assertClean() {
+    FsckReport report = Fsck.checkCluster(loadSettings());
+    assertThat(report.problems()).isEmpty();
+    return report;
+  }
+
+  /** Returns every entry that is reachable from the root, by path. */
+  Map<String, Attributes> readNamespace() {
+    InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
+    try (StoreAdmin admin = new StoreAdmin(loadSettings());
+        StoreCut cut = admin.openCut()) {
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        cut.scanTable(partition, Table.NAMESPACE, rows.getRows(partition)::put);
+      }
+    }
+    Map<String, Attributes> entries = new TreeMap<>();
+    collectEntries(rows, "", RecordKeys.DEFAULT_ROOT, entries);
+    return entries;
+  }
+
+  private static void collectEntries(
+      NamespaceRows rows, String path, Attributes directory, Map<String, Attributes> entries) {
+    rows.scanRows(
+        directory.getChildPartition(),
+        new KeyRange(
+            RecordKeys.encodeEntryKey(directory.getId(), new byte[0]),
+            RecordKeys.encodeEntryKey(directory.getId() + 1, new byte[0])),
+        (key, value) -> {
+          String childPath =
+              path + "/" + new String(RecordKeys.decodeName(key), StandardCharsets.UTF_8);
+          Attributes child = Messages.parse(Attributes.parser(), value);
+          entries.put(childPath, child);
+          collectEntries(rows, childPath, child, entries);
+        });
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(StoreNode::close);
+  }
+}

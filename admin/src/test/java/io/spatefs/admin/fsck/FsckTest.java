@@ -1,0 +1,237 @@
+package io.spatefs.admin.fsck;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Decision;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.ProblemGroup;
+import io.spatefs.protocol.wire.ProblemKind;
+import io.spatefs.protocol.wire.Reclamation;
+import io.spatefs.protocol.wire.RenameId;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FsckTest {
+  private static final int PARTITION_COUNT = 4;
+  private static final long ID_COUNT = 300_000;
+  private static final RenameId RENAME_ID =
+      RenameId.newBuilder().setSourcePartition(1).setSequence(7).build();
+  private static final Attributes ROOT = RecordKeys.DEFAULT_ROOT;
+
+  private final InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
+  private final Attributes outer = createDirectory(1, 1);
+  private final Attributes inner = createDirectory(2, 2);
+  private final Attributes file = createFile(3);
+
+  @BeforeEach
+  void createNamespace() {
+    putEntry(ROOT, "outer", outer);
+    putEntry(outer, "inner", inner);
+    putEntry(inner, "file", file);
+    IntStream.range(0, PARTITION_COUNT).forEach(this::updateHeader);
+  }
+
+  @Test
+  void acceptsEmptyStore() {
+    assertCleanCounts(Fsck.checkRows(new InMemoryRows(1), 1), 1, 0);
+  }
+
+  @Test
+  void countsEntriesAcrossSummaries() {
+    for (int index = 10; index < 200_010; index++) {
+      putEntry(inner, "f" + index, index % 10 == 0 ? createDirectory(index, 3) : createFile(index));
+    }
+    rows.getRows(0).put(RecordKeys.encodeEntryKey(0, new byte[0]), ROOT.toByteString());
+    assertCleanCounts(runFsck(), 20_003, 180_001);
+  }
+
+  @Test
+  void detectsOrphanedSubtree() {
+    removeEntry(ROOT, "outer");
+    assertThat(assertProblems(ProblemKind.ORPHAN).unreachableCount()).isEqualTo(2);
+  }
+
+  @Test
+  void detectsChildOfFile() {
+    putEntry(file, "child", createFile(4));
+    assertProblems(ProblemKind.ORPHAN);
+  }
+
+  @Test
+  void detectsCycle() {
+    removeEntry(ROOT, "outer");
+    putEntry(inner, "outer", outer);
+    FsckReport report = assertProblems(ProblemKind.CYCLE);
+    assertThat(report.unreachableCount()).isEqualTo(3);
+    assertThat(report.toString()).contains("directory " + outer.getId() + " is its own ancestor");
+  }
+
+  @Test
+  void detectsDuplicateIdsWithinAndAcrossPartitions() {
+    putEntry(inner, "copy", file);
+    putEntry(ROOT, "copy", file);
+    assertThat(assertProblems(ProblemKind.DUPLICATE_ID).getProblemCount()).isEqualTo(2);
+  }
+
+  @Test
+  void detectsEntryInWrongPartition() {
+    putEntry(inner.toBuilder().setChildPartition(3).build(), "misplaced", createFile(4));
+    assertProblems(ProblemKind.WRONG_PARTITION);
+  }
+
+  @Test
+  void detectsIdAboveCounter() {
+    putEntry(inner, "last", createFile(ID_COUNT));
+    assertProblems();
+    putEntry(inner, "next", createFile(ID_COUNT + 1));
+    putEntry(inner, "foreign", file.toBuilder().setId(RecordKeys.composeId(40_000, 1)).build());
+    assertThat(assertProblems(ProblemKind.UNALLOCATED_ID).getProblemCount()).isEqualTo(2);
+  }
+
+  @Test
+  void detectsMalformedRows() {
+    putEntry(inner, "a/b", createFile(4));
+    putEntry(inner, "no id", Attributes.newBuilder().setMode(1).build());
+    putEntry(inner, "no partition", createDirectory(5, PARTITION_COUNT));
+    rows.getRows(2).put(encodeKey(inner, "value"), ByteString.copyFromUtf8("\u007f"));
+    rows.getRows(2).put(ByteString.copyFromUtf8("e"), file.toByteString());
+    rows.getRows(2).put(ByteString.copyFromUtf8("unknown tag"), file.toByteString());
+    assertThat(assertProblems(ProblemKind.MALFORMED_ROW).getProblemCount()).isEqualTo(6);
+  }
+
+  @Test
+  void detectsChildrenHiddenByBirthWatermark() {
+    putEntry(outer, "inner", inner.toBuilder().setBirthMicros(5).build());
+    assertProblems(ProblemKind.HEADER_MISMATCH);
+  }
+
+  @Test
+  void detectsUncountedPendingRecord() {
+    putDecision(1);
+    rows.setHeader(1, ByteString.EMPTY);
+    assertProblems(ProblemKind.HEADER_MISMATCH);
+  }
+
+  @Test
+  void acceptsReclamationOfUnlinkedDirectoryOnly() {
+    putRecord(
+        0,
+        PendingRecord.newBuilder()
+            .setReclamation(
+                Reclamation.newBuilder().setDirectoryId(outer.getId()).setChildPartition(1)));
+    assertProblems(ProblemKind.DUPLICATE_ID);
+    removeEntry(ROOT, "outer");
+    assertCleanCounts(runFsck(), 1, 0);
+    assertThat(runFsck().garbageCount()).isEqualTo(3);
+  }
+
+  @Test
+  void countsIntentOnlyWithItsDecision() {
+    putEntry(ROOT, "moved", createDirectory(4, 3));
+    putIntent();
+    assertCleanCounts(runFsck(), 4, 1);
+    putDecision(1);
+    assertProblems(ProblemKind.DUPLICATE_ID);
+    removeEntry(outer, "inner");
+    assertCleanCounts(runFsck(), 3, 1);
+    putDecision(2);
+    assertProblems(ProblemKind.ORPHAN);
+  }
+
+  @Test
+  void reportsIntentOnlyIfItPersists() {
+    putIntent();
+    FsckReport report = runFsck();
+    assertThat(LeftoverIntents.checkIntents(report, new InMemoryRows(1), Duration.ZERO).isClean())
+        .isTrue();
+    assertThat(LeftoverIntents.checkIntents(report, rows, Duration.ZERO).problems())
+        .extracting(ProblemGroup::getKind)
+        .containsExactly(ProblemKind.LEFTOVER_INTENT);
+  }
+
+  private FsckReport runFsck() {
+    return Fsck.checkRows(rows, 2);
+  }
+
+  private FsckReport assertProblems(ProblemKind... expected) {
+    FsckReport report = runFsck();
+    assertThat(report.problems()).extracting(ProblemGroup::getKind).containsExactly(expected);
+    return report;
+  }
+
+  private static void assertCleanCounts(FsckReport report, long directoryCount, long fileCount) {
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.directoryCount()).isEqualTo(directoryCount);
+    assertThat(report.fileCount()).isEqualTo(fileCount);
+  }
+
+  private void putIntent() {
+    putRecord(
+        0,
+        PendingRecord.newBuilder()
+            .setIntent(
+                Intent.newBuilder()
+                    .setRenameId(RENAME_ID)
+                    .setIntentId(1)
+                    .setDirectoryId(ROOT.getId())
+                    .setName(ByteString.copyFromUtf8("moved"))
+                    .setAttributes(inner)));
+  }
+
+  private void putDecision(long intentId) {
+    putRecord(
+        1,
+        PendingRecord.newBuilder()
+            .setDecision(Decision.newBuilder().setRenameId(RENAME_ID).setIntentId(intentId)));
+  }
+
+  private void putRecord(int partition, PendingRecord.Builder record) {
+    rows.getRows(partition)
+        .put(RecordKeys.encodePendingKey(record.build()), record.build().toByteString());
+    updateHeader(partition);
+  }
+
+  private void updateHeader(int partition) {
+    int recordCount = rows.getRows(partition).tailMap(RecordKeys.PENDING_START).size();
+    rows.setHeader(
+        partition,
+        PartitionHeader.newBuilder()
+            .setIdCount(ID_COUNT)
+            .setPendingRecordCount(recordCount)
+            .build()
+            .toByteString());
+  }
+
+  private void putEntry(Attributes parent, String name, Attributes entry) {
+    rows.getRows(parent.getChildPartition()).put(encodeKey(parent, name), entry.toByteString());
+  }
+
+  private void removeEntry(Attributes parent, String name) {
+    rows.getRows(parent.getChildPartition()).remove(encodeKey(parent, name));
+  }
+
+  private static ByteString encodeKey(Attributes parent, String name) {
+    return RecordKeys.encodeEntryKey(parent.getId(), name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Attributes createFile(long idCount) {
+    return Attributes.newBuilder().setId(RecordKeys.composeId(3, idCount)).build();
+  }
+
+  private static Attributes createDirectory(long idCount, int childPartition) {
+    return createFile(idCount).toBuilder()
+        .setType(EntryType.DIRECTORY)
+        .setChildPartition(childPartition)
+        .build();
+  }
+}
