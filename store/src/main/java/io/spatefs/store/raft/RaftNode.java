@@ -95,9 +95,7 @@ public final class RaftNode implements AutoCloseable {
             RaftNode.this.sendRequest(endpoint.toString(), request, callback, timeout);
           }
 
-          /**
-           * No read relies on the lease, so a leader need not resign over briefly slow followers.
-           */
+          // No read relies on the lease, so a leader need not resign over slow followers.
           @Override
           public int getLeaderLeaseTimeoutMs() {
             return 4 * getElectionTimeoutMs();
