@@ -13,6 +13,7 @@
     <module>platform</module>
     <module>coordinator</module>
     <module>namenode</module>
+    <module>observability</module>
     <module>admin</module>
     <module>bench</module>
     <module>chaos</module>
@@ -119,6 +120,11 @@
       <dependency>
         <groupId>io.spatefs</groupId>
         <artifactId>spate-namenode</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-observability</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -62,6 +62,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-observability</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -6,9 +6,12 @@ import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.bench.command.BenchCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
+import io.spatefs.cli.demo.DemoCommand;
 import io.spatefs.cli.fs.FsCommand;
 import io.spatefs.cli.security.SecretCommand;
 import io.spatefs.cli.security.TokenCommand;
+import io.spatefs.cli.status.StatusCommand;
+import io.spatefs.cli.status.TopCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
 import io.spatefs.fuse.MountCommand;
 import io.spatefs.gateway.GatewayCommand;
@@ -42,7 +45,10 @@ public final class SpateCommand {
   private static Map<String, Class<?>> listSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // Clusters and the namespace.
+    subcommands.put("demo", DemoCommand.class);
     subcommands.put("cluster", ClusterCommand.class);
+    subcommands.put("status", StatusCommand.class);
+    subcommands.put("top", TopCommand.class);
     subcommands.put("fs", FsCommand.class);
 
     // Adapters.
@@ -72,6 +78,7 @@ public final class SpateCommand {
     // Control roles.
     subcommands.put("coordinator", CoordinatorCommand.class);
     subcommands.put("invoker", InvokerCommand.class);
+    subcommands.put("namenode", NamenodeCommand.class);
 
     return subcommands;
   }
@@ -93,6 +100,9 @@ public final class SpateCommand {
             parsed.asCommandLineList().getLast(),
             "argument '" + argument + "' is not valid UTF-8, or contains U+FFFD");
       }
+    }
+    if (parsed.asCommandLineList().stream().noneMatch(CommandLine::isUsageHelpRequested)) {
+      RoleEndpoints.startEndpoint(parsed.asCommandLineList().getLast());
     }
     return new CommandLine.RunLast().execute(parsed);
   }

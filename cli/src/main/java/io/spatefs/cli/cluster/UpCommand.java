@@ -1,6 +1,7 @@
 package io.spatefs.cli.cluster;
 
 import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.observability.CoordinatorEndpoint;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.ConfigOptions;
@@ -66,6 +67,8 @@ final class UpCommand implements Callable<Integer> {
     LocalCluster cluster = LocalCluster.start(directory, options);
     PrintWriter output = spec.commandLine().getOut();
     output.println("# The cluster is ready.");
+    CoordinatorEndpoint.findPageUrl(cluster.loadSettings())
+        .ifPresent(url -> output.println("# Status page: " + url));
     output.println(
         "export SPATE_CONFIG='" + cluster.getClientConfig().toString().replace("'", "'\\''") + "'");
     return ExitCode.OK;

@@ -6,16 +6,13 @@ import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-@Command(
-    name = "chmod",
-    description = "Changes the mode of entries.",
-    modelTransformer = ChmodCommand.LeadingMinusSupport.class)
+@Command(name = "chmod", description = "Changes the mode of entries.")
 final class ChmodCommand extends OperandCommand {
   @Option(
       names = {"-R", "--recursive"},
@@ -29,12 +26,9 @@ final class ChmodCommand extends OperandCommand {
   List<String> paths = new ArrayList<>();
 
   /** Makes a mode such as {@code -x} a parameter, not an unknown option. */
-  static final class LeadingMinusSupport implements CommandLine.IModelTransformer {
-    @Override
-    public CommandSpec transform(CommandSpec command) {
-      command.parser().unmatchedOptionsArePositionalParams(true);
-      return command;
-    }
+  @Spec
+  void configureParser(CommandSpec command) {
+    command.parser().unmatchedOptionsArePositionalParams(true);
   }
 
   @Override

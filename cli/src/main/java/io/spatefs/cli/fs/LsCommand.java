@@ -1,13 +1,12 @@
 package io.spatefs.cli.fs;
 
-import io.spatefs.cli.TextTable;
+import io.spatefs.cli.Terminal;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,8 +39,7 @@ final class LsCommand extends OperandCommand {
   @Parameters(paramLabel = "PATH", defaultValue = "/")
   List<String> paths = new ArrayList<>();
 
-  private final boolean terminal =
-      Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent();
+  private final boolean terminal = Terminal.isAttached();
   private boolean firstSection = true;
 
   @Override
@@ -90,6 +88,6 @@ final class LsCommand extends OperandCommand {
   }
 
   private String hideControlCharacters(String text) {
-    return terminal ? TextTable.replaceControlCharacters(text) : text;
+    return terminal ? Terminal.replaceControlCharacters(text) : text;
   }
 }

@@ -1,0 +1,125 @@
+package io.spatefs.cli.status;
+
+import io.spatefs.observability.ClusterStatus;
+import io.spatefs.observability.ClusterStatus.Deployment;
+import io.spatefs.observability.ClusterStatus.Directory;
+import io.spatefs.observability.ClusterStatus.Instance;
+import io.spatefs.observability.ClusterStatus.Load;
+import io.spatefs.observability.ClusterStatus.Shard;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Formats a {@link ClusterStatus} for a terminal. */
+final class StatusText {
+  private static final TextTable<Deployment> DEPLOYMENTS =
+      addLoadColumns(
+          new TextTable<Deployment>()
+              .addColumn("DEPLOYMENT", Deployment::index)
+              .addColumn("INSTANCES", Deployment::instanceCount),
+          Deployment::load);
+  private static final TextTable<Instance> INSTANCES =
+      addLoadColumns(
+          new TextTable<Instance>()
+              .addColumn("INSTANCE", Instance::address)
+              .addColumn("PID", Instance::pid)
+              .addColumn("STATE", Instance::state)
+              .addColumn("PARTITIONS", Instance::partitionCount)
+              .addColumn("CLIENTS", Instance::connectionCount)
+              .addColumn("CACHE MiB", instance -> instance.cacheBytes() >> 20)
+              .addColumn("CPU", instance -> formatPercent(instance.utilization())),
+          Instance::load);
+  private static final TextTable<Shard> SHARDS =
+      new TextTable<Shard>()
+          .addColumn("SHARD", Shard::index)
+          .addColumn("HEALTHY", shard -> shard.healthy() ? "yes" : "NO")
+          .addColumn("REPLICAS", Shard::replicasInService)
+          .addColumn("LEADER", shard -> Objects.requireNonNullElse(shard.leader(), "none"))
+          .addColumn("APPLIED", Shard::appliedIndex);
+  private static final TextTable<Directory> DIRECTORIES =
+      new TextTable<Directory>()
+          .addColumn("OPS/S", directory -> Math.round(directory.operationsPerSecond()))
+          .addColumn("HOT DIRECTORY", Directory::path);
+
+  private StatusText() {}
+
+  static String formatStatus(ClusterStatus status, int maxRowCount) {
+    return formatSummary(status)
+        + DEPLOYMENTS.formatRows(sortByLoad(status.deployments(), Deployment::load), maxRowCount)
+        + INSTANCES.formatRows(sortByLoad(status.instances(), Instance::load), maxRowCount)
+        + SHARDS.formatRows(
+            status.shards().stream().sorted(Comparator.comparing(Shard::healthy)).toList(),
+            maxRowCount)
+        + DIRECTORIES.formatRows(status.hotDirectories(), maxRowCount);
+  }
+
+  private static String formatSummary(ClusterStatus status) {
+    Load load = status.load();
+    ClusterStatus.Autoscaler autoscaler = status.autoscaler();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%s: %d instances, %,.0f ops/s, p99 read %.2f ms, write %.2f ms, hit rate %s",
+            status.ready() ? "Ready" : "NOT READY",
+            status.instances().size(),
+            load.operationsPerSecond(),
+            load.readP99Ms(),
+            load.writeP99Ms(),
+            formatPercent(load.hitRate())));
+    status.problems().forEach(problem -> lines.add("Problem: " + problem));
+    if (!status.coordinators().isEmpty()) {
+      String lastAction =
+          autoscaler.lastActionMillis() == 0
+              ? "no action yet"
+              : Math.max(0, status.timeMillis() - autoscaler.lastActionMillis()) / 1000
+                  + " s ago: "
+                  + autoscaler.lastReason();
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Autoscaler: %d desired (%d to %d), %d starting; %s",
+              autoscaler.desiredInstances(),
+              autoscaler.minInstances(),
+              autoscaler.maxInstances(),
+              autoscaler.startingInstances(),
+              lastAction));
+      lines.add(
+          status.coordinators().stream()
+              .map(
+                  coordinator ->
+                      coordinator.address() + (coordinator.assigner() ? " (assigner)" : ""))
+              .collect(Collectors.joining(", ", "Coordinators: ", "")));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static <T> TextTable<T> addLoadColumns(TextTable<T> table, Function<T, Load> load) {
+    return table
+        .addColumn("OPS/S", row -> Math.round(load.apply(row).operationsPerSecond()))
+        .addColumn(
+            "P99 READ/WRITE ms",
+            row ->
+                String.format(
+                    Locale.ROOT,
+                    "%.2f / %.2f",
+                    load.apply(row).readP99Ms(),
+                    load.apply(row).writeP99Ms()))
+        .addColumn("HIT RATE", row -> formatPercent(load.apply(row).hitRate()));
+  }
+
+  private static <T> List<T> sortByLoad(List<T> rows, Function<T, Load> load) {
+    return rows.stream()
+        .sorted(Comparator.comparingDouble(row -> -load.apply(row).operationsPerSecond()))
+        .toList();
+  }
+
+  private static String formatPercent(@Nullable Double fraction) {
+    return fraction == null ? "-" : String.format(Locale.ROOT, "%.1f%%", 100 * fraction);
+  }
+}

@@ -1,0 +1,89 @@
+package io.spatefs.observability;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spatefs.protocol.wire.InstanceState;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code spate status}, {@code spate top} and the status page show; docs/observability.md
+ * defines the fields.
+ */
+public record ClusterStatus(
+    long timeMillis,
+    boolean ready,
+    List<String> problems,
+    Load load,
+    Autoscaler autoscaler,
+    List<Deployment> deployments,
+    List<Instance> instances,
+    List<Directory> hotDirectories,
+    List<Coordinator> coordinators,
+    List<Node> storeNodes,
+    List<Shard> shards) {
+
+  /** Percentiles are those of the slowest instance. The hit rate is null without operations. */
+  public record Load(
+      double operationsPerSecond, double readP99Ms, double writeP99Ms, @Nullable Double hitRate) {}
+
+  public record Autoscaler(
+      int desiredInstances,
+      int startingInstances,
+      int minInstances,
+      int maxInstances,
+      String lastReason,
+      long lastActionMillis) {}
+
+  public record Deployment(int index, int instanceCount, Load load) {}
+
+  public record Instance(
+      String id,
+      long pid,
+      String address,
+      int deployment,
+      InstanceState state,
+      int partitionCount,
+      int connectionCount,
+      long cacheBytes,
+      double utilization,
+      Load load) {}
+
+  public record Directory(String path, double operationsPerSecond) {}
+
+  public record Coordinator(String address, long pid, boolean reachable, boolean assigner) {}
+
+  public record Node(String address, long pid, long diskBytes, long freeDiskBytes) {}
+
+  public record Shard(
+      int index,
+      boolean healthy,
+      @Nullable String leader,
+      int replicasInService,
+      long appliedIndex) {}
+
+  private static final com.fasterxml.jackson.databind.ObjectWriter JSON_WRITER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(
+              com.fasterxml.jackson.databind.PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter();
+
+  ClusterStatus withoutPaths() {
+    return new ClusterStatus(
+        timeMillis,
+        ready,
+        problems,
+        load,
+        autoscaler,
+        deployments,
+        instances,
+        List.of(),
+        coordinators,
+        storeNodes,
+        shards);
+  }
+
+  public String toJson() throws IOException {
+    return JSON_WRITER.writeValueAsString(this);
+  }
+}

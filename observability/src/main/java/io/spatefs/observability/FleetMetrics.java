@@ -1,0 +1,95 @@
+package io.spatefs.observability;
+
+import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
+import io.spatefs.protocol.wire.LoadReport;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/** The namenodes' metrics, from the load reports that they already send to the coordinators. */
+final class FleetMetrics {
+  private FleetMetrics() {}
+
+  static void addMetrics(MetricSet metrics, FleetStatus fleet, ClusterStatus status) {
+    LoadReport totals = fleet.getTotals();
+    metrics.addCounter("reads", "Executed reads.", totals.getReadCount());
+    metrics.addCounter("writes", "Executed mutations.", totals.getWriteCount());
+    metrics.addCounter(
+        "relayed_requests", "Requests relayed to an owner.", totals.getRelayedCount());
+    metrics.addCounter("refused_requests", "Retryable refusals.", totals.getRefusedCount());
+    metrics.addCounter(
+        "cache_misses", "Operations that waited for a fetch.", totals.getCacheMissCount());
+    metrics.addCounter("store_fetches", "Reads sent to the store.", totals.getStoreReadCount());
+    metrics.addCounter("peer_fetches", "Fetches from other instances.", totals.getPeerFetchCount());
+    metrics.addCounter(
+        "invalidations", "Invalidations of shared copies.", totals.getInvalidationCount());
+    metrics.addCounter("commits", "Group commits.", totals.getCommitCount());
+    metrics.addCounter(
+        "commit_seconds", "Summed latency of group commits.", totals.getCommitMicros() / 1e6);
+    metrics.addCounter(
+        "namenode_cpu_seconds", "CPU time of all instances.", totals.getProcessCpuMicros() / 1e6);
+    metrics.addCounter("instance_seconds", "Allocated instance time.", fleet.getInstanceSeconds());
+
+    metrics.addGauge(
+        "ready", "1 if the fleet and every shard are in service.", status.ready() ? 1 : 0);
+    metrics.addGauge(
+        "desired_instances", "The autoscaler's fleet size.", fleet.getDesiredInstanceCount());
+    for (InstanceState state : InstanceState.values()) {
+      if (state != InstanceState.UNRECOGNIZED) {
+        long count =
+            status.instances().stream().filter(instance -> instance.state() == state).count();
+        metrics.addGauge(
+            "instances",
+            "Instances by state.",
+            count,
+            "state",
+            state.name().toLowerCase(Locale.ROOT));
+      }
+    }
+    metrics.addGauge(
+        "client_connections",
+        "Open client connections.",
+        sumReports(fleet, LoadReport::getConnectionCount));
+    metrics.addGauge(
+        "pending_operations",
+        "Unanswered operations.",
+        sumReports(fleet, LoadReport::getPendingOperationCount));
+    metrics.addGauge(
+        "cache_bytes", "Size of all caches.", sumReports(fleet, LoadReport::getCacheBytes));
+    // Instances are short-lived, so a label for each would create series without bound.
+    for (ClusterStatus.Deployment deployment : status.deployments()) {
+      String[] labels = {"deployment", Integer.toString(deployment.index())};
+      ClusterStatus.Load load = deployment.load();
+      metrics.addGauge(
+          "deployment_instances", "Instances of a deployment.", deployment.instanceCount(), labels);
+      metrics.addGauge(
+          "deployment_operations_per_second",
+          "Load of a deployment.",
+          load.operationsPerSecond(),
+          labels);
+      metrics.addGauge(
+          "read_p99_seconds", "Read p99 of the slowest instance.", load.readP99Ms() / 1e3, labels);
+      metrics.addGauge(
+          "write_p99_seconds",
+          "Write p99 of the slowest instance.",
+          load.writeP99Ms() / 1e3,
+          labels);
+    }
+    for (ClusterStatus.Shard shard : status.shards()) {
+      metrics.addGauge(
+          "shard_healthy",
+          "1 if a shard has a leader and all replicas.",
+          shard.healthy() ? 1 : 0,
+          "shard",
+          Integer.toString(shard.index()));
+    }
+  }
+
+  private static long sumReports(FleetStatus fleet, ToLongFunction<LoadReport> field) {
+    return StatusAssembler.selectReporting(fleet.getInstancesList()).stream()
+        .map(InstanceStatus::getReport)
+        .mapToLong(field)
+        .sum();
+  }
+}

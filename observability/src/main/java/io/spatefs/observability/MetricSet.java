@@ -1,0 +1,54 @@
+package io.spatefs.observability;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The metrics of one Prometheus scrape. */
+final class MetricSet {
+  private static final String PREFIX = "spate_";
+
+  private final List<MetricSnapshot> counters = new ArrayList<>();
+  private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
+
+  /** Adds {@code spate_NAME_total}. */
+  void addCounter(String name, String help, Number value) {
+    counters.add(
+        CounterSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(CounterDataPointSnapshot.builder().value(value.doubleValue()).build())
+            .build());
+  }
+
+  /** Adds one series of {@code spate_NAME}. {@code labels} alternates names and values. */
+  void addGauge(String name, String help, Number value, String... labels) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(labels))
+                .value(value.doubleValue())
+                .build());
+  }
+
+  HttpEndpoint.Response toResponse() throws IOException {
+    List<MetricSnapshot> metrics = new ArrayList<>(counters);
+    gauges.values().forEach(gauge -> metrics.add(gauge.build()));
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(body, new MetricSnapshots(metrics));
+    return new HttpEndpoint.Response(
+        200, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+  }
+}

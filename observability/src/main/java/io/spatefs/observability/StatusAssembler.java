@@ -1,0 +1,183 @@
+package io.spatefs.observability;
+
+import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.HotDirectory;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
+import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.ShardView;
+import io.spatefs.store.StoreStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Derives a {@link ClusterStatus} from successive replies of the coordinator and the store. */
+final class StatusAssembler {
+  private static final int MAX_HOT_DIRECTORIES = 10;
+
+  /** A namenode counts hot directories from one load report to the next. */
+  private static final double REPORTS_PER_SECOND = 2;
+
+  private Map<Long, LoadReport> previousReports = Map.of();
+
+  /** Hit rates cover the time since the previous call, or else an instance's whole life. */
+  ClusterStatus assembleStatus(FleetStatus fleet, StoreStatus store, List<String> fleetErrors) {
+    List<InstanceStatus> instances = fleet.getInstancesList();
+    ClusterStatus status =
+        new ClusterStatus(
+            System.currentTimeMillis(),
+            store.isAvailable()
+                && instances.stream()
+                    .anyMatch(instance -> instance.getState() == InstanceState.ACTIVE),
+            listProblems(fleet, store, fleetErrors),
+            sumLoad(instances),
+            new ClusterStatus.Autoscaler(
+                fleet.getDesiredInstanceCount(),
+                fleet.getStartingInstanceCount(),
+                fleet.getLimits().getMinInstances(),
+                fleet.getLimits().getMaxInstances(),
+                fleet.getAutoscalerReason(),
+                fleet.getAutoscalerActionMicros() / 1000),
+            listDeployments(instances),
+            instances.stream().map(this::describeInstance).toList(),
+            listHotDirectories(instances),
+            fleet.getCoordinatorsList().stream()
+                .map(
+                    coordinator ->
+                        new ClusterStatus.Coordinator(
+                            coordinator.getAddress(),
+                            coordinator.getPid(),
+                            coordinator.getReachable(),
+                            coordinator.getAssigner()))
+                .toList(),
+            store.nodes().values().stream()
+                .map(
+                    node ->
+                        new ClusterStatus.Node(
+                            node.getIdentity().getMember().getAddress(),
+                            node.getPid(),
+                            node.getDiskBytes(),
+                            node.getFreeDiskBytes()))
+                .toList(),
+            store.shards().stream().map(StatusAssembler::describeShard).toList());
+    previousReports =
+        instances.stream()
+            .collect(Collectors.toMap(InstanceStatus::getInstanceId, InstanceStatus::getReport));
+    return status;
+  }
+
+  /** Omits silent instances, whose last report is out of date. */
+  static List<InstanceStatus> selectReporting(List<InstanceStatus> instances) {
+    return instances.stream()
+        .filter(instance -> instance.getState() != InstanceState.SILENT)
+        .toList();
+  }
+
+  private static List<String> listProblems(
+      FleetStatus fleet, StoreStatus store, List<String> fleetErrors) {
+    List<String> problems = new ArrayList<>(fleetErrors);
+    if (fleetErrors.isEmpty() && !fleet.getReady()) {
+      problems.add("the fleet is below its minimum, or some partitions have no owner yet");
+    }
+    fleet.getCoordinatorsList().stream()
+        .filter(coordinator -> !coordinator.getReachable())
+        .forEach(
+            coordinator ->
+                problems.add("coordinator " + coordinator.getAddress() + " does not answer"));
+    fleet.getInstancesList().stream()
+        .filter(instance -> instance.getState() == InstanceState.SILENT)
+        .forEach(instance -> problems.add("instance " + instance.getAddress() + " has no lease"));
+    problems.addAll(store.describeProblems());
+    if (problems.isEmpty() && !store.isHealthy()) {
+      problems.add("a shard does not have all of its replicas in service");
+    }
+    return problems;
+  }
+
+  private ClusterStatus.Load sumLoad(List<InstanceStatus> instances) {
+    double rate = 0;
+    int readP99Micros = 0;
+    int writeP99Micros = 0;
+    long operationCount = 0;
+    long missCount = 0;
+    for (InstanceStatus instance : selectReporting(instances)) {
+      LoadReport report = instance.getReport();
+      LoadReport previous =
+          previousReports.getOrDefault(instance.getInstanceId(), LoadReport.getDefaultInstance());
+      rate += instance.getOperationsPerSecond();
+      readP99Micros = Math.max(readP99Micros, report.getReadP99Micros());
+      writeP99Micros = Math.max(writeP99Micros, report.getWriteP99Micros());
+      operationCount +=
+          report.getReadCount()
+              + report.getWriteCount()
+              - previous.getReadCount()
+              - previous.getWriteCount();
+      missCount += report.getCacheMissCount() - previous.getCacheMissCount();
+    }
+    Double hitRate =
+        operationCount <= 0 ? null : Math.clamp(1 - (double) missCount / operationCount, 0, 1);
+    return new ClusterStatus.Load(rate, readP99Micros / 1e3, writeP99Micros / 1e3, hitRate);
+  }
+
+  private List<ClusterStatus.Deployment> listDeployments(List<InstanceStatus> instances) {
+    return instances.stream()
+        .filter(instance -> instance.getDeployment() >= 0)
+        .collect(
+            Collectors.groupingBy(InstanceStatus::getDeployment, TreeMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(
+            group ->
+                new ClusterStatus.Deployment(
+                    group.getKey(), group.getValue().size(), sumLoad(group.getValue())))
+        .toList();
+  }
+
+  private ClusterStatus.Instance describeInstance(InstanceStatus instance) {
+    LoadReport report = instance.getReport();
+    return new ClusterStatus.Instance(
+        Long.toHexString(instance.getInstanceId()),
+        instance.getPid(),
+        instance.getAddress(),
+        instance.getDeployment(),
+        instance.getState(),
+        instance.getAssignedPartitionCount(),
+        report.getConnectionCount(),
+        report.getCacheBytes(),
+        instance.getEventLoopUtilization(),
+        sumLoad(List.of(instance)));
+  }
+
+  private static List<ClusterStatus.Directory> listHotDirectories(List<InstanceStatus> instances) {
+    Map<String, Double> ratesByPath = new TreeMap<>();
+    for (InstanceStatus instance : selectReporting(instances)) {
+      for (HotDirectory directory : instance.getReport().getHotDirectoriesList()) {
+        ratesByPath.merge(
+            directory.getPath(), directory.getOperationCount() * REPORTS_PER_SECOND, Double::sum);
+      }
+    }
+    return ratesByPath.entrySet().stream()
+        .map(entry -> new ClusterStatus.Directory(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparingDouble(ClusterStatus.Directory::operationsPerSecond).reversed())
+        .limit(MAX_HOT_DIRECTORIES)
+        .toList();
+  }
+
+  private static ClusterStatus.Shard describeShard(ShardView shard) {
+    long inServiceCount =
+        shard.replicas().values().stream()
+            .filter(replica -> replica.getRole() != ReplicaStatus.Role.RECOVERING)
+            .count();
+    return new ClusterStatus.Shard(
+        shard.shard(),
+        shard.isHealthy(),
+        shard.findLeader().map(StoreMember::getAddress).orElse(null),
+        (int) inServiceCount,
+        shard.getNewestReplica().getAppliedIndex());
+  }
+}
