@@ -17,5 +17,13 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-platform</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.bench.command.BenchCommand;
+import io.spatefs.chaos.ChaosCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
 import io.spatefs.cli.demo.DemoCommand;
 import io.spatefs.cli.fs.FsCommand;
@@ -71,6 +72,7 @@ public final class SpateCommand {
 
     // Fault injection.
     subcommands.put("simulate", SimulateCommand.class);
+    subcommands.put("chaos", ChaosCommand.class);
 
     // Store role.
     subcommands.put("store", StoreCommand.class);

@@ -1,0 +1,61 @@
+package io.spatefs.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spatefs.platform.local.ClusterOptions;
+import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.protocol.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs each scenario at a small size, on a cluster whose every connection uses TLS. */
+class ChaosIT {
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        FreshCluster.start(
+            "chaos", new ClusterOptions().setInstanceCount(2).set(Setting.TLS_MODE, "always"));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "storm",
+        "zombie --pause=2s",
+        "subtree --tree --files=1000 --creators=20 --pause=1s",
+        "stampede --from=2 --to=4",
+        "random --fault-interval=500ms"
+      })
+  void scenarioFindsNoViolation(String scenario) throws IOException {
+    // Waits until the fleet has recovered from the previous scenario.
+    cluster.start();
+    Path reportFile = cluster.getDirectory().resolve("report.json");
+    List<String> arguments = new ArrayList<>(List.of(("chaos run " + scenario).split(" ")));
+    Collections.addAll(
+        arguments, "--duration=5s", "--rate=200", "--race-groups=1", "--report=" + reportFile);
+
+    assertThat(Cli.runInProcess(cluster, arguments.toArray(String[]::new)).requireOutput())
+        .contains("PASSED");
+
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    assertThat(report.get("fault_count").asInt()).isPositive();
+    assertThat(report.get("linearized_operation_count").asLong()).isPositive();
+    assertThat(report.get("fsck_clean").asBoolean()).isTrue();
+  }
+}
