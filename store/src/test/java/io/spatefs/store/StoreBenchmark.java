@@ -59,7 +59,7 @@ final class StoreBenchmark implements Callable<Integer> {
   private List<String> settingLines = new ArrayList<>();
 
   @Option(names = "--jvm", description = "A JVM option of the nodes.")
-  private List<String> jvmOptions = List.of("-Xmx1g");
+  private List<String> jvmOptions = List.of("-Xmx2g", "-XX:MaxGCPauseMillis=10");
 
   private final Recorder latencies = new Recorder(2);
 

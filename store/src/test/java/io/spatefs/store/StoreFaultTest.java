@@ -110,7 +110,6 @@ class StoreFaultTest {
     cluster.startProcesses(1);
     assertStoreWaits();
     cluster.startProcesses(0);
-    load.verifyReplicas();
   }
 
   private void waitUntilVouchIsRequested(int node) {

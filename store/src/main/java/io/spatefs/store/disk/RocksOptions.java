@@ -1,8 +1,10 @@
 package io.spatefs.store.disk;
 
+import io.spatefs.protocol.wire.Table;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -27,7 +29,8 @@ public final class RocksOptions implements AutoCloseable {
   private final LRUCache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions;
-  private final ColumnFamilyOptions tableOptions;
+  private final ColumnFamilyOptions namespaceOptions;
+  private final ColumnFamilyOptions outcomeOptions;
 
   public RocksOptions(long cacheBytes) {
     blockCache = new LRUCache(cacheBytes, -1, false, 0.5);
@@ -35,6 +38,9 @@ public final class RocksOptions implements AutoCloseable {
         new DBOptions()
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
+            // A single inserter reuses its position in the skip list from one row to the next.
+            .setAllowConcurrentMemtableWrite(false)
+            .setEnableWriteThreadAdaptiveYield(false)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8))
             .setBytesPerSync(BYTES_PER_SYNC)
@@ -56,27 +62,37 @@ public final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinTopLevelIndexAndFilter(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    tableOptions =
+    namespaceOptions =
         new ColumnFamilyOptions()
             .setTableFormatConfig(tableFormat)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4)
             .setLevelCompactionDynamicLevelBytes(true)
+            // Every flushed file spans the shard, so merging more at once rewrites less.
+            .setLevel0FileNumCompactionTrigger(8)
+            .setMaxBytesForLevelBase(4L * MEMTABLE_BYTES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+    // Outcomes are rarely read and soon deleted, so they get the cheapest writes.
+    outcomeOptions =
+        new ColumnFamilyOptions(namespaceOptions)
+            .setTableFormatConfig(tableFormat.setFilterPolicy(null))
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
   DBOptions getDatabaseOptions() {
     return databaseOptions;
   }
 
-  ColumnFamilyOptions getTableOptions() {
-    return tableOptions;
+  ColumnFamilyOptions getTableOptions(Table table) {
+    return table == Table.OUTCOMES ? outcomeOptions : namespaceOptions;
   }
 
   @Override
   public void close() {
-    tableOptions.close();
+    namespaceOptions.close();
+    outcomeOptions.close();
     databaseOptions.close();
     bloomFilter.close();
     blockCache.close();

@@ -4,11 +4,11 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionRules;
+import io.spatefs.store.ShardLayout;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -28,8 +27,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * The rows of one replica, in RocksDB, with one column family per {@link Table}.
@@ -38,17 +35,29 @@ import org.rocksdb.WriteOptions;
  * One thread writes; any thread may read.
  */
 public final class RowDatabase implements AutoCloseable {
+  /** Of all mutation buffers of a node that has a replica of every shard. */
+  private static final int TOTAL_BUFFER_BYTES = 64 << 20;
+
+  private static final int MAX_BUFFER_BYTES = 8 << 10;
+
   private final Path directory;
   private final RocksDB database;
 
   /** By {@link Table#getNumber}. */
   private final List<ColumnFamilyHandle> tables = new ArrayList<>();
 
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-  private final WriteBatch batch = new WriteBatch();
+  private final int firstPartition;
+
+  /** By partition, and then by table. */
+  private final List<MutationBuffer> buffers = new ArrayList<>();
 
   /** Replaces {@code directory} with {@code checkpointFiles}, which may be none, and opens it. */
-  public RowDatabase(RocksOptions options, Path directory, List<Path> checkpointFiles)
+  public RowDatabase(
+      RocksOptions options,
+      ShardLayout layout,
+      int shard,
+      Path directory,
+      List<Path> checkpointFiles)
       throws IOException, RocksDBException {
     this.directory = directory;
     DurableFiles.deleteDirectory(directory);
@@ -61,40 +70,47 @@ public final class RowDatabase implements AutoCloseable {
       }
     }
     List<ColumnFamilyDescriptor> descriptors =
-        Stream.of("default", "outcomes")
-            .map(
-                name ->
-                    new ColumnFamilyDescriptor(
-                        name.getBytes(StandardCharsets.UTF_8), options.getTableOptions()))
-            .toList();
+        List.of(
+            new ColumnFamilyDescriptor(
+                RocksDB.DEFAULT_COLUMN_FAMILY, options.getTableOptions(Table.NAMESPACE)),
+            new ColumnFamilyDescriptor(
+                "outcomes".getBytes(StandardCharsets.UTF_8),
+                options.getTableOptions(Table.OUTCOMES)));
     database =
         RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, tables);
-  }
-
-  /** Buffers the mutations of {@code commit} until {@link #writeBatch}. */
-  public void addToBatch(Commit commit) throws RocksDBException {
-    for (Mutation mutation : commit.getMutationsList()) {
-      ColumnFamilyHandle table = tables.get(mutation.getTableValue());
-      byte[] key = RowKeys.encodeKey(commit.getPartition(), mutation.getKey());
-      if (mutation.hasValue()) {
-        batch.put(table, key, mutation.getValue().toByteArray());
-      } else if (!mutation.hasEndKey()) {
-        batch.delete(table, key);
-      } else if (!PartitionRules.isEmptyRange(mutation.getKey(), mutation.getEndKey())) {
-        batch.deleteRange(
-            table, key, RowKeys.encodeKey(commit.getPartition(), mutation.getEndKey()));
+    firstPartition = layout.getFirstPartition(shard);
+    int bufferBytes =
+        Math.min(MAX_BUFFER_BYTES, TOTAL_BUFFER_BYTES / tables.size() / layout.partitionCount());
+    for (int partition = firstPartition;
+        partition < layout.getFirstPartition(shard + 1);
+        partition++) {
+      for (ColumnFamilyHandle table : tables) {
+        buffers.add(new MutationBuffer(database, table.getID(), partition, bufferBytes));
       }
     }
   }
 
-  /** Makes the buffered mutations visible atomically. */
-  public void writeBatch() throws RocksDBException {
-    database.write(writeOptions, batch);
-    batch.clear();
+  /** Later reads see all mutations of {@code commit}; a concurrent one sees all or none. */
+  public void applyCommit(Commit commit) throws RocksDBException {
+    for (int table = 0; table < tables.size(); table++) {
+      getBuffer(commit.getPartition(), table).addCommit(commit, table);
+    }
+  }
+
+  private MutationBuffer getBuffer(int partition, int table) {
+    return buffers.get((partition - firstPartition) * tables.size() + table);
+  }
+
+  private void writeAllBuffers() throws RocksDBException {
+    for (MutationBuffer buffer : buffers) {
+      buffer.writeToDatabase();
+    }
   }
 
   /** Adds the rows of a file from {@link TableFileWriter} atomically. */
-  public void ingestFile(Table table, ByteString content) throws IOException, RocksDBException {
+  public void ingestFile(int partition, Table table, ByteString content)
+      throws IOException, RocksDBException {
+    getBuffer(partition, table.getNumber()).writeToDatabase();
     Path file = directory.resolve("ingest");
     // RocksDB links the file, so an existing one must never be overwritten in place.
     Files.write(file, content.toByteArray(), StandardOpenOption.CREATE_NEW);
@@ -113,6 +129,8 @@ public final class RowDatabase implements AutoCloseable {
     try (ReadOptions options = new ReadOptions()) {
       if (snapshot != null) {
         options.setSnapshot(snapshot).setFillCache(false);
+      } else {
+        getBuffer(read.getPartition(), read.getTableValue()).writeToDatabase();
       }
       if (read.getLimit() == 0) {
         byte[] value = database.get(table, options, key);
@@ -138,7 +156,8 @@ public final class RowDatabase implements AutoCloseable {
     return result.build();
   }
 
-  public Snapshot createSnapshot() {
+  public Snapshot createSnapshot() throws RocksDBException {
+    writeAllBuffers();
     return database.getSnapshot();
   }
 
@@ -148,6 +167,7 @@ public final class RowDatabase implements AutoCloseable {
 
   /** Flushes, and puts files with at least the current state into {@code targetDirectory}. */
   public void saveCheckpoint(Path targetDirectory) throws IOException, RocksDBException {
+    writeAllBuffers();
     // RocksDB needs a directory that does not exist yet.
     Path staging = targetDirectory.resolve("checkpoint");
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
@@ -167,7 +187,5 @@ public final class RowDatabase implements AutoCloseable {
   public void close() {
     tables.forEach(ColumnFamilyHandle::close);
     database.close();
-    batch.close();
-    writeOptions.close();
   }
 }

@@ -7,12 +7,20 @@ import com.google.protobuf.UnsafeByteOperations;
 final class RowKeys {
   private RowKeys() {}
 
+  static int getEncodedSize(ByteString key) {
+    return Short.BYTES + key.size();
+  }
+
   static byte[] encodeKey(int partition, ByteString key) {
-    byte[] encoded = new byte[Short.BYTES + key.size()];
-    encoded[0] = (byte) (partition >>> Byte.SIZE);
-    encoded[1] = (byte) partition;
-    key.copyTo(encoded, Short.BYTES);
+    byte[] encoded = new byte[getEncodedSize(key)];
+    encodeKey(partition, key, encoded, 0);
     return encoded;
+  }
+
+  static void encodeKey(int partition, ByteString key, byte[] target, int offset) {
+    target[offset] = (byte) (partition >>> Byte.SIZE);
+    target[offset + 1] = (byte) partition;
+    key.copyTo(target, offset + Short.BYTES);
   }
 
   static ByteString decodeKey(byte[] encoded) {

@@ -2,6 +2,7 @@ package io.spatefs.store.disk;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +20,8 @@ public final class TableFileWriter implements AutoCloseable {
   private static final RocksOptions ROCKS_OPTIONS = new RocksOptions(0);
   private static final EnvOptions ENV_OPTIONS = new EnvOptions();
   private static final Options FILE_OPTIONS =
-      new Options(ROCKS_OPTIONS.getDatabaseOptions(), ROCKS_OPTIONS.getTableOptions());
+      new Options(
+          ROCKS_OPTIONS.getDatabaseOptions(), ROCKS_OPTIONS.getTableOptions(Table.NAMESPACE));
 
   private final int partition;
   private final Path file;

@@ -132,6 +132,7 @@ public final class RaftNode implements AutoCloseable {
     // Heartbeats share the connection, so little may be queued ahead of them.
     raftOptions.setMaxReplicatorInflightMsgs(4);
     raftOptions.setDisruptorBufferSize(4096);
+    raftOptions.setMaxLogsInMemoryBytes(64 << 20);
     return options;
   }
 

@@ -65,6 +65,15 @@ public final class NodeSupervisor implements AutoCloseable {
 
   public void start() {
     replicas.openStoredReplicas();
+    // Without this thread no replica recovers or truncates its log. The loop halts the process.
+    thread.setUncaughtExceptionHandler(
+        (_, error) ->
+            context
+                .loop()
+                .execute(
+                    () -> {
+                      throw new IllegalStateException("the store supervisor failed", error);
+                    }));
     thread.start();
   }
 

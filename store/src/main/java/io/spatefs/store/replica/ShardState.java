@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -40,11 +40,7 @@ final class ShardState implements AutoCloseable {
   private final RowDatabase database;
   private final int firstPartition;
 
-  /** Ahead of {@link #visibleStates} by the commits whose rows are still in the write batch. */
-  private final PartitionState[] appliedStates;
-
-  private final AtomicReferenceArray<PartitionState> visibleStates;
-  private final BitSet unpublishedOffsets = new BitSet();
+  private final AtomicReferenceArray<PartitionState> states;
   private final Map<Long, Cut> cuts = new ConcurrentHashMap<>();
 
   /** Readers hold it shared, so that native objects are not freed under them. */
@@ -59,8 +55,8 @@ final class ShardState implements AutoCloseable {
   ShardState(RowDatabase database, int firstPartition, StoreSnapshot snapshot, long snapshotIndex) {
     this.database = database;
     this.firstPartition = firstPartition;
-    this.appliedStates = snapshot.getStatesList().toArray(PartitionState[]::new);
-    this.visibleStates = new AtomicReferenceArray<>(appliedStates);
+    this.states =
+        new AtomicReferenceArray<>(snapshot.getStatesList().toArray(PartitionState[]::new));
     this.readableIndex = snapshot.getReadableIndex();
     this.readable = snapshotIndex >= readableIndex;
   }
@@ -87,18 +83,16 @@ final class ShardState implements AutoCloseable {
             default -> throw new IOException("log entry " + index + " has an unknown operation");
           });
     }
-    publishWrites();
     readable = index >= readableIndex;
     return results;
   }
 
   private CommitAction applyCommit(Commit commit) throws RocksDBException {
-    int offset = commit.getPartition() - firstPartition;
-    CommitAction action = PartitionRules.checkCommit(appliedStates[offset], commit);
+    PartitionState state = getState(commit.getPartition());
+    CommitAction action = PartitionRules.checkCommit(state, commit);
     if (action == CommitAction.APPLY) {
-      database.addToBatch(commit);
-      appliedStates[offset] = PartitionRules.applyCommit(appliedStates[offset], commit);
-      unpublishedOffsets.set(offset);
+      database.applyCommit(commit);
+      states.set(commit.getPartition() - firstPartition, PartitionRules.applyCommit(state, commit));
       writeCount++;
     }
     return action;
@@ -106,39 +100,24 @@ final class ShardState implements AutoCloseable {
 
   private CommitAction applyIngest(StoreOperation.Ingest ingest)
       throws IOException, RocksDBException {
-    publishWrites();
-    CommitAction action = applyCommit(ingest.getCommit());
-    if (action == CommitAction.APPLY) {
-      database.ingestFile(ingest.getTable(), ingest.getTableFile());
+    Commit commit = ingest.getCommit();
+    if (PartitionRules.checkCommit(getState(commit.getPartition()), commit) == CommitAction.APPLY) {
+      database.ingestFile(commit.getPartition(), ingest.getTable(), ingest.getTableFile());
     }
-    return action;
+    return applyCommit(commit);
   }
 
-  /** An epoch becomes visible after the rows of the previous one, and before its own. */
-  private PartitionState applyClaim(int partition, StoreOperation.Claim claim)
-      throws RocksDBException {
-    publishWrites();
-    int offset = partition - firstPartition;
-    appliedStates[offset] =
+  private PartitionState applyClaim(int partition, StoreOperation.Claim claim) {
+    PartitionState state =
         PartitionRules.applyClaim(
-            appliedStates[offset], claim.getExpectedEpoch(), claim.getClaimant());
-    visibleStates.set(offset, appliedStates[offset]);
-    return appliedStates[offset];
-  }
-
-  private void publishWrites() throws RocksDBException {
-    if (!unpublishedOffsets.isEmpty()) {
-      database.writeBatch();
-      unpublishedOffsets.stream()
-          .forEach(offset -> visibleStates.set(offset, appliedStates[offset]));
-      unpublishedOffsets.clear();
-    }
+            getState(partition), claim.getExpectedEpoch(), claim.getClaimant());
+    states.set(partition - firstPartition, state);
+    return state;
   }
 
   /** Returns whether the step succeeded on this replica. Cuts are not part of a snapshot. */
   private boolean applyCutStep(StoreOperation operation) throws RocksDBException {
     if (operation.getCutStep() == StoreOperation.CutStep.HOLD) {
-      publishWrites();
       if (readable) {
         cuts.put(
             applyingIndex,
@@ -177,7 +156,7 @@ final class ShardState implements AutoCloseable {
   }
 
   PartitionState getState(int partition) {
-    return visibleStates.get(partition - firstPartition);
+    return states.get(partition - firstPartition);
   }
 
   /** Answers a read or a read of a cut's state. Returns null if this replica is behind. Blocks. */
@@ -225,7 +204,7 @@ final class ShardState implements AutoCloseable {
 
   /** Must be called on the thread that applies the log. */
   List<PartitionState> copyStates() {
-    return List.of(appliedStates);
+    return IntStream.range(0, states.length()).mapToObj(states::get).toList();
   }
 
   /** Saves the rows while the log is being applied. Returns the last index they may include. */

@@ -80,7 +80,12 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
 
     state =
         new ShardState(
-            new RowDatabase(context.rocksOptions(), getRowsDirectory(), checkpointFiles),
+            new RowDatabase(
+                context.rocksOptions(),
+                context.getLayout(),
+                shard,
+                getRowsDirectory(),
+                checkpointFiles),
             context.getLayout().getFirstPartition(shard),
             snapshot,
             snapshotIndex);
