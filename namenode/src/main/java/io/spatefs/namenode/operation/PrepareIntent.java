@@ -14,6 +14,12 @@ final class PrepareIntent extends PeerTask {
   private @Nullable StoredIntent stored;
   private long sequence;
 
+  /**
+   * A wounded request fails, and its source asks again if it still has to. Otherwise an abandoned
+   * request and its successor, which have the same priority, would wound each other forever.
+   */
+  private boolean wounded;
+
   PrepareIntent(Call call) {
     super(call);
   }
@@ -21,7 +27,7 @@ final class PrepareIntent extends PeerTask {
   @Override
   PartitionReply.Builder execute() {
     OwnedPartition partition = getPartition();
-    if (partition.getIntents().get(request.getRenameId()) != stored) {
+    if (wounded || partition.getIntents().get(request.getRenameId()) != stored) {
       // The request is a duplicate, or its intent was aborted or has changed owner.
       throw new OperationException(Status.UNAVAILABLE);
     }
@@ -57,5 +63,6 @@ final class PrepareIntent extends PeerTask {
   @Override
   void onLocksReleased() {
     check.reset();
+    wounded = true;
   }
 }
