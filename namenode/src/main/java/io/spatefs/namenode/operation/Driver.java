@@ -246,7 +246,7 @@ public final class Driver implements Ownership.Listener {
     if (!task.isDeferrable()) {
       log.flush(task.requiredSequence);
     }
-    if (isFull()) {
+    if (isFull(task)) {
       refuse(task, Status.UNAVAILABLE, "too many operations wait for the store");
       return;
     }
@@ -280,15 +280,20 @@ public final class Driver implements Ownership.Listener {
     }
   }
 
-  /** Mutations are refused at the configured bound, which leaves the rest to admitted work. */
-  private boolean isFull() {
-    return getPendingCount() >= 2 * instance.options.maxPendingOperations();
+  /**
+   * Mutations are refused at the configured bound, and reads at twice that. The rest is reserved
+   * for peers: two instances full of client requests would otherwise refuse each other's fetches
+   * forever.
+   */
+  private boolean isFull(Task<?> task) {
+    int factor = task instanceof ClientTask ? 2 : 3;
+    return getPendingCount() >= factor * instance.options.maxPendingOperations();
   }
 
   private void park(Task<?> task) {
     task.extendDeadline();
     if (task.suspensionCount++ == 0) {
-      boolean full = isFull();
+      boolean full = isFull(task);
       suspended.add(task);
       if (full) {
         finish(task);
