@@ -101,7 +101,7 @@ final class Assigner {
   }
 
   private void replaceLostInstances() {
-    partitions.assignUnowned();
+    partitions.reassignFailedPartitions();
     controller.resizeFleet(autoscaler.getDesiredCount(), partitions.computePlacements().keySet());
   }
 

@@ -72,7 +72,18 @@ final class Assignment {
     return owners;
   }
 
-  long getOwnerId(int partition) {
+  /** Gives members that the base table omits their partitions of {@code earlier}. After a brief silence they still own most of them. */
+  void restoreAddedOwners(RoutingView earlier) {
+    int firstAddedIndex = instances.size() - membershipChanges.getAddedInstancesCount();
+    for (int partition = 0; partition < owners.length; partition++) {
+      RoutedInstance owner = earlier.getOwner(partition);
+      if (owner != null && getIndex(owner.getInstanceId()) >= firstAddedIndex) {
+        owners[partition] = getIndex(owner.getInstanceId());
+      }
+    }
+  }
+
+long getOwnerId(int partition) {
     return instances.get(owners[partition]).getId();
   }
 

@@ -4,6 +4,7 @@ import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.InstanceState;
@@ -46,6 +47,8 @@ public final class PartitionAssigner {
   private final int deploymentCount;
   private final int targetRate;
   private final PartitionRates rates;
+private RoutingView viewBeforeFailure;
+private long failureNanos;
 
   public PartitionAssigner(
       RunningClock clock, Settings settings, Fleet fleet, TablePublisher publisher) {
@@ -57,6 +60,7 @@ public final class PartitionAssigner {
         settings.getInt(Setting.DEPLOYMENT_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
     targetRate = settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE);
     rates = new PartitionRates(partitionCount);
+viewBeforeFailure = publisher.getView();
   }
 
   /** Called twice a second. */
@@ -64,9 +68,16 @@ public final class PartitionAssigner {
     rates.addSample(listMembers());
   }
 
-  /** Moves only the partitions that have no live owner. */
-  public void assignUnowned() {
-    updateTable(assignment -> createBalancer(assignment).assignUnowned());
+  /** Moves only the partitions of instances that have become silent, or have just returned. */
+  public void reassignFailedPartitions() {
+    if (clock.hasElapsed(failureNanos, Fleet.BRIEF_SILENCE)) {
+      viewBeforeFailure = publisher.getView();
+      failureNanos = clock.getNanos();
+    }
+    updateTable(assignment -> {
+      assignment.restoreAddedOwners(viewBeforeFailure);
+      createBalancer(assignment).assignUnowned();
+    });
   }
 
   /** Also balances load, drains instances and places read replicas. */
@@ -143,9 +154,11 @@ public final class PartitionAssigner {
   }
 
   private double computeCapacity(Instance instance, boolean gradual) {
-    long step = (clock.getNanos() - instance.getStateChangeNanos()) / WARM_UP_STEP.toNanos();
+    boolean active = instance.getState() == InstanceState.ACTIVE;
+long elapsedNanos = active ? instance.getUptime().toNanos() : clock.getNanos() - instance.getStateChangeNanos();
+long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
-    return instance.getState() == InstanceState.ACTIVE ? progress : 1 - progress;
+    return active ? progress : 1 - progress;
   }
 }

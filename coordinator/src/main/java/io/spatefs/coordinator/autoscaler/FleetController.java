@@ -43,8 +43,7 @@ public final class FleetController {
   /** After this time, successors take over whatever has not been handed off. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A shorter silence is usually CPU starvation, which starting a JVM would make worse. */
-  private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(1);
+  
 
   /** Replacement starts between these fractions of the lifetime, which spreads it over time. */
   private static final double MIN_LIFETIME_FRACTION = 0.7;
@@ -93,14 +92,14 @@ public final class FleetController {
     return processes.countStartingInstances();
   }
 
-  /** Returns whether an instance that may have partitions has become silent. */
+  /** Returns whether an instance that may have partitions has become silent, or has just returned. */
   public boolean updateLiveness() {
     List<Instance> expired = new ArrayList<>();
-    int liveCount = 0;
+    int liveCount = 0; boolean changed = false;
     for (Instance instance : fleet.getInstances()) {
       if (fleet.isLive(instance)) {
         liveCount++;
-        if (instance.getState() == InstanceState.SILENT) {
+        if (instance.getState() == InstanceState.SILENT) { changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
           fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
@@ -112,19 +111,19 @@ public final class FleetController {
       // load.
       expired.removeIf(this::isBrieflySilent);
     }
-    boolean memberLost = false;
+    
     for (Instance instance : expired) {
-      memberLost |=
+      changed |=
           instance.getState() == InstanceState.ACTIVE
               || instance.getState() == InstanceState.DRAINING;
       fleet.changeState(instance, InstanceState.SILENT);
     }
-    return memberLost;
+    return changed;
   }
 
   private boolean isBrieflySilent(Instance instance) {
     return instance.getConnection() != null
-        && !clock.hasElapsed(instance.getLastRenewalNanos(), REPLACEMENT_DELAY);
+        && !clock.hasElapsed(instance.getLastRenewalNanos(), Fleet.BRIEF_SILENCE);
   }
 
   /**
@@ -144,7 +143,8 @@ public final class FleetController {
             - fleet.listInstances(InstanceState.DRAINING).size();
     long replacedCount =
         Math.clamp(maxReplacedCount, 0, active.stream().filter(this::isExpired).count());
-    long brieflySilentCount =
+    // Starting a JVM for one of these would make CPU starvation worse.
+long brieflySilentCount =
         fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count();
     long missingCount =
         desiredCount

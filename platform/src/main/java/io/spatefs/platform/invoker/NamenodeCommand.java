@@ -48,7 +48,7 @@ final class NamenodeCommand implements InstanceCommand {
         "-Xmx" + (BASE_HEAP_MEBIBYTES + 2 * cacheMebibytes) + "m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
-        "-XX:-UsePerfData",
+        "-XX:-UsePerfData", "-Dio.netty.jfr.enabled=false", "-Dio.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
     List<String> configured =
         settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
