@@ -1,0 +1,142 @@
+package io.spatefs.simulation.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.coordinator.Coordinator;
+import io.spatefs.namenode.lease.CoordinatorLease;
+import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.LinkFaults;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedNetwork;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Three simulated coordinators, and a platform that runs {@link LeaseHolder}s. The round trip is 2
+ * ms.
+ */
+final class ControlPlane implements FunctionPlatform {
+  static final int PARTITION_COUNT = 256;
+
+  final Scheduler scheduler;
+  final SimulatedNetwork network;
+  final SimulatedProcess[] coordinators = new SimulatedProcess[3];
+
+  /** The instances that have not exited, the oldest first. */
+  final List<LeaseHolder> holders = new ArrayList<>();
+
+  LeaseHolder.Load load = new LeaseHolder.Load(_ -> 0, _ -> 0);
+  int capacity = 100;
+  private final Settings settings;
+
+  /** Returns when the minimum fleet has its partitions. */
+  ControlPlane(long seed, Settings settings) {
+    this.settings = settings;
+    scheduler = new Scheduler(seed, null);
+    network = new SimulatedNetwork(scheduler, LinkFaults.createReliable(Scheduler.MILLISECOND));
+    Arrays.setAll(coordinators, this::startCoordinator);
+    runForMillis(4_000);
+  }
+
+  static Settings createSettings(int instanceCount) {
+    return ClusterOptions.createDefault(instanceCount, PARTITION_COUNT).settings();
+  }
+
+  void restartCoordinator(int index) {
+    coordinators[index].crash();
+    coordinators[index] = startCoordinator(index);
+  }
+
+  private SimulatedProcess startCoordinator(int index) {
+    SimulatedProcess process = createProcess("coordinator" + index);
+    Network attached = network.attachProcess(process);
+    process.execute(() -> new Coordinator(process, attached, settings, index, this).start());
+    return process;
+  }
+
+  private SimulatedProcess createProcess(String name) {
+    return new SimulatedProcess(
+        scheduler, name, Principal.SERVER, 10_000, scheduler.getRandom().nextDouble(0.98, 1.02));
+  }
+
+  void runForMillis(long millis) {
+    scheduler.runFor(millis * Scheduler.MILLISECOND);
+  }
+
+  void assertWithinMillis(long millis, BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, millis * Scheduler.MILLISECOND))
+        .as("the condition within %d ms", millis)
+        .isTrue();
+  }
+
+  /** Returns the owner of each partition, in the newest table that an instance has. */
+  List<Long> listOwnerIds() {
+    LeaseHolder newest =
+        Collections.max(holders, Comparator.comparingLong(holder -> holder.view.getVersion()));
+    return IntStream.range(0, PARTITION_COUNT).mapToObj(newest::getOwnerId).toList();
+  }
+
+  /** Returns the coordinator that published the first instance's table. */
+  int getAssignerIndex() {
+    return (int) (holders.getFirst().view.getVersion() % coordinators.length);
+  }
+
+  @Override
+  public int getCapacity() {
+    return capacity;
+  }
+
+  @Override
+  public boolean startInstance(long instanceId) {
+    if (holders.size() >= capacity) {
+      return false;
+    }
+    SimulatedProcess process = createProcess("instance" + instanceId + ":1");
+    var lease =
+        new CoordinatorLease(
+            process, network.attachProcess(process), settings, instanceId, process.toString());
+    LeaseHolder holder = new LeaseHolder(instanceId, process, lease, () -> load);
+    holders.add(holder);
+    process.addCrashListener(() -> holders.remove(holder));
+    process.execute(() -> lease.start(holder));
+    return true;
+  }
+
+  @Override
+  public void stopInstance(long instanceId) {
+    holders.stream()
+        .filter(holder -> holder.id == instanceId)
+        .findAny()
+        .ifPresent(holder -> holder.process.crash());
+  }
+
+  @Override
+  public void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
+    throw new UnsupportedOperationException("tests signal processes directly");
+  }
+
+  @Override
+  public List<InstanceProcess> listInstances() {
+    return holders.stream()
+        .map(
+            holder ->
+                InstanceProcess.newBuilder()
+                    .setInstanceId(holder.id)
+                    .setAddress(holder.process.toString())
+                    .build())
+        .toList();
+  }
+}

@@ -1,0 +1,145 @@
+package io.spatefs.simulation.control;
+
+import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
+import static io.spatefs.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FleetTest {
+  private static final Settings SETTINGS = ControlPlane.createSettings(5);
+
+  private ControlPlane plane = new ControlPlane(1, SETTINGS);
+
+  @Test
+  void frozenInstanceLosesItsPartitionsAtOnceAndIsKilledAfterAMinute() {
+    LeaseHolder frozen = plane.holders.getLast();
+    frozen.process.freeze(1_000 * SECOND, false);
+
+    plane.assertWithinMillis(280, () -> !plane.listOwnerIds().contains(frozen.id));
+    plane.runForMillis(4_000);
+    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(5);
+    plane.runForMillis(50_000);
+    assertThat(frozen.process.isAlive()).isTrue();
+    plane.assertWithinMillis(12_000, () -> !frozen.process.isAlive());
+  }
+
+  @Test
+  void brieflyFrozenInstanceRegainsItsPartitionsAndIsNotReplaced() {
+    List<Long> ownerIds = plane.listOwnerIds();
+    plane.holders.getLast().process.freeze(400 * MILLISECOND, false);
+
+    plane.runForMillis(350);
+    assertThat(plane.listOwnerIds()).isNotEqualTo(ownerIds);
+    plane.runForMillis(100);
+
+    assertThat(plane.listOwnerIds()).isEqualTo(ownerIds);
+    assertThat(plane.holders).hasSize(5);
+  }
+
+  @Test
+  void newAssignerKeepsTheTableAndHandlesTheNextFailure() {
+    List<Long> ownerIds = plane.listOwnerIds();
+    plane.coordinators[plane.getAssignerIndex()].crash();
+    plane.runForMillis(3_000);
+    assertThat(plane.listOwnerIds()).isEqualTo(ownerIds);
+
+    plane.stopInstance(ownerIds.getFirst());
+
+    plane.assertWithinMillis(160, () -> !plane.listOwnerIds().contains(ownerIds.getFirst()));
+  }
+
+  @Test
+  void restartedCoordinatorsRecoverTheTableFromTheInstances() {
+    plane.stopInstance(plane.listOwnerIds().get(100));
+    plane.runForMillis(10_000);
+    List<Long> ownerIds = plane.listOwnerIds();
+
+    IntStream.range(0, 3).forEach(plane::restartCoordinator);
+    plane.runForMillis(10_000);
+
+    assertThat(plane.listOwnerIds()).isEqualTo(ownerIds);
+    assertThat(plane.holders).hasSize(5);
+  }
+
+  @Test
+  void pausedAssignerDeclaresNoInstanceDead() {
+    long version = plane.holders.getFirst().view.getVersion();
+
+    for (int pauseMillis : new int[] {300, 450, 900, 5_000}) {
+      Arrays.stream(plane.coordinators)
+          .forEach(coordinator -> coordinator.freeze(pauseMillis * MILLISECOND, false));
+      plane.runForMillis(10_000);
+    }
+
+    assertThat(plane.holders).hasSize(5).allMatch(holder -> holder.view.getVersion() == version);
+  }
+
+  @Test
+  void instanceThatMissedADeltaGetsTheWholeTable() {
+    LeaseHolder lagging = plane.holders.getFirst();
+    plane.network.setInterceptor((_, envelope) -> envelope.getCoordinator().hasTableDelta());
+    long version = lagging.view.getVersion();
+
+    plane.holders.getLast().process.crash();
+
+    plane.assertWithinMillis(600, () -> lagging.view.getVersion() > version);
+  }
+
+  @Test
+  void readHotPartitionIsReplicatedUntilItIsWritten() {
+    plane.load = new LeaseHolder.Load(partition -> partition == 9 ? 50_000 : 10, _ -> 2);
+    plane.runForMillis(5_000);
+    assertThat(plane.holders.getFirst().view.getReadReplicas(9)).hasSize(4);
+    assertThat(plane.holders.getFirst().view.getTable().getReadReplicasCount()).isEqualTo(1);
+
+    plane.load = new LeaseHolder.Load(plane.load.readRates(), plane.load.readRates());
+    plane.runForMillis(10_000);
+
+    assertThat(plane.holders.getFirst().view.getReadReplicas(9)).isEmpty();
+  }
+
+  @Test
+  void fleetFollowsTheLoadWithinThePlatformCapacity() {
+    plane =
+        new ControlPlane(
+            1, SETTINGS.with(Setting.MAX_INSTANCES, 600).with(Setting.TARGET_RATE, 1_000));
+    plane.capacity = 30;
+
+    plane.load = new LeaseHolder.Load(_ -> 200, _ -> 0);
+    plane.assertWithinMillis(3_000, () -> plane.holders.size() == 30);
+    plane.runForMillis(15_000);
+    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(30);
+
+    plane.load = new LeaseHolder.Load(_ -> 2, _ -> 0);
+    forbidStoppingOwners();
+    plane.assertWithinMillis(45_000, () -> plane.holders.size() == 5);
+  }
+
+  @Test
+  void onlyInstanceIsReplacedBeforeItsLifetimeEnds() {
+    plane =
+        new ControlPlane(1, ControlPlane.createSettings(1).with(Setting.INSTANCE_LIFETIME, "3m"));
+    LeaseHolder first = plane.holders.getFirst();
+    forbidStoppingOwners();
+
+    plane.runForMillis(110_000);
+    assertThat(plane.holders).containsExactly(first);
+
+    plane.assertWithinMillis(66_000, () -> !first.process.isAlive());
+    assertThat(plane.holders).hasSize(1);
+  }
+
+  private void forbidStoppingOwners() {
+    plane.holders.forEach(
+        holder ->
+            holder.process.addCrashListener(
+                () -> assertThat(plane.listOwnerIds()).doesNotContain(holder.id)));
+  }
+}
