@@ -53,7 +53,8 @@ public final class TrainingRun implements FunctionPlatform {
           Settings.DEFAULTS
               .with(Setting.SECRET_FILE, secretFile)
               .with(Setting.COORDINATOR_ADDRESSES, findFreeAddress())
-              .with(Setting.TLS_MODE, "always").with(Setting.PARTITION_COUNT, 256)
+              .with(Setting.TLS_MODE, "always")
+              .with(Setting.PARTITION_COUNT, 256)
               .with(Setting.LEASE_DURATION, "1s")
               .with(Setting.MIN_INSTANCES, INSTANCE_COUNT - 1);
       new TrainingRun(settings).runWorkload();

@@ -72,7 +72,10 @@ final class Assignment {
     return owners;
   }
 
-  /** Gives members that the base table omits their partitions of {@code earlier}. After a brief silence they still own most of them. */
+  /**
+   * Gives members that the base table omits their partitions of {@code earlier}. After a brief
+   * silence they still own most of them.
+   */
   void restoreAddedOwners(RoutingView earlier) {
     int firstAddedIndex = instances.size() - membershipChanges.getAddedInstancesCount();
     for (int partition = 0; partition < owners.length; partition++) {
@@ -83,7 +86,7 @@ final class Assignment {
     }
   }
 
-long getOwnerId(int partition) {
+  long getOwnerId(int partition) {
     return instances.get(owners[partition]).getId();
   }
 

@@ -47,8 +47,8 @@ public final class PartitionAssigner {
   private final int deploymentCount;
   private final int targetRate;
   private final PartitionRates rates;
-private RoutingView viewBeforeFailure;
-private long failureNanos;
+  private RoutingView viewBeforeFailure;
+  private long failureNanos;
 
   public PartitionAssigner(
       RunningClock clock, Settings settings, Fleet fleet, TablePublisher publisher) {
@@ -60,7 +60,7 @@ private long failureNanos;
         settings.getInt(Setting.DEPLOYMENT_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
     targetRate = settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE);
     rates = new PartitionRates(partitionCount);
-viewBeforeFailure = publisher.getView();
+    viewBeforeFailure = publisher.getView();
   }
 
   /** Called twice a second. */
@@ -74,10 +74,11 @@ viewBeforeFailure = publisher.getView();
       viewBeforeFailure = publisher.getView();
       failureNanos = clock.getNanos();
     }
-    updateTable(assignment -> {
-      assignment.restoreAddedOwners(viewBeforeFailure);
-      createBalancer(assignment).assignUnowned();
-    });
+    updateTable(
+        assignment -> {
+          assignment.restoreAddedOwners(viewBeforeFailure);
+          createBalancer(assignment).assignUnowned();
+        });
   }
 
   /** Also balances load, drains instances and places read replicas. */
@@ -155,8 +156,9 @@ viewBeforeFailure = publisher.getView();
 
   private double computeCapacity(Instance instance, boolean gradual) {
     boolean active = instance.getState() == InstanceState.ACTIVE;
-long elapsedNanos = active ? instance.getUptime().toNanos() : clock.getNanos() - instance.getStateChangeNanos();
-long step = elapsedNanos / WARM_UP_STEP.toNanos();
+    long elapsedNanos =
+        active ? instance.getUptime().toNanos() : clock.getNanos() - instance.getStateChangeNanos();
+    long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
     return active ? progress : 1 - progress;

@@ -43,8 +43,6 @@ public final class FleetController {
   /** After this time, successors take over whatever has not been handed off. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
 
-  
-
   /** Replacement starts between these fractions of the lifetime, which spreads it over time. */
   private static final double MIN_LIFETIME_FRACTION = 0.7;
 
@@ -92,14 +90,18 @@ public final class FleetController {
     return processes.countStartingInstances();
   }
 
-  /** Returns whether an instance that may have partitions has become silent, or has just returned. */
+  /**
+   * Returns whether an instance that may have partitions has become silent, or has just returned.
+   */
   public boolean updateLiveness() {
     List<Instance> expired = new ArrayList<>();
-    int liveCount = 0; boolean changed = false;
+    int liveCount = 0;
+    boolean changed = false;
     for (Instance instance : fleet.getInstances()) {
       if (fleet.isLive(instance)) {
         liveCount++;
-        if (instance.getState() == InstanceState.SILENT) { changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
+        if (instance.getState() == InstanceState.SILENT) {
+          changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
           fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
@@ -111,7 +113,7 @@ public final class FleetController {
       // load.
       expired.removeIf(this::isBrieflySilent);
     }
-    
+
     for (Instance instance : expired) {
       changed |=
           instance.getState() == InstanceState.ACTIVE
@@ -144,7 +146,7 @@ public final class FleetController {
     long replacedCount =
         Math.clamp(maxReplacedCount, 0, active.stream().filter(this::isExpired).count());
     // Starting a JVM for one of these would make CPU starvation worse.
-long brieflySilentCount =
+    long brieflySilentCount =
         fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count();
     long missingCount =
         desiredCount

@@ -19,9 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /** The instances that have renewed a lease with this coordinator, and their cumulative counters. */
 public final class Fleet {
-/** A shorter silence is usually a garbage collection or CPU starvation, and not a failure. */
-public static final Duration BRIEF_SILENCE = Duration.ofSeconds(1);
-
+  /** A shorter silence is usually a garbage collection or CPU starvation, and not a failure. */
+  public static final Duration BRIEF_SILENCE = Duration.ofSeconds(1);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Fleet.class);
 

@@ -48,7 +48,9 @@ final class NamenodeCommand implements InstanceCommand {
         "-Xmx" + (BASE_HEAP_MEBIBYTES + 2 * cacheMebibytes) + "m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
-        "-XX:-UsePerfData", "-Dio.netty.jfr.enabled=false", "-Dio.netty.leakDetection.level=disabled",
+        "-XX:-UsePerfData",
+        "-Dio.netty.jfr.enabled=false",
+        "-Dio.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
     List<String> configured =
         settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
@@ -56,7 +58,9 @@ final class NamenodeCommand implements InstanceCommand {
             : List.of();
     // A later option overrides an earlier one, but the JVM refuses two collectors.
     if (configured.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5");
+      // Without periodic collections, ZGC fills the whole heap before it frees anything.
+      Collections.addAll(
+          options, "-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=3", "-XX:ZUncommitDelay=30");
     }
     options.addAll(configured);
     return options;
