@@ -19,5 +19,8 @@ import picocli.CommandLine.Command;
       ChownCommand.class,
       LnCommand.class,
       ReadlinkCommand.class,
+      PutCommand.class,
+      GetCommand.class,
+      CatCommand.class,
     })
 public final class FsCommand {}

@@ -1,0 +1,33 @@
+package io.spatefs.cli.fs;
+
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.ContentStreams;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cat", description = "Copies files to the standard output.")
+final class CatCommand extends OperandCommand {
+  @Parameters(arity = "1..*", paramLabel = "PATH")
+  List<String> paths = new ArrayList<>();
+
+  @Override
+  List<String> getOperands() {
+    return paths;
+  }
+
+  @Override
+  void processOperand(SpateClient client, String path) throws IOException {
+    try (FileContents contents = new FileContents(client, config.loadSettings());
+        OpenFile file = contents.openForRead(path)) {
+      // System.out would hide a write error.
+      ContentStreams.copyRange(file, 0, file.getSize(), new FileOutputStream(FileDescriptor.out));
+    }
+  }
+}
