@@ -23,6 +23,7 @@
     <module>gateway</module>
     <module>cli</module>
     <module>integration</module>
+    <module>interop</module>
   </modules>
 
   <properties>

@@ -50,6 +50,9 @@
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.jspecify:*</exclude>
                   <exclude>info.picocli:*</exclude>
+                  <!-- Native libraries cannot be relocated. The client then uses NIO and JDK TLS. -->
+                  <exclude>io.netty:netty-transport-native-epoll</exclude>
+                  <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
                 </excludes>
               </artifactSet>
               <filters>

@@ -306,7 +306,9 @@ public final class SpateFileSystem extends FileSystem {
   /** Renames to exactly {@code destination}. Overwriting is atomic. */
   @Override
   public void rename(Path source, Path destination, Options.Rename... options) throws IOException {
-    boolean overwrite = Arrays.asList(options).contains(Options.Rename.OVERWRITE);
+    boolean overwrite =
+        Arrays.asList(options).contains(Options.Rename.OVERWRITE)
+            && !toSpatePath(source).equals(toSpatePath(destination));
     callCreating(
         destination,
         () ->

@@ -322,8 +322,10 @@ public final class OpenFile implements Closeable {
   private WriterRegistration requireWriter() throws IOException {
     requireOpen();
     if (commitFailure != null) {
-      throw new IOException(
-          "an earlier commit failed: " + commitFailure.getMessage(), commitFailure);
+      String message = "an earlier commit failed: " + commitFailure.getMessage();
+      throw commitFailure instanceof OperationFailedException failure
+          ? new OperationFailedException(failure.getStatus(), message)
+          : new IOException(message, commitFailure);
     }
     if (writer == null) {
       throw new IOException("the file is not open for writing");

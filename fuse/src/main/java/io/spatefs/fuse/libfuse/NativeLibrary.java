@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,6 +42,9 @@ final class NativeLibrary {
   static <T> T bindFunctions(Class<T> functions, SymbolLookup library) {
     Map<Method, MethodHandle> handles = new HashMap<>();
     for (Method method : functions.getMethods()) {
+      if (Modifier.isStatic(method.getModifiers())) {
+        continue;
+      }
       String symbol = method.getName().replaceAll("[A-Z]|\\d+", "_$0").toLowerCase(Locale.ROOT);
       MethodHandle handle =
           Linker.nativeLinker()

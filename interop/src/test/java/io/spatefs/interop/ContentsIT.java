@@ -1,0 +1,348 @@
+package io.spatefs.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.Requests;
+import io.spatefs.client.SpateException;
+import io.spatefs.client.content.GarbageCollector;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The guarantees of file contents, through the Java client. */
+class ContentsIT {
+  private final String directory = "/contents-" + UUID.randomUUID();
+  private final String path = directory + "/f";
+  private TestCluster cluster;
+  private JavaDriver alice;
+  private JavaDriver bob;
+
+  @BeforeEach
+  void connectUsers() throws IOException {
+    cluster = TestCluster.getShared();
+    alice = new JavaDriver(cluster.getUserConfig("alice"));
+    bob = new JavaDriver(cluster.getUserConfig("bob"));
+    alice.client.mkdir(directory);
+  }
+
+  @AfterEach
+  void disconnectUsers() {
+    alice.close();
+    bob.close();
+  }
+
+  @Test
+  void matchesByteArrayUnderRandomEdits() throws IOException {
+    Random random = new Random(1);
+    byte[] expected = new byte[0];
+    try (OpenFile file = alice.contents.create(path, 0644, false)) {
+      for (int step = 0; step < 3000; step++) {
+        int choice = random.nextInt(200);
+        if (choice == 0) {
+          expected = Arrays.copyOf(expected, random.nextInt(20_000));
+          file.truncate(expected.length);
+        } else if (choice < 8) {
+          file.publish();
+          assertThat(bob.readFile(path)).isEqualTo(expected);
+        } else {
+          byte[] bytes = new byte[1 + random.nextInt(100)];
+          random.nextBytes(bytes);
+          int position = choice < 100 ? expected.length : random.nextInt(20_000);
+          expected = Arrays.copyOf(expected, Math.max(expected.length, position + bytes.length));
+          System.arraycopy(bytes, 0, expected, position, bytes.length);
+          if (choice < 100) {
+            file.append(ByteBuffer.wrap(bytes));
+          } else {
+            file.write(ByteBuffer.wrap(bytes), position);
+          }
+        }
+        assertThat(JavaDriver.readAllBytes(file)).isEqualTo(expected);
+      }
+    }
+    assertThat(bob.readFile(path)).isEqualTo(expected);
+    long id = alice.client.delete(path).getId();
+    collectGarbage(Duration.ZERO);
+    assertThat(findBlobs(id)).isEmpty();
+  }
+
+  @Test
+  void publishesSizeAndMtimeAtClose() throws IOException {
+    Attributes created;
+    try (OpenFile file = createAndWrite("output")) {
+      created = file.getSnapshot().attributes();
+      assertThat(bob.client.stat(path)).isEqualTo(created);
+      assertThat(bob.readFile(path)).isEmpty();
+    }
+    assertThat(readText(path)).isEqualTo("output");
+    assertThat(bob.client.stat(path).getMtimeMicros()).isGreaterThan(created.getMtimeMicros());
+  }
+
+  @Test
+  void keepsEveryConcurrentAppend() throws Exception {
+    alice.client.create(path, 0666, false);
+    List<String> lines = IntStream.range(0, 150).mapToObj(index -> "line " + index).toList();
+    ExecutorService threads = Executors.newFixedThreadPool(6);
+    try {
+      for (Future<String> append :
+          threads.invokeAll(
+              lines.stream()
+                  .<Callable<String>>map(
+                      line ->
+                          () -> {
+                            try (OpenFile file = bob.contents.openForWrite(path)) {
+                              file.append(UTF_8.encode(line + "\n"));
+                            }
+                            return line;
+                          })
+                  .toList())) {
+        append.get();
+      }
+    } finally {
+      threads.shutdown();
+    }
+    assertThat(readText(path).lines()).containsExactlyInAnyOrderElementsOf(lines);
+  }
+
+  @Test
+  void followsRenamesWhileOpen() throws IOException {
+    String current = path;
+    try (OpenFile file = createAndWrite("a")) {
+      // The file revisits names, within and across partitions.
+      for (String next : List.of("/g", "/f", "/1/f", "/2/g", "/f", "/1/f", "/3/f", "/3/g")) {
+        alice.client.mkdirs(SpatePath.parse(directory + next).getParent().toString());
+        alice.client.rename(current, directory + next);
+        current = directory + next;
+        if (next.equals("/3/f")) {
+          file.publish();
+        }
+      }
+      alice.writeFile(directory + "/3/f", "other".getBytes(UTF_8));
+      alice.client.rename(directory + "/3", directory + "/4");
+      file.append(UTF_8.encode("b"));
+    }
+    assertThat(readText(directory + "/4/g")).isEqualTo("ab");
+    assertThat(readText(directory + "/4/f")).isEqualTo("other");
+  }
+
+  @Test
+  void neverRestoresDeletedOrReplacedFile() throws IOException {
+    OpenFile deleted = createAndWrite("deleted");
+    alice.client.delete(path);
+    assertFailure(Status.NOT_FOUND, deleted::close);
+    assertThat(alice.listNames(directory)).isEmpty();
+    assertThat(findBlobs(deleted.getSnapshot().attributes().getId())).isEmpty();
+
+    OpenFile replaced = createAndWrite("replaced");
+    alice.writeFile(path, "new".getBytes(UTF_8));
+    assertFailure(Status.NOT_FOUND, replaced::close);
+    assertThat(readText(path)).isEqualTo("new");
+
+    OpenFile unreachable = createAndWrite("unreachable");
+    alice.client.delete(directory, true);
+    alice.client.mkdir(directory);
+    try {
+      unreachable.close();
+    } catch (OperationFailedException e) {
+      // The close succeeds if it precedes the reclamation of the subtree.
+      assertThat(e.getStatus()).isEqualTo(Status.NOT_FOUND);
+    }
+    assertThat(alice.listNames(directory)).isEmpty();
+  }
+
+  @Test
+  @Timeout(120)
+  void reclaimsOnlyUnreferencedBlobs() throws Exception {
+    alice.client.mkdirs(directory + "/tree/deep");
+    Map<String, Long> ids = new HashMap<>();
+    for (String name :
+        List.of("deleted", "recreated", "target", "truncated", "tree/deep/f", "tree/kept")) {
+      alice.writeFile(directory + "/" + name, name.getBytes(UTF_8));
+      ids.put(name, alice.client.stat(directory + "/" + name).getId());
+    }
+    ids.put("never closed", createAndWrite("abandoned").getSnapshot().attributes().getId());
+    List<Path> keptBlobs = findBlobs(ids.remove("tree/kept"));
+    try (OpenFile reader = bob.contents.openForRead(directory + "/deleted")) {
+      alice.client.delete(path);
+      alice.client.delete(directory + "/deleted");
+      alice.client.create(directory + "/recreated", 0644, true);
+      alice.client.rename(directory + "/tree/kept", directory + "/target", true);
+      alice
+          .contents
+          .openForWrite(Requests.openForWrite(SpatePath.parse(directory + "/truncated"), true))
+          .close();
+      alice.client.delete(directory + "/tree", true);
+      collectGarbage(Duration.ofHours(1));
+      for (long id : ids.values()) {
+        assertThat(findBlobs(id)).hasSize(1);
+      }
+      for (long id : ids.values()) {
+        while (!findBlobs(id).isEmpty()) {
+          collectGarbage(Duration.ZERO);
+        }
+      }
+      assertThat(JavaDriver.readAllBytes(reader)).isEqualTo("deleted".getBytes(UTF_8));
+    }
+    assertThat(findBlobs(alice.client.stat(directory + "/target").getId())).isEqualTo(keptBlobs);
+    assertThat(readText(directory + "/target")).isEqualTo("tree/kept");
+  }
+
+  @Test
+  void revealsKeysOnlyToReaders() throws IOException {
+    alice.client.setAttributes(directory, new AttributeChanges().setMode(0777));
+    alice.writeFile(path, "secret".getBytes(UTF_8));
+    assertFailure(Status.PERMISSION_DENIED, () -> bob.contents.openForWrite(path));
+    alice.client.setAttributes(path, new AttributeChanges().setMode(0622));
+    assertFailure(Status.PERMISSION_DENIED, () -> bob.readFile(path));
+    assertFailure(
+        Status.PERMISSION_DENIED,
+        () ->
+            new GarbageCollector(bob.client, bob.contents.getBlobStore(), Duration.ZERO)
+                .collectPartition(0));
+    try (OpenFile file = bob.contents.openForWrite(path)) {
+      file.append(UTF_8.encode("!"));
+      file.publish();
+      assertThat(file.getSnapshot().reply().getContent().getExtentsCount()).isZero();
+      assertFailure(Status.PERMISSION_DENIED, () -> JavaDriver.readAllBytes(file));
+    }
+    assertThat(readText(path)).isEqualTo("secret!");
+    assertThat(
+            bob.client
+                .execute(Requests.openForRead(SpatePath.parse(path)))
+                .getContent()
+                .getContent()
+                .getExtentsCount())
+        .isZero();
+    assertThat(
+            List.of(
+                bob.client.stat(path),
+                bob.client.list(directory).iterator().next().attributes(),
+                bob.client.setAttributes(path, new AttributeChanges().setMtimeMicros(1)),
+                bob.client.rename(path, path + "2"),
+                bob.client.delete(path + "2")))
+        .noneMatch(Attributes::hasContent);
+  }
+
+  @Test
+  void refusesCommitWithAnotherFilesToken() throws IOException {
+    alice.client.create(directory + "/shared", 0666, false);
+    try (OpenFile target = createAndWrite("kept");
+        OpenFile other = bob.contents.openForWrite(directory + "/shared")) {
+      target.publish();
+      ClientRequest.Builder commit =
+          Requests.openForWrite(SpatePath.parse(path), true)
+              .setType(OperationType.COMMIT_CONTENT)
+              .setExpectedId(target.getSnapshot().attributes().getId());
+      commit
+          .getContentBuilder()
+          .setLocator(target.getSnapshot().reply().getLocator())
+          .setWriter(other.getSnapshot().reply().getContent().getWriters(0));
+      assertFailure(Status.NOT_FOUND, () -> bob.client.execute(commit));
+    }
+    assertThat(readText(path)).isEqualTo("kept");
+  }
+
+  @Test
+  void protectsContentDirectoryFromOtherLocalUsers() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
+    alice.writeFile(path, "bytes".getBytes(UTF_8));
+    String blob = findBlobs(alice.client.stat(path).getId()).get(0).toString();
+    String script =
+        "exec 2>/dev/null; cat $0 && ! ls ${0%/*} && ! ls ${0%/*/*} && ! (echo >>$0) && ! rm -f $0 && ! mv $0 $0.moved";
+    assertThat(
+            TestCluster.runCommand(
+                "setpriv",
+                "--reuid=65534",
+                "--regid=65534",
+                "--clear-groups",
+                "sh",
+                "-c",
+                script,
+                blob))
+        .isEqualTo("bytes");
+  }
+
+  @Test
+  void separatesSizeAttributeFromContents() throws IOException {
+    alice.client.create(path);
+    alice.client.setAttributes(path, new AttributeChanges().setSize(10));
+    assertThatThrownBy(() -> alice.readFile(path)).hasMessageContaining("no contents");
+    assertThatThrownBy(() -> alice.contents.openForWrite(path)).hasMessageContaining("no contents");
+    alice.writeFile(path, new byte[3]);
+    assertFailure(
+        Status.INVALID_ARGUMENT,
+        () -> alice.client.setAttributes(path, new AttributeChanges().setSize(1)));
+  }
+
+  @Test
+  void runsJavaExample() throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    assertThat(
+            TestCluster.runCommand(
+                java,
+                "-cp",
+                System.getProperty("java.class.path"),
+                TestCluster.REPOSITORY.resolve("examples/java/PublishOutput.java").toString(),
+                cluster.getOperatorConfig().toString()))
+        .contains("counts.tsv has 8 bytes: chr1\t42");
+  }
+
+  private OpenFile createAndWrite(String text) throws IOException {
+    OpenFile file = alice.contents.create(path, 0644, true);
+    file.append(UTF_8.encode(text));
+    return file;
+  }
+
+  private String readText(String filePath) throws IOException {
+    return new String(alice.readFile(filePath), UTF_8);
+  }
+
+  private void collectGarbage(Duration retention) throws IOException {
+    TestCluster.runSpate(
+        cluster.getOperatorConfig(),
+        "collector",
+        "--once",
+        "--set=content.retention=" + retention.toSeconds() + "s");
+  }
+
+  private List<Path> findBlobs(long fileId) throws IOException {
+    try (Stream<Path> blobs = Files.walk(cluster.getContentDirectory())) {
+      return blobs.filter(blob -> blob.getFileName().toString().startsWith(fileId + "-")).toList();
+    }
+  }
+
+  private static void assertFailure(Status expected, ThrowingCallable operation) {
+    assertThatThrownBy(operation)
+        .isInstanceOfSatisfying(
+            SpateException.class, failure -> assertThat(failure.getStatus()).isEqualTo(expected));
+  }
+}

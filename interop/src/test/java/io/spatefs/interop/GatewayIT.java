@@ -1,0 +1,166 @@
+package io.spatefs.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.spatefs.protocol.security.ClusterSecret;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** WebHDFS through two gateways. */
+class GatewayIT {
+  private static final String TRUE_REPLY = "200 {\"boolean\":true}";
+
+  private final String directory = "/gateway-" + UUID.randomUUID();
+  private final String path = directory + "/f";
+  private final String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
+  private TestCluster cluster;
+  private WebHdfsDriver first;
+  private WebHdfsDriver second;
+
+  @BeforeEach
+  void createFile() throws IOException {
+    cluster = TestCluster.getShared();
+    first = new WebHdfsDriver(cluster.getGatewayUrl(0), cluster.getToken("alice"));
+    second = new WebHdfsDriver(cluster.getGatewayUrl(1), cluster.getToken("alice"));
+    assertThat(sendWithKey(first, "PUT", "CREATE", "a")).isEqualTo("201 ");
+  }
+
+  @Test
+  void appliesRetriesOnce() throws IOException {
+    for (WebHdfsDriver gateway : List.of(first, second, first)) {
+      assertThat(sendWithKey(gateway, "PUT", "CREATE", "a")).isEqualTo("201 ");
+      assertThat(sendWithKey(gateway, "POST", "APPEND", "b")).isEqualTo("200 ");
+      assertThat(sendWithKey(gateway, "PUT", "RENAME&destination=" + path + "2", ""))
+          .isEqualTo(TRUE_REPLY);
+      assertThat(gateway.listNames(directory)).containsExactly("f2");
+      assertThat(gateway.readFile(path + "2")).isEqualTo("ab".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void keepsNewFileWhenDeleteIsRetried() throws IOException {
+    assertThat(sendWithKey(first, "DELETE", "DELETE", "")).isEqualTo(TRUE_REPLY);
+    first.writeFile(path, new byte[5]);
+    assertThat(sendWithKey(second, "DELETE", "DELETE", "")).isEqualTo(TRUE_REPLY);
+    assertThat(first.getSize(path)).isEqualTo(5);
+  }
+
+  @Test
+  void completesInterruptedUploadOnRetry() throws IOException {
+    URI root = URI.create(first.rootUrl());
+    try (Socket socket = new Socket(root.getHost(), root.getPort())) {
+      String request =
+          "POST %s?op=APPEND HTTP/1.1\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: 400000\r\n\r\n%s"
+              .formatted(root.getPath() + path, first.token(), key, "b".repeat(300_000));
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+    assertThat(first.getSize(path)).isEqualTo(1);
+    assertThat(sendWithKey(second, "POST", "APPEND", "b".repeat(400_000))).isEqualTo("200 ");
+    assertThat(first.getSize(path)).isEqualTo(400_001);
+  }
+
+  @Test
+  void refusesExpiredAndMalformedKeys() throws IOException {
+    assertThat(first.sendRequest("DELETE", path + "?op=DELETE", "1000-expired", new byte[0]))
+        .startsWith("504 ")
+        .contains("OutcomeUnknown");
+    assertThat(first.sendRequest("DELETE", path + "?op=DELETE", "nonce", new byte[0]))
+        .startsWith("400 ")
+        .contains("Unix time");
+    assertThat(first.getSize(path)).isEqualTo(1);
+  }
+
+  @Test
+  void requiresValidTokenAndPermission() throws IOException {
+    String foreignToken =
+        ClusterSecret.generate().issueToken("alice", List.of(), true, Duration.ofDays(1)).encode();
+    for (String token : List.of("", "malformed", foreignToken)) {
+      assertThat(
+              new WebHdfsDriver(first.rootUrl(), token)
+                  .sendRequest("GET", path + "?op=OPEN&user.name=root"))
+          .startsWith("401 ");
+    }
+    assertThat(first.sendRequest("PUT", path + "?op=SETPERMISSION&permission=600"))
+        .isEqualTo("200 ");
+    assertThat(
+            new WebHdfsDriver(first.rootUrl(), cluster.getToken("bob"))
+                .sendRequest("GET", path + "?op=OPEN&user.name=alice"))
+        .startsWith("403 ");
+  }
+
+  @Test
+  void refusesInvalidRequests() throws IOException {
+    for (String target :
+        List.of(
+            "/%FF?op=MKDIRS",
+            "/%ED%A0%80?op=MKDIRS",
+            "/a%00?op=MKDIRS",
+            "/%2E%2E/a?op=MKDIRS",
+            "/" + "x".repeat(256) + "?op=MKDIRS",
+            "/a?op=MKDIRS&permission=9",
+            "/a?op=SETXATTR",
+            "/a")) {
+      assertThat(first.sendRequest("PUT", directory + target)).as("%s", target).startsWith("400 ");
+    }
+    assertThat(first.listNames(directory)).containsExactly("f");
+  }
+
+  @Test
+  void servesCurl() throws IOException {
+    String url = first.rootUrl() + directory;
+    // Without a body, the request is redirected.
+    runCurl("-X", "PUT", url + "/k%3Dv%2520?op=CREATE");
+    runCurl("--data-binary", "0123456789", url + "/k=v%2520?op=APPEND");
+    runCurl("-X", "POST", url + "/k=v%2520?op=TRUNCATE&newlength=6");
+    assertThat(runCurl(url + "/k=v%2520?op=OPEN&offset=2&length=9")).isEqualTo("2345");
+    assertThat(runCurl(url + "?op=LISTSTATUS_BATCH&startAfter=f"))
+        .containsOnlyOnce("pathSuffix")
+        .contains("\"k=v%20\"", "\"remainingEntries\":0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fsspec", "hdfs"})
+  void servesPythonClient(String module) throws IOException {
+    String python = System.getenv().getOrDefault("SPATE_TEST_PYTHON", "python3");
+    assumeTrue(
+        TestCluster.runCommand(
+                "sh", "-c", "\"$0\" -c \"import $1, requests\" || true", python, module)
+            .isEmpty(),
+        "SPATE_TEST_PYTHON cannot import " + module);
+    assertThat(
+            TestCluster.runCommand(
+                python,
+                TestCluster.SCRIPTS.resolve("webhdfs_clients.py").toString(),
+                module,
+                first.rootUrl(),
+                first.token(),
+                directory + "/python"))
+        .endsWith("passed\n");
+  }
+
+  private String sendWithKey(WebHdfsDriver gateway, String method, String operation, String body)
+      throws IOException {
+    return gateway.sendRequest(method, path + "?op=" + operation, key, body.getBytes(UTF_8));
+  }
+
+  private String runCurl(String... arguments) throws IOException {
+    return TestCluster.runCommand(
+        Stream.concat(
+                Stream.of("curl", "-fsSL", "--oauth2-bearer", first.token()), Stream.of(arguments))
+            .toArray(String[]::new));
+  }
+}

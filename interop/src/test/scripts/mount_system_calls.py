@@ -1,0 +1,136 @@
+"""Usage: mount_system_calls.py USER_MOUNT SUPERUSER_MOUNT"""
+
+import concurrent.futures
+import errno
+import mmap
+import os
+import pathlib
+import sys
+import unittest
+
+
+class SystemCallTest(unittest.TestCase):
+    def setUp(self):
+        self.first, self.second = (pathlib.Path(mount, self.id()) for mount in sys.argv[1:3])
+        self.first.mkdir()
+        self.file = self.first / "f"
+        self.file.write_bytes(b"old bytes")
+
+    def assert_errno(self, expected, function, *arguments):
+        with self.assertRaises(OSError) as raised:
+            function(*arguments)
+        self.assertEqual(errno.errorcode[raised.exception.errno], errno.errorcode[expected])
+
+    def test_changes_are_visible_at_once(self):
+        for size in range(30):
+            self.assertFalse((self.second / "g").exists())
+            (self.first / "g").write_bytes(b"a" * size)
+            self.assertEqual((self.second / "g").read_bytes(), b"a" * size)
+            (self.first / "g").write_bytes(b"b" * size)
+            self.assertEqual((self.second / "g").read_bytes(), b"b" * size)
+            (self.first / "g").unlink()
+            (self.first / "g").mkdir(0o700 + size % 2 * 0o50)
+            self.assertEqual((self.second / "g").stat().st_mode, 0o40700 + size % 2 * 0o50)
+            (self.first / "g").rmdir()
+
+    def test_descriptor_keeps_replaced_file(self):
+        with open(self.file, "rb") as reader:
+            (self.second / "g").write_bytes(b"new")
+            (self.second / "g").rename(self.second / "f")
+            self.assertEqual(self.file.read_bytes(), b"new")
+            self.assertEqual(os.fstat(reader.fileno()).st_size, 9)
+            self.assertEqual(reader.read(), b"old bytes")
+
+    def test_writer_follows_rename_by_other_mount(self):
+        with open(self.file, "ab") as writer:
+            (self.second / "d").mkdir()
+            (self.second / "f").rename(self.second / "d/g")
+            writer.write(b"!")
+        self.assertEqual((self.second / "d/g").read_bytes(), b"old bytes!")
+
+    def test_close_reports_deletion_by_other_mount(self):
+        descriptor = os.open(self.file, os.O_WRONLY)
+        os.write(descriptor, b"lost")
+        (self.second / "f").unlink()
+        self.assert_errno(errno.ESTALE, os.close, descriptor)
+        self.assertEqual(os.listdir(self.first), [])
+
+    def test_removed_file_stays_usable(self):
+        for remove in (lambda: (self.first / "g").rename(self.file), self.file.unlink):
+            (self.first / "g").touch()
+            with open(self.file, "w+b", buffering=0) as temporary:
+                remove()
+                for _ in range(2):
+                    temporary.write(b"ab")
+                    os.fsync(temporary.fileno())
+                os.posix_fadvise(temporary.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                self.assertEqual(os.pread(temporary.fileno(), 9, 0), b"abab")
+        self.assertEqual(os.listdir(self.second), ["g"])
+
+    def test_appends_from_both_mounts_are_kept(self):
+        def append_line(index):
+            with open((self.first, self.second)[index % 2] / "f", "a") as log:
+                log.write(f"{index}\n")
+
+        os.truncate(self.file, 0)
+        with concurrent.futures.ThreadPoolExecutor(4) as threads:
+            list(threads.map(append_line, range(100)))
+        self.assertEqual(sorted(map(int, self.file.read_text().split())), list(range(100)))
+
+    def test_directory_descriptor_never_reaches_replacement(self):
+        descriptor = os.open(self.first, os.O_RDONLY)
+        self.addCleanup(os.close, descriptor)
+        self.second.rename(f"{self.second}.moved")
+        self.second.mkdir()
+        self.second.chmod(0o777)
+        (self.second / "f").touch()
+        self.assert_errno(errno.ESTALE, lambda: os.unlink("f", dir_fd=descriptor))
+        self.assertTrue((self.second / "f").exists())
+
+    def test_shared_mapping_is_written_back(self):
+        with open(self.file, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:3] = b"new"
+        self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
+
+    def test_attributes(self):
+        os.chown(self.second / "f", 54321, 54322)
+        os.chmod(self.second / "f", 0o600)
+        os.truncate(self.second / "f", 3)
+        os.utime(self.second / "f", ns=(0, -1_234_567_000))
+        status = self.file.stat()
+        self.assertEqual(
+            (status.st_uid, status.st_gid, status.st_mode, status.st_size, status.st_mtime_ns),
+            (54321, 54322, 0o100600, 3, -1_234_567_000),
+        )
+        self.assertEqual(status.st_ino, (self.second / "f").stat().st_ino)
+        self.assertFalse(os.access(self.file, os.R_OK))
+        self.assert_errno(errno.EACCES, self.file.read_bytes)
+        self.assert_errno(errno.EACCES, self.file.write_bytes, b"")
+        self.assert_errno(errno.EPERM, self.file.chmod, 0o666)
+
+    def test_directory_mtime_follows_children(self):
+        os.utime(self.first, (5, 5))
+        self.assertEqual(self.second.stat().st_mtime, 5)
+        (self.first / "g").mkdir()
+        self.first.chmod(0o700)
+        self.assertEqual(self.second.stat().st_mtime_ns, (self.first / "g").stat().st_mtime_ns)
+
+    def test_listing_spans_pages(self):
+        names = [f"{index:04}" for index in range(1100)]
+        with concurrent.futures.ThreadPoolExecutor(2) as threads:
+            list(threads.map(lambda name: os.mknod((self.first, self.second)[int(name) % 2] / name), names))
+        self.assertEqual(os.listdir(self.second), names + ["f"])
+
+    def test_errors_change_nothing(self):
+        self.assert_errno(errno.EPERM, os.link, self.file, self.first / "g")
+        self.assert_errno(errno.EPERM, os.mkfifo, self.first / "g")
+        self.assert_errno(errno.EOPNOTSUPP, os.setxattr, self.file, "user.a", b"b")
+        self.assert_errno(errno.EILSEQ, os.mkdir, bytes(self.first) + b"/\xff")
+        self.assert_errno(errno.ENAMETOOLONG, os.mkdir, self.first / ("x" * 256))
+        self.assert_errno(errno.ENOTEMPTY, self.first.rmdir)
+        self.assert_errno(errno.EEXIST, open, self.second / "f", "x")
+        self.assertEqual(os.listdir(self.second), ["f"])
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1] + sys.argv[3:])
