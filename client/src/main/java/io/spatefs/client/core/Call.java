@@ -243,7 +243,8 @@ public final class Call {
     boolean rerouted = hasNewOwner() && (!sentToOwner || silenceNanos >= REROUTE_SILENCE_NANOS);
     if (!rerouted) {
       long timeoutNanos =
-          RetryPolicy.computeTimeoutNanos(attemptStartNanos - startNanos, sentToOwner && !silent);
+          RetryPolicy.computeTimeoutNanos(
+              attemptStartNanos - startNanos, sentToOwner && !silent && !hasNewOwner());
       if (owner != null && (silent || !sentToOwner)) {
         core.discovery.requestRefresh(router);
       }

@@ -82,6 +82,8 @@ final class HandoffReceiver {
           if (reply != null && reply.getPeer().hasHandoffReply()) {
             onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
           } else {
+            // Fails the requests that were forwarded meanwhile, which would wait for their timeout.
+            instance.rpc.disconnect(owner.getAddress());
             queues.remove(owner);
             queue.removeIf(Acquisition::isCancelled);
             requested.values().forEach(Acquisition::takeOver);
