@@ -114,7 +114,10 @@ public final class CachedDirectory {
   /** Applies the owner's write. */
   public void write(Name name, CachedEntry entry) {
     CachedEntry previous = entries.put(name, entry);
-    addBytes(measureEntry(name, entry) - (previous == null ? 0 : measureEntry(name, previous)));
+    if (previous != null) {
+      onRemove(name, previous);
+    }
+    addBytes(measureEntry(name, entry));
     requiredSequence = Math.max(requiredSequence, entry.getRequiredSequence());
     storedSequence = entry.getStoredSequence();
     setEncodedListing(ByteString.EMPTY, 0);
@@ -258,7 +261,7 @@ public final class CachedDirectory {
       CachedEntry entry = next.getValue();
       if (isEvictable(entry)) {
         iterator.remove();
-        addBytes(-measureEntry(name, entry));
+        onRemove(name, entry);
         if (entry.exists()) {
           evicted.add(name);
         }
@@ -273,6 +276,7 @@ public final class CachedDirectory {
   /** Removes the directory from the cache and voids its fetches. */
   void drop() {
     partition.remove(this);
+    entries.values().forEach(entry -> entry.setTraversable(false));
     entries.clear();
     addBytes(-byteCount);
     if (fetches != null) {
@@ -296,8 +300,13 @@ public final class CachedDirectory {
   private void remove(Name name) {
     CachedEntry removed = entries.remove(name);
     if (removed != null) {
-      addBytes(-measureEntry(name, removed));
+      onRemove(name, removed);
     }
+  }
+
+  private void onRemove(Name name, CachedEntry entry) {
+    entry.setTraversable(false);
+    addBytes(-measureEntry(name, entry));
   }
 
   private void addBytes(long delta) {

@@ -18,6 +18,8 @@ public final class CachedEntry {
   private final long sequence;
 
   private @Nullable Attributes directoryAttributes;
+  private boolean searchableByAll;
+  private boolean traversable;
 
   private CachedEntry(ByteString encoded, long sequence) {
     this.encoded = encoded.toByteArray();
@@ -54,8 +56,26 @@ public final class CachedEntry {
     Attributes attributes = Messages.parse(Attributes.parser(), getEncoded());
     if (attributes.getType() == EntryType.DIRECTORY) {
       directoryAttributes = attributes;
+      searchableByAll = (attributes.getMode() & 0111) == 0111;
     }
     return attributes;
+  }
+
+  /** Returns whether this is a directory, already parsed, that every user may search. */
+  public boolean isSearchableByAll() {
+    return searchableByAll;
+  }
+
+  /**
+   * Returns whether a path may resolve through this version without a lookup: since the last one,
+   * which found it durable, it has not been replaced, evicted, invalidated or locked.
+   */
+  boolean isTraversable() {
+    return traversable;
+  }
+
+  public void setTraversable(boolean traversable) {
+    this.traversable = traversable;
   }
 
   /** Returns the commit that must be durable before this version is revealed (C2). */

@@ -39,6 +39,15 @@ public final class PartitionCache {
     return directory;
   }
 
+  /** Makes paths through {@code key} look it up again, because it has been locked. */
+  public void requireLookup(EntryKey key) {
+    CachedDirectory directory = directories.get(key.directoryId());
+    CachedEntry entry = directory == null ? null : directory.get(key.name());
+    if (entry != null) {
+      entry.setTraversable(false);
+    }
+  }
+
   /** Drops the shared copy of an entry, or of the whole directory for {@link Name#LISTING}. */
   public void invalidate(EntryKey key) {
     CachedDirectory directory = directories.get(key.directoryId());

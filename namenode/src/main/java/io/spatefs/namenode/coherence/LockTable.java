@@ -2,6 +2,7 @@ package io.spatefs.namenode.coherence;
 
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -14,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 public final class LockTable {
   private final Long2ObjectMap<DirectoryLocks> directories = new Long2ObjectOpenHashMap<>(1);
 
+  private final PartitionCache cache;
+
   private static final class DirectoryLocks {
     final NavigableMap<Name, Lock> locks = new TreeMap<>();
     final WaitList listers = new WaitList();
     final WaitList laterIntents = new WaitList();
     int inDoubtCount;
+  }
+
+  public LockTable(PartitionCache cache) {
+    this.cache = cache;
   }
 
   public @Nullable Lock find(long directoryId, Name name) {
@@ -51,6 +58,7 @@ public final class LockTable {
     lock.holder = holder;
     if (mode.compareTo(lock.mode) > 0) {
       lock.mode = mode;
+      cache.requireLookup(key);
       directory.inDoubtCount += mode == Lock.Mode.IN_DOUBT ? 1 : 0;
     }
   }

@@ -6,6 +6,7 @@ import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Fetch;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.cache.PathMemo;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.coherence.LockTable;
@@ -21,6 +22,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class NamespaceReader {
   private final Instance instance;
   private final Ownership ownership;
   private final CacheLoader loader;
+  private final PathMemo memo;
   private final List<CachedDirectory> usedDirectories = new ArrayList<>();
   private final List<CachedEntry> usedEntries = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class NamespaceReader {
     this.instance = instance;
     this.ownership = ownership;
     this.loader = loader;
+    this.memo = new PathMemo(instance.options.cacheBytes());
   }
 
   void beginRun() {
@@ -88,13 +92,35 @@ final class NamespaceReader {
 
   /** Returns the directory at the first {@code depth} names of {@code path}. */
   Attributes resolveDirectory(Task<?> task, Principal principal, SpatePath path, int depth) {
-    Attributes directory = getExisting(task, ROOT_PARENT, Name.MIN);
+    SpatePath prefix = path.getPrefix(depth);
+    CachedEntry[] entries = memo.find(prefix);
+    if (entries == null) {
+      return walk(task, principal, prefix);
+    }
     for (int index = 0; index < depth; index++) {
+      if (!entries[index].isSearchableByAll()) {
+        Permissions.requireAccess(principal, entries[index].getAttributes(), Permissions.EXECUTE);
+      }
+    }
+    Collections.addAll(usedEntries, entries);
+    return entries[depth].getAttributes();
+  }
+
+  private Attributes walk(Task<?> task, Principal principal, SpatePath path) {
+    int firstIndex = usedEntries.size();
+    Attributes directory = getExisting(task, ROOT_PARENT, Name.MIN);
+    for (int index = 0; index < path.getDepth(); index++) {
       Permissions.requireAccess(principal, directory, Permissions.EXECUTE);
       directory = getExisting(task, directory, new Name(path.getNameBytes(index)));
       if (directory.getType() != EntryType.DIRECTORY) {
         throw new OperationException(Status.NOT_DIRECTORY);
       }
+    }
+    // Otherwise an entry on the path may not be durable yet.
+    if (task.requiredSequence == 0) {
+      List<CachedEntry> entries = usedEntries.subList(firstIndex, usedEntries.size());
+      entries.forEach(entry -> entry.setTraversable(true));
+      memo.put(path, entries);
     }
     return directory;
   }

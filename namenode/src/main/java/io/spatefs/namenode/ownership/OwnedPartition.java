@@ -18,7 +18,7 @@ public final class OwnedPartition {
   private final CommitLog log;
   private final PartitionCache cache;
   private final SharerTable sharers;
-  private final LockTable locks = new LockTable();
+  private final LockTable locks;
   private final Map<RenameId, PendingIntent> intents = new HashMap<>();
   private final Map<RenameId, Decision> decisions = new HashMap<>();
   private boolean serving = true;
@@ -34,6 +34,7 @@ public final class OwnedPartition {
     this.log = log;
     this.cache = cache;
     this.sharers = sharers;
+    this.locks = new LockTable(cache);
   }
 
   public int getIndex() {
