@@ -62,7 +62,7 @@ final class Workload {
               .formatted(
                   timeoutNanos / Scheduler.SECOND,
                   cluster.getHistory().stream()
-                      .filter(operation -> operation.reply() == null)
+                      .filter(operation -> operation.endNanos() == operation.startNanos())
                       .toList()));
     }
   }

@@ -59,7 +59,9 @@ public final class SimulatedNetwork {
 
       @Override
       public void listen(String address, Handler handler) {
-        listeners.put(address, new Listener(process, handler));
+        if (process.isAlive()) {
+          listeners.put(address, new Listener(process, handler));
+        }
       }
     };
   }

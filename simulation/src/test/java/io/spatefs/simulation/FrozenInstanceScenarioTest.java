@@ -1,0 +1,148 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Durations here are simulated, so they do not depend on the machine. */
+class FrozenInstanceScenarioTest {
+  private static final long FREEZE_NANOS = 20 * Scheduler.SECOND;
+  private static final Duration MAX_SHARER_STALL = Duration.ofMillis(350);
+  private static final Duration MAX_OWNER_STALL = Duration.ofMillis(600);
+  private static final SpatePath TOP = SpatePath.parse("/a");
+  private static final SpatePath MOVED = SpatePath.parse("/moved");
+
+  @ParameterizedTest(name = "clocksStop={0}")
+  @ValueSource(booleans = {false, true})
+  void zombieDoesNotServeRenamedPath(boolean clocksStop) {
+    Scenario scenario =
+        new Scenario(
+            ClusterOptions.createDefault(4, 16).withSetting(Setting.LEASE_STRICT, clocksStop));
+    SpatePath file =
+        scenario.makeDirectoryOnOtherInstance(scenario.makeDirectory(TOP)).resolve("f");
+    runSuccessfully(scenario.first, createFile(file));
+    SimulatedProcess zombie = scenario.getOwner(file.getParent());
+    var retriedStat = scenario.startOperation(Requests.stat(file));
+    var stat = scenario.interceptNext(Envelope::hasClientRequest);
+    zombie.freeze(FREEZE_NANOS, clocksStop);
+
+    assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_SHARER_STALL);
+    assertThat(retriedStat.get().getStatus()).isIn(Status.OK, Status.NOT_FOUND);
+    stat.deliverMessage();
+    var reply =
+        scenario.interceptNext(
+            envelope ->
+                envelope.hasClientReply() && envelope.getReplyTo() == stat.envelope().getCallId());
+
+    assertThat(reply.sender().getProcess()).isSameAs(zombie);
+    assertThat(reply.envelope().getClientReply().getStatus())
+        .isIn(Status.NOT_FOUND, Status.UNAVAILABLE, Status.NOT_OWNER);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @ParameterizedTest(name = "killed={0}")
+  @ValueSource(booleans = {false, true})
+  void lostOwnerStallsItsPartitionsBriefly(boolean killed) {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+    scenario.makeDirectory(TOP);
+    if (killed) {
+      scenario.getOwner(SpatePath.ROOT).crash();
+    } else {
+      scenario.getOwner(SpatePath.ROOT).freeze(FREEZE_NANOS, false);
+    }
+
+    assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_OWNER_STALL);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void frozenSharerDelaysWriteButNotReadsBelowIt() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(10, 40));
+    List<SpatePath> directories = shareTopDirectory(scenario, 40);
+    scenario.getOwner(directories.getFirst()).freeze(FREEZE_NANOS, false);
+    List<ClientReply> writeReplies = new ArrayList<>();
+    scenario.first.startOperation(Requests.setAttributes(TOP).setMode(0777), writeReplies::add);
+
+    List<Duration> readDurations = new ArrayList<>();
+    while (writeReplies.isEmpty()) {
+      readDurations.add(
+          scenario.measureDuration(
+              () -> scenario.getStatStatus(directories.getLast().resolve("f"))));
+    }
+    assertThat(writeReplies.getFirst().getStatus()).isEqualTo(Status.OK);
+    assertThat(Collections.max(readDurations)).isLessThan(Duration.ofMillis(50));
+  }
+
+  @Test
+  void thousandInstancesInvalidateDirectoryWithTwentyFrozen() {
+    Scenario scenario =
+        new Scenario(
+            ClusterOptions.createDefault(1_000, 2_000).withSetting(Setting.DEPLOYMENT_COUNT, 10));
+    assertThat(scenario.cluster.getNamenodes()).hasSize(1_000);
+    List<SpatePath> directories = shareTopDirectory(scenario, 600);
+    assertThat(directories).hasSizeGreaterThan(400);
+    directories
+        .subList(0, 20)
+        .forEach(directory -> scenario.getOwner(directory).freeze(Scheduler.SECOND, false));
+    scenario.getOwner(directories.getLast()).crash();
+
+    assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_SHARER_STALL);
+    assertThat(listDirectories(scenario, TOP, directories)).containsOnly(Status.NOT_FOUND);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    assertThat(listDirectories(scenario, MOVED, directories)).containsOnly(Status.OK);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  /**
+   * Makes directories in {@code TOP}, and returns one for each instance that now shares its entry.
+   */
+  private static List<SpatePath> shareTopDirectory(Scenario scenario, int directoryCount) {
+    scenario.makeDirectory(TOP);
+    List<SpatePath> directories =
+        IntStream.range(0, directoryCount).mapToObj(index -> TOP.resolve("d" + index)).toList();
+    for (int start = 0; start < directoryCount; start += 10) {
+      scenario.runConcurrently(
+          directories.subList(start, start + 10).stream()
+              .map(path -> Requests.mkdir(path, 0755))
+              .toList());
+    }
+    assertThat(listDirectories(scenario, TOP, directories)).containsOnly(Status.OK);
+    Set<SimulatedProcess> seen =
+        new HashSet<>(List.of(scenario.getOwner(SpatePath.ROOT), scenario.getOwner(TOP)));
+    return directories.stream().filter(path -> seen.add(scenario.getOwner(path))).toList();
+  }
+
+  private static List<Status> listDirectories(
+      Scenario scenario, SpatePath parent, List<SpatePath> directories) {
+    return scenario.runConcurrently(
+        directories.stream()
+            .map(path -> Requests.list(parent.resolve(path.getName()), 1))
+            .toList());
+  }
+
+  private static Duration measureRename(Scenario scenario) {
+    return scenario.measureDuration(
+        () -> runSuccessfully(scenario.second, Requests.rename(TOP, MOVED, false)));
+  }
+}

@@ -1,0 +1,142 @@
+package io.spatefs.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.cluster.SimulatedClient;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedConnection;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A cluster without random faults, with two clients, for tests that place each fault themselves.
+ */
+final class Scenario {
+  final Scheduler scheduler = new Scheduler(1, null);
+  final SimulatedCluster cluster;
+  final SimulatedClient first;
+  final SimulatedClient second;
+
+  /** A message that was taken out of the network. */
+  record Intercepted(SimulatedConnection sender, Envelope envelope) {
+    void deliverMessage() {
+      sender.getPeer().injectMessage(envelope);
+    }
+  }
+
+  Scenario(ClusterOptions options) {
+    cluster = new SimulatedCluster(scheduler, options);
+    first = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
+    second = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
+    runSuccessfully(first, Requests.stat(SpatePath.ROOT));
+    runSuccessfully(second, Requests.stat(SpatePath.ROOT));
+    scheduler.runFor(Scheduler.SECOND / 2);
+  }
+
+  static Attributes runSuccessfully(SimulatedClient client, ClientRequest.Builder request) {
+    ClientReply reply = client.runOperation(request);
+    assertThat(reply.getStatus()).as("%s", request).isEqualTo(Status.OK);
+    return Messages.parse(Attributes.parser(), reply.getAttributes());
+  }
+
+  static ClientRequest.Builder createFile(SpatePath path) {
+    return Requests.create(path, Requests.DEFAULT_FILE_MODE, false);
+  }
+
+  SpatePath makeDirectory(SpatePath path) {
+    runSuccessfully(second, Requests.mkdir(path, Requests.DEFAULT_DIRECTORY_MODE));
+    return path;
+  }
+
+  /** Makes a directory whose children belong to an instance that owns none of their ancestors. */
+  SpatePath makeDirectoryOnOtherInstance(SpatePath parent) {
+    Set<SimulatedProcess> ancestorOwners = new HashSet<>();
+    for (int depth = 0; depth <= parent.getDepth(); depth++) {
+      ancestorOwners.add(getOwner(parent.getPrefix(depth)));
+    }
+    for (int index = 0; index < 1_000; index++) {
+      if (!ancestorOwners.contains(getOwner(parent.resolve("d" + index)))) {
+        return makeDirectory(parent.resolve("d" + index));
+      }
+    }
+    throw new AssertionError("every instance owns an ancestor of " + parent);
+  }
+
+  /** Returns the owner of the children of a directory that was created at {@code directory}. */
+  SimulatedProcess getOwner(SpatePath directory) {
+    int partition = Partitioning.hashDirectory(directory, cluster.getPartitionCount());
+    Holder owner = cluster.getStore().getContents().getState(partition).getOwner();
+    return cluster.getPlatform().findInstance(owner.getInstanceId()).process();
+  }
+
+  Status getStatStatus(SpatePath path) {
+    return second.runOperation(Requests.stat(path)).getStatus();
+  }
+
+  /** Starts {@code request} on the first client. The supplier runs until it has its outcome. */
+  Supplier<ClientReply> startOperation(ClientRequest.Builder request) {
+    List<ClientReply> replies = new ArrayList<>();
+    first.startOperation(request, replies::add);
+    return () -> awaitElement(replies);
+  }
+
+  /** Runs until a message that satisfies {@code condition} is sent, and withholds it. */
+  Intercepted interceptNext(Predicate<Envelope> condition) {
+    List<Intercepted> intercepted = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) ->
+                intercepted.isEmpty()
+                    && condition.test(envelope)
+                    && intercepted.add(new Intercepted(sender, envelope)));
+    return awaitElement(intercepted);
+  }
+
+  Duration measureDuration(Runnable action) {
+    long startNanos = scheduler.getNanos();
+    action.run();
+    return Duration.ofNanos(scheduler.getNanos() - startNanos);
+  }
+
+  /** Runs {@code requests} at once and returns their statuses. */
+  List<Status> runConcurrently(List<ClientRequest.Builder> requests) {
+    List<Status> statuses = new ArrayList<>();
+    requests.forEach(
+        request -> second.startOperation(request, reply -> statuses.add(reply.getStatus())));
+    waitUntil(() -> statuses.size() == requests.size());
+    return statuses;
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(scheduler.runUntil(condition, 30 * Scheduler.SECOND))
+        .as("condition holds within 30 simulated seconds")
+        .isTrue();
+  }
+
+  private <T> T awaitElement(List<T> results) {
+    waitUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+}

@@ -1,0 +1,57 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TimestampScenarioTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
+
+  @Test
+  void laterFileIsNotOlderWithServerClocksHoursApart() {
+    SpatePath outputs = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    scenario.getOwner(SpatePath.ROOT).stepWallClock(HOUR_MICROS);
+    scenario.getOwner(outputs).stepWallClock(-HOUR_MICROS);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+
+    List<Long> times = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      String name = "f" + index;
+      times.add(
+          runSuccessfully(scenario.first, createFile(SpatePath.ROOT.resolve(name)))
+              .getMtimeMicros());
+      times.add(
+          runSuccessfully(scenario.second, createFile(outputs.resolve(name))).getMtimeMicros());
+    }
+    assertThat(times).isSorted();
+  }
+
+  @Test
+  void untouchedFileKeepsItsTimesInWarmAndColdCaches() {
+    SpatePath file = SpatePath.parse("/f");
+    Attributes created = runSuccessfully(scenario.first, createFile(file));
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      ClientReply listing = scenario.second.runOperation(Requests.list(SpatePath.ROOT, 10));
+      assertThat(Messages.parse(ListingPage.parser(), listing.getPage()).getAttributesList())
+          .containsExactly(created.toByteString());
+      assertThat(runSuccessfully(scenario.second, Requests.stat(file))).isEqualTo(created);
+      scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    }
+  }
+}
