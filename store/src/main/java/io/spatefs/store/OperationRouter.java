@@ -36,6 +36,9 @@ final class OperationRouter {
   private static final long PROBE_AFTER_NANOS = Duration.ofMillis(200).toNanos();
   private static final long RECONNECT_AFTER_NANOS = Duration.ofMillis(800).toNanos();
 
+  /** Covers an operation that a replica dropped while it was closing. */
+  private static final long RESEND_AFTER_NANOS = Duration.ofSeconds(15).toNanos();
+
   /** Extends the reconnect timeout while a probe may be queued behind data, assuming 4 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 250;
 
@@ -230,6 +233,9 @@ final class OperationRouter {
             && (call.operation.hasRead() || call.operation.hasReadState())) {
           removeCall(call);
           getLink(replicas.get((replicas.indexOf(address) + 1) % replicas.size())).sendCall(call);
+        } else if (nowNanos - call.sentNanos > RESEND_AFTER_NANOS) {
+          removeCall(call);
+          dispatchCall(call);
         }
       }
     }

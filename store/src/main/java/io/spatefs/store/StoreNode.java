@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,7 +31,7 @@ import org.rocksdb.NativeLibraryLoader;
 
 /** A running store node: one listener, and the shard replicas of one data directory. */
 public final class StoreNode implements AutoCloseable {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_QUEUED_READS = 32_768;
 
   /** Closes in the reverse order of registration. */
@@ -93,7 +94,8 @@ public final class StoreNode implements AutoCloseable {
             new RaftTransport(peerRuntime, peerRuntime),
             createReadPool("store-read-", Math.clamp(2L * coreCount, 4, 16)),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
-            blockingExecutor);
+            blockingExecutor,
+            ConcurrentHashMap.newKeySet());
     ReplicaSet replicas = new ReplicaSet(context);
     resources.register(replicas::close);
     var supervisor =

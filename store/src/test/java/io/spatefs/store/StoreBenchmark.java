@@ -111,7 +111,13 @@ final class StoreBenchmark implements Callable<Integer> {
     for (int window = 0; window < windowCount; window++) {
       Fault windowFault = window % 2 == 1 ? fault : Fault.NONE;
       if (windowFault != Fault.NONE) {
-        cluster.sendSignal(window % 3, windowFault.name());
+        cluster.waitUntilHealthy();
+        latencies.reset();
+      }
+      if (windowFault == Fault.KILL) {
+        cluster.stopNodes(window % 3);
+      } else if (windowFault == Fault.STOP) {
+        cluster.sendSignal(window % 3, "STOP");
       }
       long cpuMicros = cluster.getCpuMicros();
       Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));

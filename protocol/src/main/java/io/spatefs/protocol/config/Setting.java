@@ -14,7 +14,7 @@ public enum Setting {
   SHARD_COUNT("store.shard.count", "8", "Number of shards; fixed at format."),
   STORE_CACHE_MEBIBYTES("store.cache.mib", "512", "Bound of a store node's block cache."),
   STORE_ELECTION_TIMEOUT("store.election.timeout", "500ms", "Leader silence before an election."),
-  STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy shard's log entries."),
+  STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy node's log entries."),
   STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "64", "Log growth between a shard's snapshots."),
 
   // Transport and security.

@@ -17,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A store node's locked data directory: its format version, identity and shard directories. */
 public final class DataDirectory implements AutoCloseable {
@@ -84,6 +85,11 @@ public final class DataDirectory implements AutoCloseable {
 
   private void loadIdentity(ShardLayout layout, String address) throws IOException {
     if (!Files.exists(getIdentityFile())) {
+      if (IntStream.range(0, layout.shardCount())
+          .mapToObj(this::getShardDirectory)
+          .anyMatch(Files::exists)) {
+        throw new StoreException("data directory " + root + " has shards but no identity file");
+      }
       int diskId = new SecureRandom().nextInt(1, Integer.MAX_VALUE);
       saveIdentity(
           StoreIdentity.newBuilder()

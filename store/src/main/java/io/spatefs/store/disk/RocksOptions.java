@@ -67,6 +67,8 @@ public final class RocksOptions implements AutoCloseable {
             .setTableFormatConfig(tableFormat)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4)
+            // The first read after a range deletion sorts all those of the memtable again.
+            .setMemtableMaxRangeDeletions(2048)
             .setLevelCompactionDynamicLevelBytes(true)
             // Every flushed file spans the shard, so merging more at once rewrites less.
             .setLevel0FileNumCompactionTrigger(8)

@@ -6,6 +6,7 @@ import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreTuning;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
  * @param readExecutor a bounded pool for RocksDB reads
  * @param scanExecutor the same for reads of a cut, which must not delay namenodes
  * @param blockingExecutor an unbounded pool for elections, snapshots and status requests
+ * @param ledShards the shards that this node leads; thread-safe
  */
 public record NodeContext(
     StoreTuning tuning,
@@ -24,7 +26,8 @@ public record NodeContext(
     RaftTransport transport,
     Executor readExecutor,
     Executor scanExecutor,
-    Executor blockingExecutor) {
+    Executor blockingExecutor,
+    Set<Integer> ledShards) {
   public StoreMember getMember() {
     return directory.getIdentity().getMember();
   }

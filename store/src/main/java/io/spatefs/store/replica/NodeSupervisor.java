@@ -64,7 +64,9 @@ public final class NodeSupervisor implements AutoCloseable {
   }
 
   public void start() {
-    replicas.openStoredReplicas();
+    if (context.directory().getIdentity().hasCluster()) {
+      replicas.openStoredReplicas();
+    }
     // Without this thread no replica recovers or truncates its log. The loop halts the process.
     thread.setUncaughtExceptionHandler(
         (_, error) ->

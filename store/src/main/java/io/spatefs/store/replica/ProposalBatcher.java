@@ -7,27 +7,31 @@ import io.spatefs.protocol.wire.StoreLogEntry;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreOperation.CutStep;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a leader's concurrent writes into log entries. Confined to the listener's loop.
  *
- * <p>An entry costs three fsyncs and a dozen thread wake-ups whatever its size, so a busy shard
- * proposes one per batch interval. A lone writer never waits for that interval.
+ * <p>An entry costs three fsyncs and a dozen thread wake-ups whatever its size, so a busy node
+ * proposes one per batch interval, over all its shards. The wait shrinks with the number of
+ * concurrent writers, and a lone writer has none.
  */
 final class ProposalBatcher {
   private static final int MAX_ENTRY_BYTES = 512 << 10;
   private static final int MAX_INFLIGHT_ENTRIES = 3;
   private static final int MAX_INFLIGHT_BYTES = 3 << 20;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
-  private static final Duration MAX_HOLD = Duration.ofMillis(300);
+  private static final Duration MAX_HOLD = Duration.ofMillis(500);
+  private static final long DELAY_NANOS_PER_WRITER = Duration.ofMillis(1).toNanos();
 
   /** {@code callback} receives null if the outcome is unknown. */
   private record Write(StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
@@ -39,6 +43,7 @@ final class ProposalBatcher {
   private final EventLoop loop;
   private final RaftNode raft;
   private final long intervalNanos;
+  private final Set<Integer> ledShards;
   private final Deque<Write> queuedWrites = new ArrayDeque<>();
   private final List<Write> heldWrites = new ArrayList<>();
   private EventLoop.@Nullable Timer holdTimer;
@@ -46,13 +51,15 @@ final class ProposalBatcher {
   private int inflightCount;
   private long inflightBytes;
   private long lastProposalNanos;
-  private boolean lastProposalWasMerged;
+  private int lastWriteCount = 1;
   private boolean flushScheduled;
 
-  ProposalBatcher(EventLoop loop, RaftNode raft, Duration interval) {
-    this.loop = loop;
+  ProposalBatcher(NodeContext context, RaftNode raft) {
+    this.loop = context.loop();
     this.raft = raft;
-    this.intervalNanos = interval.toNanos();
+    this.intervalNanos = context.tuning().batchInterval().toNanos();
+    this.ledShards = context.ledShards();
+    this.lastProposalNanos = loop.getMonotonicNanos();
   }
 
   void submitWrite(StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
@@ -93,13 +100,21 @@ final class ProposalBatcher {
       return;
     }
     flushScheduled = true;
-    long delayNanos = lastProposalNanos + intervalNanos - loop.getMonotonicNanos();
-    boolean busy = inflightCount > 0 || lastProposalWasMerged;
-    if (busy && delayNanos > 0 && queuedBytes < MAX_ENTRY_BYTES) {
+    long delayNanos = computeNextProposalNanos() - loop.getMonotonicNanos();
+    if (delayNanos > 0 && queuedBytes < MAX_ENTRY_BYTES) {
       loop.schedule(Duration.ofNanos(delayNanos), this::flushWrites);
     } else {
       loop.execute(this::flushWrites);
     }
+  }
+
+  private long computeNextProposalNanos() {
+    long periodNanos = Math.max(1, intervalNanos * ledShards.size());
+    long delayNanos = (lastWriteCount - 1 + inflightCount) * DELAY_NANOS_PER_WRITER;
+    // Busy shards propose at the same instants, so that their messages share packets and wake-ups.
+    return delayNanos < periodNanos
+        ? lastProposalNanos + delayNanos
+        : (Math.floorDiv(lastProposalNanos, periodNanos) + 1) * periodNanos;
   }
 
   private void flushWrites() {
@@ -115,7 +130,7 @@ final class ProposalBatcher {
         && !writes.getLast().isCutStep(CutStep.HOLD));
     queuedBytes -= entryBytes;
     lastProposalNanos = loop.getMonotonicNanos();
-    lastProposalWasMerged = writes.size() > 1;
+    lastWriteCount = writes.size();
     Proposal proposal = new Proposal(writes);
     inflightCount++;
     inflightBytes += proposal.entry.getSerializedSize();

@@ -52,7 +52,7 @@ public final class ShardReplica implements AutoCloseable {
       stateMachine.close();
       throw stateMachine.getFailure() == null ? e : new IOException(stateMachine.getFailure(), e);
     }
-    batcher = new ProposalBatcher(context.loop(), raft, context.tuning().batchInterval());
+    batcher = new ProposalBatcher(context, raft);
     try {
       stateMachine.ensureOpen();
     } catch (IOException | RocksDBException e) {

@@ -164,12 +164,14 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   public void onLeaderStart(long term) {
     LOG.info("Shard {}: leading in term {}", shard, term);
     leadership = new Leadership(term, context.getMember().getAddress(), true);
+    context.ledShards().add(shard);
   }
 
   @Override
   public void onLeaderStop(Status status) {
     LOG.info("Shard {}: stopped leading: {}", shard, status.getErrorMsg());
     leadership = new Leadership(leadership.term, "", false);
+    context.ledShards().remove(shard);
   }
 
   @Override
