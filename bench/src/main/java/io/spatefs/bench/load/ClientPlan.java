@@ -22,7 +22,7 @@ public record ClientPlan(
     Duration timeout) {
   public static final ClientPlan DEFAULT =
       new ClientPlan(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6),
           false,
           Shard.WHOLE,
           null,

@@ -1,14 +1,18 @@
 package io.spatefs.bench.replay;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.bench.load.ClientPlan;
 import io.spatefs.bench.load.Progress;
 import io.spatefs.bench.load.RunMonitor;
 import io.spatefs.bench.report.LatencyRecorder;
+import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.setup.SetupExecutor;
 import io.spatefs.bench.target.ClientLoop;
+import io.spatefs.bench.target.Operation;
 import io.spatefs.bench.target.Target;
+import io.spatefs.protocol.SpatePath;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -35,10 +39,17 @@ public final class Replay {
 
   private static final Duration START_DELAY = Duration.ofMillis(200);
 
+  private static final int MAX_WARMUP_COUNT = 10_000;
+
+  /** Well below one instance's capacity, so that the warm-up does not grow the fleet. */
+  private static final int WARMUP_RATE = 5000;
+
   private final ReplayPlan plan;
   private final ClientPlan clientPlan;
   private final long traceChecksum;
   private final Map<String, Object> conditions = new HashMap<>();
+
+  private long warmupCount = MAX_WARMUP_COUNT;
 
   /** The first line that has not been run. */
   private @Nullable TraceLine nextLine;
@@ -70,6 +81,7 @@ public final class Replay {
             plan.historyFile() == null ? null : new HistoryWriter(plan.historyFile())) {
       ResultChecker checker = new ResultChecker(history, clientPlan.shard().count() > 1);
       nextLine = reader.readLine();
+      warmUpClients(loops);
       LatencyRecorder recorder = new LatencyRecorder(runSetup(reader, loops, checker));
       try (RunMonitor monitor = new RunMonitor(target, recorder, listener)) {
         runTimedLines(
@@ -109,8 +121,24 @@ public final class Replay {
         lineCount++;
       }
       conditions.put("trace_line_count", lineCount);
+      warmupCount = Math.min(MAX_WARMUP_COUNT, 100 * lineCount);
       return reader.getChecksum();
     }
+  }
+
+  /** Reads missing paths, so that the timed lines wait for neither connections nor the compiler. */
+  private void warmUpClients(List<ClientLoop> loops) {
+    SetupExecutor executor = new SetupExecutor(loops);
+    RateLimiter limiter = RateLimiter.create(Math.ceilDiv(WARMUP_RATE, clientPlan.shard().count()));
+    long count = warmupCount / clientPlan.shard().count();
+    for (int index = 0; index < count; index++) {
+      limiter.acquire();
+      executor.submit(
+          Operation.of(OperationKind.STAT, SpatePath.parse("/.spate-warmup/" + index + "/missing")),
+          (_, _, _) -> {});
+    }
+    executor.awaitCompletion();
+    conditions.put("warmup_operation_count", count);
   }
 
   /** Runs the setup, or waits for the shard that does. Returns the start of the timed phase. */
