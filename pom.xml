@@ -22,6 +22,7 @@
     <module>fuse</module>
     <module>gateway</module>
     <module>cli</module>
+    <module>distribution</module>
     <module>integration</module>
     <module>interop</module>
   </modules>
@@ -32,6 +33,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <protobuf.version>4.36.2</protobuf.version>
     <skipTests>false</skipTests>
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
@@ -273,6 +275,18 @@
       </activation>
       <properties>
         <skipTests>true</skipTests>
+      </properties>
+    </profile>
+    <profile>
+      <!-- -DupdateDocs runs only the test that regenerates docs/configuration.md. -->
+      <id>update-docs</id>
+      <activation>
+        <property>
+          <name>updateDocs</name>
+        </property>
+      </activation>
+      <properties>
+        <test>DocumentationTest</test>
       </properties>
     </profile>
     <profile>

@@ -3,6 +3,7 @@ package io.spatefs.integration;
 import io.spatefs.client.SpateClient;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.protocol.config.Setting;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -18,7 +19,10 @@ public final class SharedCluster {
 
   public static synchronized LocalCluster get() throws IOException {
     if (cluster == null) {
-      cluster = FreshCluster.start("shared", new ClusterOptions().setInstanceCount(3));
+      cluster =
+          FreshCluster.start(
+              "shared",
+              new ClusterOptions().setInstanceCount(3).set(Setting.INSTANCE_LIFETIME, "1d"));
     }
     return cluster;
   }

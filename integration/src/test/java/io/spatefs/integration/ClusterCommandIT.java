@@ -1,0 +1,130 @@
+package io.spatefs.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.platform.local.ClusterOptions;
+import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.platform.local.Role;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code spate cluster}: each mistake gets one clear line and loses nothing. */
+class ClusterCommandIT {
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void prepareDirectory() throws IOException {
+    cluster = FreshCluster.prepare("command é", new ClusterOptions());
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void failedRestartsLeaveNoProcessAndKeepData() throws IOException {
+    assertThat(runCluster("up", "--instances=1", "--set=store.shard.count=1").requireOutput())
+        .contains("export SPATE_CONFIG=");
+    Cli.runInProcess(cluster, "fs", "touch", "/kept").requireOutput();
+    List<ProcessHandle> processes = cluster.findAllProcesses();
+    runCluster("up").requireOutput();
+    runCluster("up", "--instances=2").assertError("is running with other settings");
+    assertThat(cluster.findAllProcesses()).containsExactlyInAnyOrderElementsOf(processes);
+    runCluster("down").requireOutput();
+    assertThat(processes).allMatch(process -> process.info().command().isEmpty());
+    String config = Files.readString(cluster.getClientConfig());
+
+    int port =
+        URI.create("//" + cluster.listProcesses(Role.COORDINATOR).getLast().getAddress()).getPort();
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      runCluster("up").assertError("cannot listen on 127.0.0.1:" + port);
+    }
+    runCluster("up", "--set=partition.count=64")
+        .assertError("formatted with partition.count 8192, not 64");
+    runCluster("up", "--base-port=" + port).assertError("was created at");
+    Path formatFile =
+        cluster.listProcesses(Role.STORE).getFirst().getDataDirectory().resolve("FORMAT");
+    String format = Files.readString(formatFile);
+    Files.writeString(formatFile, "spate-store 99\n");
+    runCluster("up").assertError("store-0", "has format 'spate-store 99'");
+    Files.writeString(formatFile, format);
+
+    assertThat(cluster.findAllProcesses()).isEmpty();
+    assertThat(cluster.getClientConfig()).hasContent(config);
+    runCluster("up").requireOutput();
+    assertThat(Cli.run(cluster, "fs", "ls").requireOutput()).isEqualTo("kept\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "--set=lease.duration=soon, lease.duration is 'soon'",
+        "--set=lease.durration=1s, unknown setting 'lease.durration'",
+        "--set=namenode.pending.max=0, namenode.pending.max is '0'",
+        "--set=deployment.count=0, deployment.count is '0'",
+        "--instances=0, --instances is 0",
+        "--base-port=65000, --base-port is 65000"
+      })
+  void badValueCreatesNoCluster(String option, String expectedMessage) throws IOException {
+    runCluster("up", option).assertError(expectedMessage);
+    assertThat(cluster.findAllProcesses()).isEmpty();
+    assertThat(cluster.getClientConfig()).doesNotExist();
+    assertThat(cluster.getDirectory().resolve("store-0")).doesNotExist();
+  }
+
+  @Test
+  void downSparesProcessThatReusedRecordedPid() throws IOException {
+    Process unrelated = new ProcessBuilder("sleep", "600").start();
+    try {
+      Path record =
+          Files.createDirectories(cluster.getDirectory().resolve("run")).resolve("store-0.process");
+      Files.write(
+          record,
+          List.of(Long.toString(unrelated.pid()), Instant.now().toString(), "java store run"));
+      runCluster("down").requireOutput();
+      assertThat(unrelated.isAlive()).isTrue();
+    } finally {
+      unrelated.destroyForcibly();
+    }
+  }
+
+  @Test
+  void initWritesAddressesAndNeverReplacesSecret() throws IOException {
+    String[] arguments = {"init", "--stores=s1, s2,s3", "--coordinators=s1,s2,s3", "--invokers=n1"};
+    assertThat(runCluster(arguments).requireOutput())
+        .contains("s2: spate store run --address=s2:7000", "n1: spate invoker --index=0");
+    Settings settings = cluster.loadSettings();
+    assertThat(settings.getAddresses(Setting.COORDINATOR_ADDRESSES))
+        .containsExactly("s1:7003", "s2:7003", "s3:7003");
+    Path secretFile = settings.getPath(Setting.SECRET_FILE);
+    assertThat(Files.getPosixFilePermissions(secretFile))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    String secret = Files.readString(secretFile);
+    runCluster(arguments).assertError("already exists");
+    assertThat(secretFile).hasContent(secret);
+  }
+
+  private Cli.Result runCluster(String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst("cluster");
+    command.add("--dir=" + cluster.getDirectory());
+    return Cli.run(cluster, command.toArray(String[]::new));
+  }
+}

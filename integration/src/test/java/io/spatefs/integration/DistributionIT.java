@@ -1,0 +1,77 @@
+package io.spatefs.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the demo from the archive, unpacked outside the checkout. */
+class DistributionIT {
+  private static final String NAME = "spate-" + System.getProperty("spate.version");
+
+  @TempDir static Path installDirectory;
+  @TempDir Path temporaryDirectory;
+
+  @BeforeAll
+  static void unpackArchive() throws IOException {
+    Path archive = Cli.ROOT.resolve("distribution/target/" + NAME + ".tar.gz");
+    Cli.run(
+            new ProcessBuilder(
+                "tar", "-xzf", archive.toString(), "-C", installDirectory.toString()))
+        .requireOutput();
+  }
+
+  @AfterEach
+  void checkNothingIsLeft() {
+    assertThat(
+            ProcessHandle.allProcesses()
+                .flatMap(process -> process.info().commandLine().stream())
+                .filter(command -> command.contains(temporaryDirectory.toString())))
+        .isEmpty();
+    assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void demoPasses() throws IOException {
+    assertThat(Cli.run(createDemo()).requireOutput())
+        .containsSubsequence(
+            "ops/s",
+            "killed instance",
+            "froze instance",
+            "woke instance",
+            "0 wrong, 0 unfinished",
+            "fsck: clean",
+            "PASSED");
+  }
+
+  /** The JVM treats SIGTERM as it does SIGINT, which a background job would ignore. */
+  @Test
+  void interruptedDemoEndsItsProcesses() throws Exception {
+    Process demo = createDemo().redirectErrorStream(true).start();
+    try {
+      assertThat(demo.inputReader().lines().anyMatch(line -> line.contains("ops/s"))).isTrue();
+    } finally {
+      demo.toHandle().destroy();
+    }
+    assertThat(demo.inputReader().lines())
+        .noneMatch(line -> line.contains("PASSED") || line.contains("\tat "));
+    assertThat(demo.waitFor()).isNotZero();
+  }
+
+  private ProcessBuilder createDemo() {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                installDirectory.resolve(NAME + "/bin/spate").toString(),
+                "demo",
+                "--rate=300",
+                "--duration=20s")
+            .directory(installDirectory.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("TMPDIR", temporaryDirectory.toString());
+    return builder;
+  }
+}

@@ -1,0 +1,95 @@
+package io.spatefs.integration;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Maven exposes every transitive dependency; these rules say which of them a module may use. */
+class ModuleBoundaryTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
+          .importPackages("io.spatefs");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, protocol",
+    "client, protocol",
+    "store, protocol",
+    "namenode, protocol store",
+    "platform, protocol store client",
+    "platform.invoker, protocol platform",
+    "coordinator, protocol platform",
+    "observability, protocol store",
+    "fuse, protocol client",
+    "gateway, protocol client",
+    "admin, protocol store client",
+    "bench, protocol store client"
+  })
+  void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
+    String[] allowedPackages =
+        Stream.of((module + " " + allowedModules).split(" "))
+            .map(name -> "io.spatefs." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(allowedPackages[0])
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.spatefs..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyStoreKnowsOfReplication() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.spatefs.store..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("com.alipay..", "io.spatefs.store.raft..", "io.spatefs.store.replica..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void historyCheckerSharesNoCodeWithNamenode() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.spatefs.chaos..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.spatefs.namenode..")
+        .check(CLASSES);
+  }
+
+  /** The simulator can replay a seed only if time and randomness come from the event loop. */
+  @Test
+  void protocolLogicIsDeterministic() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.spatefs.namenode..", "io.spatefs.coordinator..", "io.spatefs.client.core..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .callMethod(ThreadLocalRandom.class, "current")
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,256 @@
+package io.spatefs.integration.edgecase;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.client.AsyncSpateClient;
+import io.spatefs.client.DirectoryEntry;
+import io.spatefs.client.DirectoryListing;
+import io.spatefs.client.Requests;
+import io.spatefs.client.SpateClient;
+import io.spatefs.integration.BackgroundLoad;
+import io.spatefs.integration.FreshCluster;
+import io.spatefs.platform.local.ClusterOptions;
+import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.platform.local.Processes;
+import io.spatefs.platform.local.Role;
+import io.spatefs.platform.local.RoleProcess;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Edge cases in which processes are killed or frozen, on a cluster of their own. */
+class FaultIT extends NamespaceFixture {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private LocalCluster cluster;
+  private ControlClient control;
+  private RawClient raw;
+
+  @BeforeAll
+  void startCluster() throws IOException {
+    cluster = FreshCluster.start("faults", new ClusterOptions().setInstanceCount(3));
+    control = new ControlClient(cluster.loadSettings());
+    raw = new RawClient(cluster.loadSettings());
+  }
+
+  @Override
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  @BeforeEach
+  void waitUntilReady() {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .until(() -> control.getStatus().getReady());
+  }
+
+  @AfterAll
+  @Override
+  void runFsck() throws IOException {
+    try (LocalCluster _ = cluster;
+        ControlClient _ = control;
+        RawClient _ = raw) {
+      super.runFsck();
+    }
+  }
+
+  @Test
+  void retryAfterDeathOfServerGetsOriginalAnswer() throws Exception {
+    first.create(root + "/deleted");
+    first.create(root + "/source");
+    first.mkdir(root + "/d");
+    SpatePath directory = SpatePath.parse(root);
+    List<ClientRequest> requests =
+        Stream.of(
+                Requests.create(directory.resolve("created"), 0644, false),
+                Requests.delete(directory.resolve("deleted"), false),
+                Requests.rename(directory.resolve("source"), directory.resolve("d/moved"), false))
+            .map(raw::assignId)
+            .toList();
+    List<ByteString> originals =
+        requests.stream().map(request -> raw.sendUntilFinal(request).getAttributes()).toList();
+    killNamenode(findOwner(root));
+    List<ClientReply> retries = requests.stream().map(raw::sendRetry).toList();
+    assertThat(retries).extracting(ClientReply::getStatus).containsOnly(Status.OK);
+    assertThat(retries).extracting(ClientReply::getAttributes).isEqualTo(originals);
+    assertThat(getStatus(() -> second.create(root + "/created"))).isEqualTo(Status.ALREADY_EXISTS);
+    assertThat(listNames(root)).containsExactly("created", "d");
+    assertThat(listNames(root + "/d")).containsExactly("moved");
+  }
+
+  @Test
+  void renamedTreeStaysWholeWhenServerDies() throws Exception {
+    List<String> names = createFiles(root + "/0", Requests.DEFAULT_PAGE_SIZE + 1);
+    AtomicInteger renameCount = new AtomicInteger();
+    try (BackgroundLoad renames =
+            new BackgroundLoad(
+                1,
+                _ ->
+                    first.rename(
+                        root + "/" + renameCount, root + "/" + renameCount.incrementAndGet()));
+        BackgroundLoad readers =
+            new BackgroundLoad(2, _ -> assertThat(second.list(root)).hasSize(1))) {
+      renames.waitForProgress();
+      killNamenode(findOwner(root));
+      renames.waitForProgress();
+      readers.waitForProgress();
+    }
+    assertThat(listNames(root + "/" + renameCount)).isEqualTo(names);
+  }
+
+  @Test
+  void reclamationAfterDeathOfServerSparesNewTree() throws Exception {
+    createFiles(root + "/tree/sub", 3000);
+    ProcessHandle owner = findOwner(root);
+    CompletableFuture<Attributes> delete = second.getAsyncClient().delete(root + "/tree", true);
+    killNamenode(owner);
+    delete.join();
+    assertThat(listNames(root)).isEmpty();
+    List<String> names = createFiles(root + "/tree/sub", 20);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> Fsck.checkCluster(cluster.loadSettings()).garbageCount() == 0);
+    assertThat(listNames(root + "/tree/sub")).isEqualTo(names);
+  }
+
+  @Test
+  void wokenNamenodeDoesNotAnswerFromStaleCache() throws Exception {
+    ProcessHandle renamingNamenode = findOwner(root);
+    String directory;
+    int index = 0;
+    do {
+      directory = root + "/a/" + index++;
+      first.mkdirs(directory);
+    } while (findOwner(directory).equals(renamingNamenode));
+    first.create(directory + "/f");
+    ClientRequest stat = raw.assignId(Requests.stat(SpatePath.parse(directory + "/f")));
+    assertThat(raw.sendUntilFinal(stat).getStatus()).isEqualTo(Status.OK);
+    String address = raw.findOwner(stat.getPartition()).getAddress();
+    List<ProcessHandle> frozen = List.of(findOwner(directory));
+
+    Processes.sendSignal(frozen, InstanceSignal.STOP);
+    first.rename(root + "/a", root + "/elsewhere");
+    CompletableFuture<ClientReply> reply = raw.sendAttempt(address, stat);
+    Processes.sendSignal(frozen, InstanceSignal.CONT);
+
+    assertThat(reply.join())
+        .matches(answer -> answer.getStatus() == Status.NOT_FOUND || RawClient.isRefusal(answer));
+    assertThat(raw.sendUntilFinal(stat).getStatus()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
+  void partlyCachedDirectoryListsSameEntriesAndTimesOnNewServer() throws Exception {
+    createFiles(root, 300);
+    List<DirectoryEntry> expected = first.list(root).stream().toList();
+    DirectoryListing startedListing = second.list(root, 50);
+    killNamenode(findOwner(root));
+    for (int index = 0; index < expected.size(); index += 3) {
+      assertThat(first.stat(root + "/" + expected.get(index).name()))
+          .isEqualTo(expected.get(index).attributes());
+    }
+    assertThat(startedListing.stream()).isEqualTo(expected);
+    assertThat(first.list(root).stream()).isEqualTo(expected);
+  }
+
+  @Test
+  void sessionsResumeOnColdGrowingFleetWithUniqueIds() throws Exception {
+    Settings settings = loadLightSettings();
+    try (NettyRuntime runtime = NettyRuntime.createClient(settings)) {
+      List<SpateClient> sessions =
+          Stream.generate(() -> new SpateClient(AsyncSpateClient.connect(settings, runtime)))
+              .limit(200)
+              .toList();
+      List<Long> ids =
+          new ArrayList<>(
+              runConcurrently(
+                  sessions.size(),
+                  index ->
+                      sessions
+                          .get(index)
+                          .mkdirs(root + "/" + index % 20 + "/before-" + index)
+                          .getId()));
+      List<ProcessHandle> namenodes = cluster.findNamenodes();
+      control.overrideLimits(5, 5);
+      namenodes.forEach(FaultIT::killNamenode);
+      ids.addAll(
+          runConcurrently(
+              sessions.size(),
+              index ->
+                  sessions.get(index).create(root + "/" + index % 20 + "/after-" + index).getId()));
+      assertThat(ids).hasSize(400).doesNotHaveDuplicates();
+    } finally {
+      control.restoreLimits();
+    }
+    await().atMost(TIMEOUT).until(() -> cluster.findNamenodes().size() == 3);
+  }
+
+  @Test
+  void storeOutageIsNeverReportedAsAbsence() throws Exception {
+    List<String> names = createFiles(root + "/d", 10);
+    ProcessHandle owner = findOwner(root + "/d");
+    AsyncSpateClient client = second.getAsyncClient();
+    signalStoreNodes(InstanceSignal.STOP);
+    // No surviving namenode has the directory in its cache.
+    killNamenode(owner);
+    CompletableFuture<ListingPage> page = client.listPage(root + "/d", 100, null);
+    CompletableFuture<Attributes> stat = client.stat(root + "/d/" + names.getFirst());
+    CompletableFuture<Attributes> create = client.create(root + "/new", 0644, false);
+    Thread.sleep(Duration.ofSeconds(3));
+    boolean answeredInOutage = CompletableFuture.anyOf(page, stat, create).isDone();
+    signalStoreNodes(InstanceSignal.CONT);
+
+    assertThat(answeredInOutage).isFalse();
+    assertThat(page.join().getNamesList()).extracting(ByteString::toStringUtf8).isEqualTo(names);
+    assertThat(stat.join()).isEqualTo(DirectoryEntry.decode(page.join(), 0).attributes());
+    assertThat(create.join()).isEqualTo(first.stat(root + "/new"));
+  }
+
+  private void signalStoreNodes(InstanceSignal signal) throws IOException {
+    for (RoleProcess node : cluster.listProcesses(Role.STORE)) {
+      node.sendSignal(signal);
+    }
+  }
+
+  /** Returns the namenode that owns the children of {@code directory}. */
+  private ProcessHandle findOwner(String directory) throws IOException {
+    long instanceId = raw.findOwner(first.stat(directory).getChildPartition()).getInstanceId();
+    long pid =
+        control.getStatus().getInstancesList().stream()
+            .filter(instance -> instance.getInstanceId() == instanceId)
+            .findAny()
+            .orElseThrow()
+            .getPid();
+    return cluster.findNamenodes().stream()
+        .filter(process -> process.pid() == pid)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static void killNamenode(ProcessHandle namenode) {
+    namenode.destroyForcibly();
+    await().atMost(TIMEOUT).until(() -> !namenode.isAlive());
+  }
+}
