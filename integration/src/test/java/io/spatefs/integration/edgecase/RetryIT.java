@@ -51,6 +51,9 @@ class RetryIT extends NamespaceFixture {
 
   @Test
   void requestOlderThanRetryHistoryIsNotExecuted() throws Exception {
+    // Only a write moves a partition's history forward; before that it has forgotten nothing.
+    first.create(path);
+    first.delete(path);
     ClientRequest create = raw.assignId(Requests.create(SpatePath.parse(path), 0644, false));
     long oldMicros = create.getTimestampMicros() - TimeUnit.DAYS.toMicros(1);
     assertThat(raw.sendRetry(create.toBuilder().setTimestampMicros(oldMicros).build()).getStatus())

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,14 +115,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the running namenodes, including those whose invoker has exited. */
   public List<ProcessHandle> findNamenodes() throws IOException {
-    List<ProcessHandle> namenodes = new ArrayList<>();
-    for (Path invokerDirectory : listMatches(files.directory(), "invoker-*")) {
-      namenodes.addAll(findRecorded(invokerDirectory, ""));
-    }
-    return namenodes;
+    return findStartedByInvokers("namenode-");
   }
 
-  /** Returns every running process of the cluster. */
+  /** Returns the running roles and namenodes. */
   public List<ProcessHandle> findAllProcesses() throws IOException {
     List<ProcessHandle> processes = findNamenodes();
     processes.addAll(findRecorded(files.directory().resolve(RECORD_DIRECTORY), ""));
@@ -294,11 +291,25 @@ public final class LocalCluster implements AutoCloseable {
   private List<ProcessHandle> collectStatelessProcesses() throws IOException {
     List<ProcessHandle> invokers = findRunning(Role.INVOKER);
     Processes.sendSignal(invokers, InstanceSignal.STOP);
-    List<ProcessHandle> processes = findNamenodes();
-    invokers.forEach(invoker -> invoker.descendants().forEach(processes::add));
+    List<ProcessHandle> processes = findStartedByInvokers("");
     processes.addAll(invokers);
+    Set<ProcessHandle> namenodes = Set.copyOf(findNamenodes());
+    // Listing descendants scans every process of the machine, and namenodes have none.
+    processes.addAll(
+        processes.stream()
+            .filter(process -> !namenodes.contains(process))
+            .flatMap(ProcessHandle::descendants)
+            .toList());
     processes.addAll(findRunning(Role.COORDINATOR));
     processes.addAll(findRunning(Role.COLLECTOR));
+    return processes;
+  }
+
+  private List<ProcessHandle> findStartedByInvokers(String namePrefix) throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (Path invokerDirectory : listMatches(files.directory(), "invoker-*")) {
+      processes.addAll(findRecorded(invokerDirectory, namePrefix));
+    }
     return processes;
   }
 
