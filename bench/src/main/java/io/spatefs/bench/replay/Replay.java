@@ -1,5 +1,7 @@
 package io.spatefs.bench.replay;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.bench.load.ClientPlan;
@@ -120,6 +122,7 @@ public final class Replay {
       while (reader.readLine() != null) {
         lineCount++;
       }
+      checkArgument(lineCount > 0, "%s has no operations", plan.traceFile());
       conditions.put("trace_line_count", lineCount);
       warmupCount = Math.min(MAX_WARMUP_COUNT, 100 * lineCount);
       return reader.getChecksum();
