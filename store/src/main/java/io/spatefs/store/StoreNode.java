@@ -7,6 +7,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
+import io.spatefs.store.postgres.PostgresStoreNode;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.RaftTransport;
 import io.spatefs.store.replica.NodeSupervisor;
@@ -56,6 +57,10 @@ public final class StoreNode implements AutoCloseable {
 
   private void openResources(Settings settings, String address, Path dataDirectory)
       throws IOException {
+    if (settings.isSet(Setting.POSTGRES_URLS)) {
+      resources.register(PostgresStoreNode.start(settings, address, dataDirectory)::close);
+      return;
+    }
     List<String> addresses = settings.getAddresses(Setting.STORE_ADDRESSES);
     checkAddresses(address, addresses);
     StoreTuning tuning = StoreTuning.fromSettings(settings);

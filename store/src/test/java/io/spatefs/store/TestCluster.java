@@ -75,7 +75,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Avoids ephemeral ports, which an outbound connection could take while a node is down. */
-  private static List<String> findFreeAddresses(int count) throws IOException {
+  static List<String> findFreeAddresses(int count) throws IOException {
     Set<String> addresses = new LinkedHashSet<>();
     while (addresses.size() < count) {
       try (var socket =

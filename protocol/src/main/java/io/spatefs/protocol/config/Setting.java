@@ -17,6 +17,12 @@ public enum Setting {
   STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy node's log entries."),
   STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "64", "Log growth between a shard's snapshots."),
 
+  // PostgreSQL store.
+  POSTGRES_URLS(
+      "store.postgres.urls", null, "Space-separated JDBC URLs; if set, shards live in PostgreSQL."),
+  POSTGRES_STANDBY_REQUIRED(
+      "store.postgres.standby.required", "true", "Refuse a primary without a synchronous standby."),
+
   // Transport and security.
   SECRET_FILE("secret.file", null, "File with the cluster secret; for servers."),
   TOKEN_FILE("token.file", null, "File with a user token; for clients."),

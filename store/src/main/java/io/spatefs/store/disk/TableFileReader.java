@@ -1,0 +1,49 @@
+package io.spatefs.store.disk;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
+
+/** Decodes what {@link TableFileWriter} wrote, for a store that cannot ingest table files. */
+public final class TableFileReader {
+  private TableFileReader() {}
+
+  /** Returns an ordinary commit that has the effect of {@code ingest}. */
+  public static Commit expandIngest(StoreOperation.Ingest ingest) {
+    Commit.Builder commit = ingest.getCommit().toBuilder();
+
+    try {
+      Path file = Files.createTempFile("spate-ingest-", ".sst");
+      try (Options options = new Options();
+          ReadOptions readOptions = new ReadOptions();
+          SstFileReader reader = new SstFileReader(options)) {
+        reader.open(Files.write(file, ingest.getTableFile().toByteArray()).toString());
+        try (SstFileReaderIterator rows = reader.newIterator(readOptions)) {
+          for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+            commit.addMutations(
+                Mutation.newBuilder()
+                    .setTable(ingest.getTable())
+                    .setKey(RowKeys.decodeKey(rows.key()))
+                    .setValue(UnsafeByteOperations.unsafeWrap(rows.value())));
+          }
+          rows.status();
+        }
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException | RocksDBException e) {
+      throw new StoreException("cannot read a table file of partition " + commit.getPartition(), e);
+    }
+    return commit.build();
+  }
+}

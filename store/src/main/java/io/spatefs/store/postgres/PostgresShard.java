@@ -1,0 +1,95 @@
+package io.spatefs.store.postgres;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.StoreOperation;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes the operations of one shard on its PostgreSQL server. */
+final class PostgresShard implements AutoCloseable {
+  static final int MAX_POOLED_CONNECTIONS = 3;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresShard.class);
+
+  private interface SqlTask {
+    void run(Connection connection) throws SQLException;
+  }
+
+  private final ShardSchema schema;
+  private final ShardCuts cuts;
+  private final BatchWorker writer;
+  private final BatchWorker reader;
+  private final BatchWorker cutWorker;
+  private volatile String failure = "";
+
+  PostgresShard(ShardSchema schema, EventLoop loop) {
+    this.schema = schema;
+    cuts = new ShardCuts(schema);
+    writer =
+        new BatchWorker(
+            "postgres-write-" + schema.shard(),
+            loop,
+            calls -> runTask(connection -> WriteBatch.executeWrites(connection, schema, calls)));
+    reader =
+        new BatchWorker(
+            "postgres-read-" + schema.shard(),
+            loop,
+            calls -> runTask(connection -> ReadBatch.executeReads(connection, schema, calls)));
+    cutWorker =
+        new BatchWorker(
+            "postgres-cut-" + schema.shard(), loop, calls -> calls.forEach(this::executeCutCall));
+  }
+
+  void submitCall(Call call) {
+    StoreOperation operation = call.operation;
+    if (operation.hasRead() || operation.hasReadState()) {
+      (operation.getCutIndex() == 0 ? reader : cutWorker).submitCall(call);
+    } else {
+      (operation.hasCutStep() ? cutWorker : writer).submitCall(call);
+    }
+  }
+
+  /** Returns why the last statement failed, or the empty string. */
+  String getFailure() {
+    return failure;
+  }
+
+  /** Clears the failure if the server answers again. Blocks. */
+  void probeServer() {
+    if (!failure.isEmpty()) {
+      runTask(connection -> PostgresServer.executeSql(connection, "SELECT 1"));
+    }
+  }
+
+  private void executeCutCall(Call call) {
+    runTask(
+        connection -> {
+          if (call.operation.hasCutStep()) {
+            call.result = cuts.executeStep(connection, call.operation);
+          } else {
+            cuts.executeRead(connection, call);
+          }
+        });
+  }
+
+  private void runTask(SqlTask task) {
+    try (Connection connection = schema.server().borrowConnection()) {
+      task.run(connection);
+      failure = "";
+    } catch (SQLException | RuntimeException e) {
+      if (!e.toString().equals(failure)) {
+        LOGGER.warn("Shard {}: {}", schema.shard(), e.toString());
+      }
+      failure = e.toString();
+      schema.server().evictConnections();
+    }
+  }
+
+  @Override
+  public void close() {
+    List.of(writer, reader, cutWorker).forEach(BatchWorker::close);
+  }
+}

@@ -1,0 +1,123 @@
+package io.spatefs.store.postgres;
+
+import com.google.common.io.Closer;
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.store.ShardLayout;
+import io.spatefs.store.StatusPoller;
+import io.spatefs.store.StoreException;
+import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.server.StoreServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A running store node that keeps its shards in PostgreSQL, and has no data of its own. */
+public final class PostgresStoreNode implements AutoCloseable {
+  /** Records that this node has seen the schemas, so that it never creates them again. */
+  private static final String MARKER_NAME = "postgres-formatted";
+
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  private final Closer resources = Closer.create();
+
+  private PostgresStoreNode() {}
+
+  /** Returns once the node listens. Every server must be reachable. */
+  public static PostgresStoreNode start(Settings settings, String address, Path dataDirectory) {
+    PostgresStoreNode node = new PostgresStoreNode();
+    try {
+      node.openResources(settings, address, dataDirectory);
+      return node;
+    } catch (IOException | SQLException e) {
+      node.close();
+      throw new StoreException("cannot open the PostgreSQL store", e);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void openResources(Settings settings, String address, Path dataDirectory)
+      throws IOException, SQLException {
+    List<String> addresses = settings.getAddresses(Setting.STORE_ADDRESSES);
+    if (!addresses.contains(address)) {
+      throw new ConfigurationException(
+          "store address is " + address + "; expected one of store.addresses");
+    }
+    ShardLayout layout = ShardLayout.fromSettings(settings);
+    List<ShardSchema> schemas = openSchemas(settings, layout, dataDirectory);
+    NettyRuntime runtime = NettyRuntime.createServer(settings);
+    resources.register(runtime::close);
+    List<PostgresShard> shards =
+        schemas.stream().map(schema -> new PostgresShard(schema, runtime)).toList();
+    shards.forEach(shard -> resources.register(shard::close));
+    var backend = new PostgresBackend(layout, addresses, address, shards);
+    runtime.listen(address, new StoreServer(runtime, backend));
+    var poller = new StatusPoller(runtime, runtime, POLL_TIMEOUT);
+    scheduleRepeating(() -> backend.pollPeers(poller));
+    shards.forEach(shard -> scheduleRepeating(shard::probeServer));
+  }
+
+  private List<ShardSchema> openSchemas(Settings settings, ShardLayout layout, Path dataDirectory)
+      throws IOException, SQLException {
+    Path marker = dataDirectory.resolve(MARKER_NAME);
+    DurableFiles.createDirectory(dataDirectory);
+    try (Stream<Path> files = Files.list(dataDirectory)) {
+      if (files.anyMatch(file -> !file.equals(marker) && Files.isRegularFile(file))) {
+        throw new ConfigurationException(
+            "store.postgres.urls is set, but "
+                + dataDirectory
+                + " has other data; use backup and restore to change the kind of store");
+      }
+    }
+    List<String> urls = List.of(settings.getString(Setting.POSTGRES_URLS).split("\\s+"));
+    int poolSize =
+        PostgresShard.MAX_POOLED_CONNECTIONS * Math.ceilDiv(layout.shardCount(), urls.size());
+    List<PostgresServer> servers = new ArrayList<>();
+    for (String url : urls) {
+      PostgresServer server = new PostgresServer(url, poolSize);
+      resources.register(server::close);
+      server.checkDurability(settings.getBoolean(Setting.POSTGRES_STANDBY_REQUIRED));
+      servers.add(server);
+    }
+    List<ShardSchema> schemas =
+        IntStream.range(0, layout.shardCount())
+            .mapToObj(shard -> new ShardSchema(servers.get(shard % servers.size()), layout, shard))
+            .toList();
+    ShardSchema.openSchemas(schemas, Files.exists(marker));
+    Files.write(marker, new byte[0]);
+    DurableFiles.syncPath(dataDirectory);
+    return schemas;
+  }
+
+  private void scheduleRepeating(Runnable task) {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("postgres-poll").daemon().factory());
+    resources.register(timer::close);
+    var _ = timer.scheduleWithFixedDelay(task, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    try {
+      resources.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

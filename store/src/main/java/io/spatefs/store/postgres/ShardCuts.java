@@ -1,0 +1,128 @@
+package io.spatefs.store.postgres;
+
+import static io.spatefs.store.postgres.PostgresServer.executeSql;
+import static io.spatefs.store.postgres.PostgresServer.queryText;
+
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.StoreResult;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cuts of one shard. A hold is a table lock, and a pinned state is an exported snapshot. The
+ * server's idle timeouts end both if this node freezes. One thread executes the steps.
+ */
+final class ShardCuts {
+  private static final String HOLD_SQL =
+      "SET idle_in_transaction_session_timeout = '1s'; LOCK $shard.partitions IN SHARE MODE";
+  private static final String PIN_SQL =
+      "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET idle_in_transaction_session_timeout = '5min'";
+  private static final long MAX_CUT_INDEX = 1L << 59;
+
+  /** The SQL states of an unknown snapshot, which differ between versions of PostgreSQL. */
+  private static final Set<String> EXPIRED_STATES = Set.of("22023", "42704");
+
+  private final ShardSchema schema;
+  private final Map<Long, Connection> holds = new ConcurrentHashMap<>();
+  private final Map<Long, Connection> pins = new ConcurrentHashMap<>();
+
+  ShardCuts(ShardSchema schema) {
+    this.schema = schema;
+  }
+
+  StoreResult.Builder executeStep(Connection connection, StoreOperation operation)
+      throws SQLException {
+    long cutIndex = operation.getCutIndex();
+    boolean valid =
+        switch (operation.getCutStep()) {
+          case HOLD -> {
+            cutIndex = holdWrites(connection);
+            yield true;
+          }
+          case RESUME -> {
+            try (Connection hold = holds.remove(cutIndex)) {
+              yield touchSession(hold);
+            }
+          }
+          case RENEW -> touchSession(pins.get(cutIndex));
+          default -> {
+            dropCut(connection, cutIndex);
+            yield true;
+          }
+        };
+    return valid ? StoreResult.newBuilder().setCutIndex(cutIndex) : createExpiredResult();
+  }
+
+  /** Works on any node and thread. */
+  void executeRead(Connection connection, Call call) throws SQLException {
+    String snapshot =
+        queryText(
+            connection,
+            schema.qualifySql(
+                "SELECT snapshot FROM $shard.cuts WHERE cut_index = "
+                    + call.operation.getCutIndex()));
+    if (snapshot.isEmpty()) {
+      call.result = createExpiredResult();
+      return;
+    }
+    connection.setAutoCommit(false);
+    try {
+      executeSql(
+          connection,
+          "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"
+              + snapshot
+              + "'");
+      ReadBatch.executeReads(connection, schema, List.of(call));
+    } catch (SQLException e) {
+      if (!EXPIRED_STATES.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+      call.result = createExpiredResult();
+    }
+    connection.rollback();
+    connection.setAutoCommit(true);
+  }
+
+  private long holdWrites(Connection connection) throws SQLException {
+    for (long oldIndex : pins.keySet()) {
+      if (!touchSession(pins.get(oldIndex))) {
+        dropCut(connection, oldIndex);
+      }
+    }
+    long cutIndex = ThreadLocalRandom.current().nextLong(1, MAX_CUT_INDEX);
+    Connection pin = schema.server().openTransaction();
+    pins.put(cutIndex, pin);
+    executeSql(pin, PIN_SQL);
+    Connection hold = schema.server().openTransaction();
+    holds.put(cutIndex, hold);
+    executeSql(hold, schema.qualifySql(HOLD_SQL));
+    String snapshot = queryText(pin, "SELECT pg_export_snapshot()");
+    executeSql(
+        connection,
+        schema.qualifySql("INSERT INTO $shard.cuts VALUES (" + cutIndex + ", '" + snapshot + "')"));
+    return cutIndex;
+  }
+
+  private void dropCut(Connection connection, long cutIndex) throws SQLException {
+    try (Connection _ = holds.remove(cutIndex);
+        Connection _ = pins.remove(cutIndex)) {
+      executeSql(
+          connection, schema.qualifySql("DELETE FROM $shard.cuts WHERE cut_index = " + cutIndex));
+    }
+  }
+
+  /** Returns whether the session, and so its transaction, still exists. Resets its idle timeout. */
+  private static boolean touchSession(@Nullable Connection session) throws SQLException {
+    return session != null && session.isValid(0);
+  }
+
+  private static StoreResult.Builder createExpiredResult() {
+    return StoreResult.newBuilder().setError("the cut is no longer valid");
+  }
+}

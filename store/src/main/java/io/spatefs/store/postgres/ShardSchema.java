@@ -1,0 +1,106 @@
+package io.spatefs.store.postgres;
+
+import static io.spatefs.store.postgres.PostgresServer.executeSql;
+import static io.spatefs.store.postgres.PostgresServer.queryText;
+
+import io.spatefs.store.ShardLayout;
+import io.spatefs.store.StoreException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The tables of one shard. */
+record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Replaces {@code $shard} by the name of this schema. */
+  String qualifySql(String sql) {
+    return sql.replace("$shard", "spate_shard_" + shard);
+  }
+
+  /**
+   * Checks the format of all shards, and creates the missing ones if the store has never been used.
+   * A missing shard of a used store is lost data or a wrong URL, and must not read as empty.
+   */
+  static void openSchemas(List<ShardSchema> schemas, boolean formattedBefore) throws SQLException {
+    List<ShardSchema> missing = new ArrayList<>();
+    boolean used = formattedBefore;
+    for (ShardSchema schema : schemas) {
+      try (Connection connection = schema.server.borrowConnection()) {
+        if (schema.checkFormat(connection)) {
+          used |=
+              !queryText(
+                      connection,
+                      schema.qualifySql(
+                          "SELECT 1 FROM $shard.partitions WHERE state <> '' LIMIT 1"))
+                  .isEmpty();
+        } else {
+          missing.add(schema);
+        }
+      }
+    }
+    for (ShardSchema schema : missing) {
+      schema.createTables(used);
+    }
+  }
+
+  private void createTables(boolean storeUsed) throws SQLException {
+    try (Connection connection = server.openTransaction()) {
+      // The nodes of a new store start at the same time.
+      executeSql(connection, qualifySql("SELECT pg_advisory_xact_lock(hashtext('$shard'))"));
+      if (checkFormat(connection)) {
+        return;
+      }
+      if (storeUsed) {
+        throw new StoreException(
+            qualifySql(
+                "PostgreSQL has no schema $shard, although the store has been used; check store.postgres.urls and its order"));
+      }
+      executeSql(
+          connection,
+          qualifySql(
+              String.format(
+                  Locale.ROOT,
+                  """
+      CREATE SCHEMA $shard;
+      CREATE TABLE $shard.format AS SELECT '%s' AS description;
+      CREATE TABLE $shard.partitions (partition integer PRIMARY KEY, state bytea NOT NULL)
+        WITH (fillfactor = 20);
+      INSERT INTO $shard.partitions SELECT generate_series(%d, %d), '';
+      CREATE TABLE $shard.rows (
+        table_number integer, partition integer, key bytea, value bytea NOT NULL,
+        PRIMARY KEY (table_number, partition, key));
+      CREATE UNLOGGED TABLE $shard.cuts (cut_index bigint PRIMARY KEY, snapshot text NOT NULL)
+      """,
+                  describeFormat(),
+                  layout.getFirstPartition(shard),
+                  layout.getFirstPartition(shard + 1) - 1)));
+      connection.commit();
+    }
+  }
+
+  /** Returns whether the schema exists. */
+  private boolean checkFormat(Connection connection) throws SQLException {
+    if (queryText(connection, qualifySql("SELECT 1 FROM pg_namespace WHERE nspname = '$shard'"))
+        .isEmpty()) {
+      return false;
+    }
+    String actual = queryText(connection, qualifySql("SELECT description FROM $shard.format"));
+    if (!actual.equals(describeFormat())) {
+      throw new StoreException(
+          qualifySql("schema $shard has ") + actual + "; expected " + describeFormat());
+    }
+    return true;
+  }
+
+  private String describeFormat() {
+    return "format version "
+        + FORMAT_VERSION
+        + ", partition.count "
+        + layout.partitionCount()
+        + ", store.shard.count "
+        + layout.shardCount();
+  }
+}

@@ -1,0 +1,136 @@
+package io.spatefs.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A real PostgreSQL primary with a synchronous standby, in a temporary directory. */
+final class TestPostgres implements AutoCloseable {
+  static final int PRIMARY = 0;
+  static final int STANDBY = 1;
+
+  /** PostgreSQL refuses to run as root. */
+  private static final boolean NEEDS_OTHER_USER = System.getProperty("user.name").equals("root");
+
+  private final Path directory = Files.createTempDirectory("spate-postgres-");
+  private final List<String> addresses = TestCluster.findFreeAddresses(2);
+
+  TestPostgres() throws IOException {
+    try {
+      startServers();
+    } catch (IOException | RuntimeException | AssertionError e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void startServers() throws IOException {
+    if (NEEDS_OTHER_USER) {
+      TestCluster.runCommand("chown", "nobody", directory.toString());
+    }
+    runProgram("initdb", PRIMARY, "--no-sync", "--no-locale", "--auth=trust", "--username=spate");
+    startServer(PRIMARY);
+    runProgram(
+        "pg_basebackup",
+        STANDBY,
+        "--no-sync",
+        "--checkpoint=fast",
+        "--write-recovery-conf",
+        "--dbname=postgresql://spate@" + addresses.get(PRIMARY));
+    startServer(STANDBY);
+    executeSql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    executeSql("SELECT pg_reload_conf()");
+    TestCluster.pollUntil(
+        "the standby is synchronous",
+        () -> executeSql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"));
+  }
+
+  static boolean isInstalled() {
+    return findProgramDirectory().isPresent();
+  }
+
+  /** Searches PATH, and then Debian's directories. */
+  private static Optional<Path> findProgramDirectory() {
+    return Stream.concat(
+            Stream.of(System.getenv().getOrDefault("PATH", "").split(":")),
+            IntStream.range(13, 30).mapToObj(version -> "/usr/lib/postgresql/" + version + "/bin"))
+        .map(Path::of)
+        .filter(
+            candidate ->
+                Stream.of("initdb", "pg_ctl", "pg_basebackup")
+                    .map(candidate::resolve)
+                    .allMatch(Files::isExecutable))
+        .findFirst();
+  }
+
+  String getUrl() {
+    return "jdbc:postgresql://"
+        + String.join(",", addresses)
+        + "/postgres?user=spate&hostRecheckSeconds=0";
+  }
+
+  void startServer(int server) throws IOException {
+    runProgram(
+        "pg_ctl",
+        server,
+        "start",
+        "--log=" + server + ".log",
+        "--options=-k '' -h " + addresses.get(server).replace(":", " -p "));
+  }
+
+  /** Stops without a checkpoint, as a crash does. */
+  void stopServer(int server) throws IOException {
+    runProgram("pg_ctl", server, "stop", "--mode=immediate");
+  }
+
+  void promoteStandby() throws IOException {
+    runProgram("pg_ctl", STANDBY, "promote");
+  }
+
+  /** Runs {@code sql} on the primary, and returns whether it gave a row. */
+  boolean executeSql(String sql) {
+    try (Connection connection =
+            DriverManager.getConnection(getUrl() + "&targetServerType=primary");
+        Statement statement = connection.createStatement()) {
+      return statement.execute(sql) && statement.getResultSet().next();
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void runProgram(String name, int server, String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(NEEDS_OTHER_USER ? List.of("runuser", "-u", "nobody", "--") : List.of());
+    command.add(findProgramDirectory().orElseThrow().resolve(name).toString());
+    command.add("--pgdata=" + server);
+    command.addAll(List.of(arguments));
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.onExit().join().exitValue()).as("%s", output).isZero();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (int server : List.of(STANDBY, PRIMARY)) {
+      if (Files.exists(directory.resolve(server + "/postmaster.pid"))) {
+        stopServer(server);
+      }
+    }
+    MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}
