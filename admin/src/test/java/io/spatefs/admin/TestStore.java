@@ -19,6 +19,7 @@ import io.spatefs.store.StoreNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
@@ -59,10 +61,16 @@ final class TestStore implements AutoCloseable {
   }
 
   static List<String> findFreeAddresses(int count) throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (var socket =
+        new ServerSocket(
+            ThreadLocalRandom.current().nextInt(20_000, 32_000),
+            1,
+            InetAddress.getLoopbackAddress())) {
       List<String> addresses = count == 1 ? new ArrayList<>() : findFreeAddresses(count - 1);
       addresses.add("127.0.0.1:" + socket.getLocalPort());
       return addresses;
+    } catch (BindException _) {
+      return findFreeAddresses(count);
     }
   }
 

@@ -51,9 +51,15 @@ final class UpCommand implements Callable<Integer> {
       description = "Saves a setting in the cluster's configuration.")
   Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(
+      names = "--store-only",
+      description = "Starts only the store nodes, for a bulk import or a restore.")
+  boolean storeOnly;
+
   @Override
   public Integer call() throws IOException {
-    ClusterOptions options = new ClusterOptions().setBasePort(basePort).setDetached(true);
+    ClusterOptions options =
+        new ClusterOptions().setBasePort(basePort).setDetached(true).setStoreOnly(storeOnly);
     ConfigOptions.parseOverrides(overrides).forEach(options::set);
     if (instanceCount != null) {
       if (instanceCount < 1) {

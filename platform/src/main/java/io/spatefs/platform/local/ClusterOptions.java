@@ -13,6 +13,7 @@ public final class ClusterOptions {
   private final Map<Setting, String> overrides = new EnumMap<>(Setting.class);
   private @Nullable Integer basePort;
   private boolean detached;
+  private boolean storeOnly;
 
   public ClusterOptions set(Setting setting, Object value) {
     overrides.put(setting, value.toString());
@@ -36,12 +37,22 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Starts only the store nodes, for a bulk import or a restore. */
+  public ClusterOptions setStoreOnly(boolean storeOnly) {
+    this.storeOnly = storeOnly;
+    return this;
+  }
+
   public Map<Setting, String> getOverrides() {
     return Collections.unmodifiableMap(overrides);
   }
 
   @Nullable Integer getBasePort() {
     return basePort;
+  }
+
+  boolean isStoreOnly() {
+    return storeOnly;
   }
 
   boolean isDetached() {

@@ -66,7 +66,9 @@ public final class LocalCluster implements AutoCloseable {
       boolean wasRunning = !findAllProcesses().isEmpty();
       try {
         startServers();
-        startCollector();
+        if (!options.isStoreOnly()) {
+          startCollector();
+        }
       } catch (IOException | RuntimeException e) {
         if (!wasRunning) {
           killAll();
@@ -231,7 +233,10 @@ public final class LocalCluster implements AutoCloseable {
   private void startServers() throws IOException {
     Settings settings = loadSettings();
     List<RoleProcess> processes =
-        Role.SERVERS.stream().flatMap(role -> listProcesses(role).stream()).toList();
+        Role.SERVERS.stream()
+            .filter(role -> role == Role.STORE || !options.isStoreOnly())
+            .flatMap(role -> listProcesses(role).stream())
+            .toList();
     for (RoleProcess process : processes) {
       process.start();
     }
@@ -273,9 +278,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns why the cluster is not ready, or null if it is. */
-  private static @Nullable String findObstacle(ControlClient control, StoreStatus store) {
+  private @Nullable String findObstacle(ControlClient control, StoreStatus store) {
     if (!store.isHealthy()) {
       return "the store is not healthy: " + String.join("; ", store.describeProblems());
+    }
+    if (options.isStoreOnly()) {
+      return null;
     }
     try {
       FleetStatus status = control.getStatus();
