@@ -85,7 +85,7 @@ public final class RowDatabase implements AutoCloseable {
         partition < layout.getFirstPartition(shard + 1);
         partition++) {
       for (ColumnFamilyHandle table : tables) {
-        buffers.add(new MutationBuffer(database, table.getID(), partition, bufferBytes));
+        buffers.add(new MutationBuffer(database, table, partition, bufferBytes));
       }
     }
   }

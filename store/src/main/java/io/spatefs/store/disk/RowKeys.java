@@ -2,6 +2,7 @@ package io.spatefs.store.disk;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 
 /** The RocksDB key of a row: its partition as two big-endian bytes, then its key. */
 final class RowKeys {
@@ -12,15 +13,13 @@ final class RowKeys {
   }
 
   static byte[] encodeKey(int partition, ByteString key) {
-    byte[] encoded = new byte[getEncodedSize(key)];
-    encodeKey(partition, key, encoded, 0);
-    return encoded;
+    ByteBuffer encoded = ByteBuffer.allocate(getEncodedSize(key));
+    putKey(encoded, partition, key);
+    return encoded.array();
   }
 
-  static void encodeKey(int partition, ByteString key, byte[] target, int offset) {
-    target[offset] = (byte) (partition >>> Byte.SIZE);
-    target[offset + 1] = (byte) partition;
-    key.copyTo(target, offset + Short.BYTES);
+  static void putKey(ByteBuffer target, int partition, ByteString key) {
+    key.copyTo(target.putShort((short) partition));
   }
 
   static ByteString decodeKey(byte[] encoded) {

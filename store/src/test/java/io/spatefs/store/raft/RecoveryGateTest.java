@@ -18,7 +18,10 @@ class RecoveryGateTest {
       IntStream.range(0, 4)
           .mapToObj(
               index ->
-                  StoreMember.newBuilder().setAddress("node" + index + ":1").setDiskId(1).build())
+                  StoreMember.newBuilder()
+                      .setAddress("replica-" + index + ":1")
+                      .setDiskId(1)
+                      .build())
           .toList();
 
   private final RecoveryGate gate = new RecoveryGate(MEMBERS.getFirst());
@@ -75,7 +78,7 @@ class RecoveryGateTest {
                 status)));
     assertThat(allowsAppend(99)).isFalse();
     assertThat(allowsVote(99, 99)).isFalse();
-    assertThat(gate.getWaitReason()).contains("[node2:1]");
+    assertThat(gate.getWaitReason()).contains("[replica-2:1]");
   }
 
   @Test
