@@ -6,6 +6,7 @@ import io.spatefs.protocol.wire.InstanceSignal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class InstanceProcesses {
   private static final Pattern FILE_NAME =
       Pattern.compile("namenode-(\\p{XDigit}{1,16})-(\\d{1,5})(\\.\\w+)");
   private static final String LOG_SUFFIX = ".log";
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_EXITED_LOG_COUNT = 200;
 
   /** {@code child} is null for an adopted process. */
@@ -37,6 +39,10 @@ final class InstanceProcesses {
   private final PortRange ports;
   private final InstanceCommand command;
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
+
+  /** The start times of the processes that do not listen yet. */
+  private final Map<Entry, Long> startNanos = new LinkedHashMap<>();
+
   private final Queue<Path> exitedLogs = new ArrayDeque<>();
 
   InstanceProcesses(Path directory, PortRange ports, InstanceCommand command) {
@@ -81,6 +87,14 @@ final class InstanceProcesses {
         .toList();
   }
 
+  int countStartingProcesses() {
+    startNanos.values().removeIf(nanos -> System.nanoTime() - nanos > START_TIMEOUT.toNanos());
+    startNanos
+        .keySet()
+        .removeIf(entry -> !entries.containsKey(entry.instanceId) || ports.isListening(entry.port));
+    return startNanos.size();
+  }
+
   void startProcess(long instanceId) throws IOException {
     int port =
         ports.findFreePort(
@@ -99,7 +113,9 @@ final class InstanceProcesses {
       child.destroyForcibly();
       throw e;
     }
-    entries.put(instanceId, new Entry(instanceId, port, child.pid(), child));
+    Entry started = new Entry(instanceId, port, child.pid(), child);
+    entries.put(instanceId, started);
+    startNanos.put(started, System.nanoTime());
     LOGGER.info(
         "Started instance {} with pid {} on port {}",
         Long.toHexString(instanceId),

@@ -37,10 +37,11 @@ public final class Invoker implements AutoCloseable {
   /** The resident memory of a lightly loaded instance, for the default capacity. */
   private static final long INSTANCE_BYTES = 200L << 20;
 
-  /** A start takes about one CPU second, so faster starts would starve the running instances. */
-  private static final double STARTS_PER_CORE_SECOND = 0.6;
+  /** A starting JVM saturates a core. More of them at once would starve the running instances. */
+  private static final int CORES_PER_CONCURRENT_START = 3;
 
-  private static final int MIN_STARTS_PER_SECOND = 4;
+  private static final int MIN_CONCURRENT_STARTS = 2;
+  private static final Duration START_INTERVAL = Duration.ofMillis(10);
 
   private final EventLoop loop;
   private final Network network;
@@ -53,7 +54,7 @@ public final class Invoker implements AutoCloseable {
           Thread.ofPlatform().name("spate-processes").daemon().factory());
   private final Set<Connection> subscribers = new LinkedHashSet<>();
 
-  /** The first one is being started, or waits for the start interval. */
+  /** The first one is being started, or waits for earlier starts to complete. */
   private final LinkedHashSet<Long> queuedIds = new LinkedHashSet<>();
 
   private List<InstanceProcess> running;
@@ -120,19 +121,21 @@ public final class Invoker implements AutoCloseable {
     starting = !queuedIds.isEmpty();
     if (starting) {
       long instanceId = queuedIds.getFirst();
-      long intervalNanos =
-          (long) (1e9 / Math.max(MIN_STARTS_PER_SECOND, STARTS_PER_CORE_SECOND * coreCount));
-      long nextStartNanos = loop.getMonotonicNanos() + intervalNanos;
+      int maxStartingCount =
+          Math.max(MIN_CONCURRENT_STARTS, coreCount / CORES_PER_CONCURRENT_START);
       runProcessTask(
           () -> {
-            processes.startProcess(instanceId);
-            return true;
+            boolean postponed = processes.countStartingProcesses() >= maxStartingCount;
+            if (!postponed) {
+              processes.startProcess(instanceId);
+            }
+            return postponed;
           },
-          _ -> {
-            queuedIds.remove(instanceId);
-            loop.schedule(
-                Duration.ofNanos(Math.max(0, nextStartNanos - loop.getMonotonicNanos())),
-                this::startNextInstance);
+          postponed -> {
+            if (!postponed) {
+              queuedIds.remove(instanceId);
+            }
+            loop.schedule(START_INTERVAL, this::startNextInstance);
           });
     }
   }

@@ -6,6 +6,7 @@ import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 final class PortRange {
   private static final Pattern FORMAT = Pattern.compile("(\\d{1,5})\\s*-\\s*(\\d{1,5})");
   private static final int DEFAULT_SIZE = 1_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 100;
   private static final int MAX_PORT = 65_535;
 
   private final String host;
@@ -65,6 +67,16 @@ final class PortRange {
       }
     }
     throw new IOException("every port from " + firstPort + " to " + lastPort + " is in use");
+  }
+
+  /** Connects rather than binds, because a bind could make the instance's own fail. */
+  boolean isListening(int port) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(bindHost, port), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private boolean isBindable(int port) {
