@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /** The elected coordinator's work: it runs the autoscaler, the fleet and the assignment in turn. */
 final class Assigner {
@@ -69,8 +70,8 @@ final class Assigner {
   }
 
   /** Called many times per lease duration while this coordinator is elected. */
-  void runTick() {
-    if (controller.updateLiveness()) {
+  void runTick(LongPredicate suspectedByPeers) {
+    if (controller.updateLiveness(suspectedByPeers)) {
       replaceLostInstances();
     }
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {

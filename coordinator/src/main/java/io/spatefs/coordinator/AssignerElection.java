@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * only speed, so nothing is durable and there are no terms.
  */
 final class AssignerElection {
-  static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(500);
+  /** Applies to a frozen or unreachable peer. An exit closes the connection, and counts at once. */
+  static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(1_500);
 
   /** Long enough for every live instance to renew with a new coordinator. */
   private static final Duration START_DELAY = Duration.ofMillis(500);
@@ -57,6 +58,23 @@ final class AssignerElection {
     if (senderIndex != index && senderIndex < addresses.size()) {
       peers.put(senderIndex, new Received(heartbeat, loop.getMonotonicNanos()));
     }
+  }
+
+  void recordFailure(int peerIndex) {
+    long expiredNanos = loop.getMonotonicNanos() - HEARTBEAT_TIMEOUT.toNanos();
+    peers.computeIfPresent(
+        peerIndex, (_, received) -> new Received(received.heartbeat, expiredNanos));
+  }
+
+  /** Returns whether enough peers suspect {@code instanceId} to form a majority with this one. */
+  boolean isSuspectedByPeers(long instanceId) {
+    return peers.values().stream()
+            .filter(
+                peer ->
+                    isRecent(peer)
+                        && peer.heartbeat.getSuspectedInstanceIdsList().contains(instanceId))
+            .count()
+        >= addresses.size() / 2;
   }
 
   /** Recounts the votes. {@code elapsed} is the real time since the previous call. */

@@ -102,7 +102,7 @@ public final class Coordinator {
       LOGGER.info("Coordinator {} is {} the assigner", index, wasAssigner ? "no longer" : "now");
     }
     if (election.isAssigner() && wasAssigner) {
-      assigner.runTick();
+      assigner.runTick(election::isSuspectedByPeers);
     } else if (election.isAssigner()) {
       assigner.activate();
     }
@@ -118,7 +118,7 @@ public final class Coordinator {
             address,
             Envelope.newBuilder()
                 .setCoordinator(CoordinatorMessage.newBuilder().setHeartbeat(request)),
-            AssignerElection.HEARTBEAT_TIMEOUT.multipliedBy(4),
+            AssignerElection.HEARTBEAT_TIMEOUT.multipliedBy(2),
             new HeartbeatCall(address, loop.getMonotonicNanos()));
       }
     }
@@ -140,7 +140,9 @@ public final class Coordinator {
       if (reply == null && late) {
         // A new connection avoids TCP's retransmission backoff after a partition.
         peers.disconnect(address);
-      } else if (reply != null && !late) {
+      } else if (reply == null) {
+        election.recordFailure(addresses.indexOf(address));
+      } else if (!late) {
         CoordinatorHeartbeat heartbeat = reply.getCoordinator().getHeartbeat();
         election.recordHeartbeat(heartbeat);
         publisher.adoptTable(heartbeat.getTable());
@@ -152,7 +154,8 @@ public final class Coordinator {
   }
 
   private CoordinatorHeartbeat answerHeartbeat(CoordinatorHeartbeat request) {
-    CoordinatorHeartbeat.Builder reply = election.createHeartbeat();
+    CoordinatorHeartbeat.Builder reply =
+        election.createHeartbeat().addAllSuspectedInstanceIds(fleet.listSuspectedIds());
     if (publisher.getView().getVersion() > request.getTableVersion()) {
       reply.setTable(publisher.getView().getTable());
     }

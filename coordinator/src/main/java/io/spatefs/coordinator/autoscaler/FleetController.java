@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 
 /**
  * Moves the fleet towards a size, and replaces instances at the end of their lifetime.
@@ -93,7 +94,7 @@ public final class FleetController {
   /**
    * Returns whether an instance that may have partitions has become silent, or has just returned.
    */
-  public boolean updateLiveness() {
+  public boolean updateLiveness(LongPredicate suspectedByPeers) {
     List<Instance> expired = new ArrayList<>();
     int liveCount = 0;
     boolean changed = false;
@@ -114,6 +115,10 @@ public final class FleetController {
       expired.removeIf(this::isBrieflySilent);
     }
 
+    // The delay may be on this side, while the instance holds its lease with the other
+    // coordinators.
+    expired.removeIf(
+        instance -> isBrieflySilent(instance) && !suspectedByPeers.test(instance.getId()));
     for (Instance instance : expired) {
       changed |=
           instance.getState() == InstanceState.ACTIVE

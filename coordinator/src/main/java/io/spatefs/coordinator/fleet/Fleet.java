@@ -32,12 +32,14 @@ public final class Fleet {
 
   private final RunningClock clock;
   private final Duration leaseDuration;
+  private final Duration suspicionDelay;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
   private LoadReport.Builder totals = LoadReport.newBuilder();
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
     this.clock = clock;
     this.leaseDuration = leaseDuration;
+    suspicionDelay = leaseDuration.dividedBy(2);
   }
 
   public void recordRenewal(Connection source, Renewal renewal) {
@@ -117,8 +119,19 @@ public final class Fleet {
    * halves the wait, so that successors are ready when the lease expires.
    */
   public boolean isLive(Instance instance) {
-    long timeoutNanos = leaseDuration.toNanos() / (instance.getConnection() == null ? 2 : 1);
-    return clock.getNanos() - instance.getLastRenewalNanos() < timeoutNanos;
+    Duration timeout = instance.getConnection() == null ? suspicionDelay : leaseDuration;
+    return !clock.hasElapsed(instance.getLastRenewalNanos(), timeout);
+  }
+
+  /**
+   * Half a lease duration gives a heartbeat time to reach the assigner before the lease expires.
+   */
+  public List<Long> listSuspectedIds() {
+    return instances.values().stream()
+        .filter(instance -> instance.getConnection() != null)
+        .filter(instance -> clock.hasElapsed(instance.getLastRenewalNanos(), suspicionDelay))
+        .map(Instance::getId)
+        .toList();
   }
 
   public int countLiveInstances() {

@@ -44,6 +44,21 @@ class FleetTest {
   }
 
   @Test
+  void instanceThatRenewsWithTheOtherCoordinatorsKeepsItsPartitions() {
+    LeaseHolder holder = plane.holders.getFirst();
+    long version = holder.view.getVersion();
+
+    plane.network.cutLinks(
+        holder.process::equals,
+        plane.coordinators[plane.getAssignerIndex()]::equals,
+        700 * MILLISECOND,
+        true);
+    plane.runForMillis(3_000);
+
+    assertThat(holder.view.getVersion()).isEqualTo(version);
+  }
+
+  @Test
   void newAssignerKeepsTheTableAndHandlesTheNextFailure() {
     List<Long> ownerIds = plane.listOwnerIds();
     plane.coordinators[plane.getAssignerIndex()].crash();
