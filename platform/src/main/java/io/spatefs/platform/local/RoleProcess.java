@@ -132,7 +132,7 @@ public final class RoleProcess {
     command.addAll(
         role == Role.STORE
             ? List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
-            : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC"));
+            : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     Collections.addAll(command, "-cp", findClassPath(), MAIN_CLASS);
     command.addAll(role.buildArguments(index, address, getDataDirectory()));
     command.add(
