@@ -62,7 +62,7 @@ final class MutationBuffer {
   /** Must precede every read of this table and partition. */
   synchronized void writeToDatabase() throws RocksDBException {
     if (records.position() > 0) {
-      try (WriteBatch batch = WriteBatchFormat.createBatch(records.duplicate().flip())) {
+      try (WriteBatch batch = WriteBatchFormat.createBatch(records.array(), records.position())) {
         database.write(WRITE_OPTIONS, batch);
       }
       records = records.capacity() > 2 * capacityBytes ? ByteBuffer.allocate(0) : records.clear();

@@ -54,11 +54,12 @@ final class WriteBatchFormat {
   }
 
   /**
-   * Returns a batch with the effect of {@code records}. Unless they include a range deletion, it is
-   * sorted and has only the last record of each key, which makes it cheaper to insert and flush.
+   * Returns a batch with the effect of the records in {@code bytes}. Unless they include a range
+   * deletion, it is sorted and has only the last record of each key, which makes it cheaper to
+   * insert and flush.
    */
-  static WriteBatch createBatch(ByteBuffer records) {
-    byte[] bytes = records.array();
+  static WriteBatch createBatch(byte[] bytes, int length) {
+    ByteBuffer records = ByteBuffer.wrap(bytes, 0, length);
     List<Span> spans = new ArrayList<>();
     boolean reorderable = true;
     while (records.hasRemaining()) {
