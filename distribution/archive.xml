@@ -30,6 +30,10 @@
       <source>../cli/target/lib/spate.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>../hadoop/target/spate-hadoop.jar</source>
+      <outputDirectory>hadoop</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

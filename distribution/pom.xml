@@ -14,6 +14,18 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-hadoop</artifactId>
+      <!-- Only orders the build: the shaded jar is not part of lib. -->
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

@@ -148,9 +148,11 @@ public final class SpatePath {
   }
 
   /** Returns whether {@code encoded} is this path's canonical form. */
-public boolean hasEncoding(byte[] encoded) { return Arrays.equals(bytes, 0, getByteCount(), encoded, 0, encoded.length); }
+  public boolean hasEncoding(byte[] encoded) {
+    return Arrays.equals(bytes, 0, getByteCount(), encoded, 0, encoded.length);
+  }
 
-/** Returns the CRC-32C of the canonical form, which is part of the wire protocol. */
+  /** Returns the CRC-32C of the canonical form, which is part of the wire protocol. */
   int computeChecksum() {
     var checksum = new java.util.zip.CRC32C();
     checksum.update(bytes, 0, getByteCount());
