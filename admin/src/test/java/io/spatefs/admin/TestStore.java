@@ -42,7 +42,12 @@ final class TestStore implements AutoCloseable {
   private final List<StoreNode> nodes = new ArrayList<>();
 
   TestStore(Path directory) throws IOException {
-    List<String> addresses = findFreeAddresses(4);
+    this(directory, findFreeAddresses(3));
+  }
+
+  TestStore(Path directory, List<String> addresses) throws IOException {
+    List<String> unusedAddresses = findFreeAddresses(addresses.size() + 1);
+    unusedAddresses.removeAll(addresses);
     ClusterSecret.generate().write(Files.createDirectories(directory).resolve("secret"));
     configFile =
         Files.write(
@@ -52,7 +57,7 @@ final class TestStore implements AutoCloseable {
                 "lease.duration=1ms",
                 "store.shard.count=2",
                 "partition.count=" + PARTITION_COUNT,
-                "coordinator.addresses=" + addresses.removeLast(),
+                "coordinator.addresses=" + unusedAddresses.getFirst(),
                 "store.addresses=" + String.join(",", addresses)));
     for (String address : addresses) {
       nodes.add(

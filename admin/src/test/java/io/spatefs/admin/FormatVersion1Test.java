@@ -1,0 +1,87 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.fsck.FsckReport;
+import io.spatefs.protocol.wire.Attributes;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every later version must open this fixture, so never regenerate it. It has a backup, and the
+ * three data directories of the same namespace, with an ingested table file, a snapshot and later
+ * log entries.
+ */
+class FormatVersion1Test {
+  private static final Path FIXTURE = Path.of("src/test/resources/format-version-1.zip");
+
+  /** A data directory records the addresses of all nodes. */
+  private static final List<String> ADDRESSES =
+      List.of("127.0.0.1:14900", "127.0.0.1:14901", "127.0.0.1:14902");
+
+  @TempDir Path directory = Path.of("");
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(FIXTURE);
+        Stream<Path> paths = Files.walk(archive.getPath("/"))) {
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, directory.resolve(path.toString().substring(1)));
+      }
+    }
+  }
+
+  @Test
+  void opensDataDirectories() throws IOException {
+    // Concurrent builds on one machine take turns on the fixed ports.
+    Path lockFile =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "spate-fixture-" + System.getProperty("user.name"));
+    try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = channel.lock();
+        TestStore store = new TestStore(directory, ADDRESSES)) {
+      assertNamespace(store);
+    }
+  }
+
+  @Test
+  void restoresBackup() throws Exception {
+    try (TestStore store = new TestStore(directory.resolve("restored"))) {
+      store.runCommand(new RestoreCommand(), directory.resolve("backup"));
+      assertNamespace(store);
+    }
+  }
+
+  private static void assertNamespace(TestStore store) {
+    assertThat(store.assertClean())
+        .extracting(FsckReport::directoryCount, FsckReport::fileCount)
+        .containsExactly(5L, 2802L);
+    Map<String, Attributes> entries = store.readNamespace();
+    assertThat(entries.get("/bulk/" + "x".repeat(200) + 2499))
+        .extracting(
+            Attributes::getMode,
+            Attributes::getOwner,
+            Attributes::getGroup,
+            Attributes::getSize,
+            Attributes::getMtimeMicros)
+        .containsExactly(0640, "ann", "lab", 12L, 5_000_000L);
+    assertThat(entries.get("/runs/renamed/é.bam")).extracting(Attributes::getMode).isEqualTo(0600);
+    assertThat(entries.get("/runs/latest"))
+        .extracting(Attributes::getSymlinkTarget)
+        .isEqualTo("renamed");
+  }
+}
