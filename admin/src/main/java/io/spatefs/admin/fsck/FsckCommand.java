@@ -9,7 +9,6 @@ import io.spatefs.admin.task.WorkShare;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
@@ -18,6 +17,8 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,13 +103,16 @@ public final class FsckCommand implements Callable<Integer> {
   }
 
   private FsckReport mergeShares(
-      StoreAdmin store, Network network, WorkShare share, Consumer<ScanSummary> counter) {
-    try (StoreCut cut = store.openCut()) {
+      StoreAdmin store, NettyRuntime runtime, WorkShare share, Consumer<ScanSummary> counter) {
+    try (StoreCut cut = store.openCut();
+        ExecutorService executor = Executors.newFixedThreadPool(threads.getThreadCount())) {
       int partitionCount = cut.getLayout().partitionCount();
       SummaryMerger merger = new SummaryMerger(partitionCount);
       Consumer<ScanSummary> receiver = counter.andThen(merger::addSummary);
       if (share.count() > 1) {
-        network.listen(mergeAddress, new MergeServer(share.count(), cut.getToken(), receiver));
+        runtime.listen(
+            mergeAddress,
+            new MergeServer(runtime, executor, share.count(), cut.getToken(), receiver));
       }
       Fsck.scanShare(new CutRows(cut), share, threads.getThreadCount(), receiver);
       awaitShares(merger, partitionCount, share.count());

@@ -2,19 +2,30 @@ package io.spatefs.admin.fsck;
 
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.FsckMessage;
 import io.spatefs.protocol.wire.ScanSummary;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Tells the other processes of a distributed check which cut to scan, and receives summaries. */
 final class MergeServer implements Network.Handler {
+  private final EventLoop loop;
+  private final Executor executor;
   private final int shareCount;
   private final String cutToken;
   private final Consumer<ScanSummary> output;
 
-  MergeServer(int shareCount, String cutToken, Consumer<ScanSummary> output) {
+  MergeServer(
+      EventLoop loop,
+      Executor executor,
+      int shareCount,
+      String cutToken,
+      Consumer<ScanSummary> output) {
+    this.loop = loop;
+    this.executor = executor;
     this.shareCount = shareCount;
     this.cutToken = cutToken;
     this.output = output;
@@ -26,7 +37,15 @@ final class MergeServer implements Network.Handler {
       connection.close();
       return;
     }
-    FsckMessage request = envelope.getFsck();
+    // Each scanning thread has one request in flight, which bounds the number of tasks.
+    executor.execute(
+        () -> {
+          Envelope.Builder reply = Envelope.newBuilder().setFsck(handleRequest(envelope.getFsck()));
+          loop.execute(() -> connection.reply(envelope.getCallId(), reply));
+        });
+  }
+
+  private FsckMessage.Builder handleRequest(FsckMessage request) {
     FsckMessage.Builder reply = FsckMessage.newBuilder();
     if (request.hasSummary()) {
       try {
@@ -39,6 +58,6 @@ final class MergeServer implements Network.Handler {
     } else {
       reply.setError("--shard has N = " + request.getJoinShareCount() + "; expected " + shareCount);
     }
-    connection.reply(envelope.getCallId(), Envelope.newBuilder().setFsck(reply));
+    return reply;
   }
 }

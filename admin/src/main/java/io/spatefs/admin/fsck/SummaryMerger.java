@@ -13,12 +13,14 @@ import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 
 /** Collects the summaries of all partitions, and runs the checks that span them. Thread-safe. */
@@ -31,10 +33,10 @@ final class SummaryMerger {
   private final Map<Integer, PartitionHeader> headers = new HashMap<>();
 
   /** By the partition that allocated the id. */
-  private final Map<Integer, Long> largestIds = new HashMap<>();
+  private final AtomicLongArray largestIds = new AtomicLongArray(Partitioning.MAX_PARTITION_COUNT);
 
   /** Kept encoded, which takes a quarter of the memory. */
-  private final List<ByteString> graphs = new ArrayList<>();
+  private final List<ByteString> graphs = Collections.synchronizedList(new ArrayList<>());
 
   private final Map<Integer, List<PendingName>> pendingNames = new TreeMap<>();
   private final Set<Decision> decisions = new HashSet<>();
@@ -45,13 +47,22 @@ final class SummaryMerger {
     summaryCounts = new int[partitionCount];
   }
 
-  synchronized void addSummary(ScanSummary summary) {
+  void addSummary(ScanSummary summary) {
+    checkSequence(summary);
+    addEntries(summary);
+    addRecords(summary);
+  }
+
+  private synchronized void checkSequence(ScanSummary summary) {
     int partition = summary.getPartition();
     if (summary.getSequence() != summaryCounts[partition]) {
       throw new IllegalArgumentException("partition " + partition + " was scanned twice");
     }
     summaryCounts[partition]++;
-    addEntries(summary);
+  }
+
+  private synchronized void addRecords(ScanSummary summary) {
+    int partition = summary.getPartition();
     decisions.addAll(summary.getDecisionsList());
     unpublishedImports.addAll(summary.getUnpublishedImportsList());
     summary.getProblemsList().forEach(problems::addGroup);
@@ -90,7 +101,10 @@ final class SummaryMerger {
       start += summary.getRunStartDeltas(index);
       entryIds.addRun(start, summary.getRunLengths(index), this::reportDuplicate);
       long lastId = IdSet.toId(start + summary.getRunLengths(index) - 1);
-      largestIds.merge(Math.floorMod(lastId, Partitioning.MAX_PARTITION_COUNT), lastId, Math::max);
+      int origin = Math.floorMod(lastId, Partitioning.MAX_PARTITION_COUNT);
+      if (lastId > largestIds.get(origin)) {
+        largestIds.accumulateAndGet(origin, lastId, Math::max);
+      }
     }
     DirectoryGraph graph = summary.getGraph();
     long directory = 0;
@@ -140,17 +154,20 @@ final class SummaryMerger {
   }
 
   private void checkIdCounters() {
-    largestIds.forEach(
-        (partition, id) -> {
-          long idCount = getHeader(partition).getIdCount();
-          if (id > RecordKeys.composeId(partition, idCount)) {
-            problems.addProblem(
-                ProblemKind.UNALLOCATED_ID,
-                () ->
-                    "id %d is above the counter of partition %d, whose id_count is %d"
-                        .formatted(id, partition, idCount));
-          }
-        });
+    IntStream.range(0, largestIds.length())
+        .filter(partition -> largestIds.get(partition) != 0)
+        .forEach(
+            partition -> {
+              long id = largestIds.get(partition);
+              long idCount = getHeader(partition).getIdCount();
+              if (id > RecordKeys.composeId(partition, idCount)) {
+                problems.addProblem(
+                    ProblemKind.UNALLOCATED_ID,
+                    () ->
+                        "id %d is above the counter of partition %d, whose id_count is %d"
+                            .formatted(id, partition, idCount));
+              }
+            });
   }
 
   private PartitionHeader getHeader(int partition) {
