@@ -31,9 +31,13 @@ public final class InvokerPool implements FunctionPlatform {
 
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(1_500);
 
+  /** While invokers are still starting, the first ones must not receive the whole fleet. */
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
+
   private final EventLoop loop;
   private final Network network;
   private final List<InvokerLink> invokers;
+  private long lastDiscoveryNanos;
 
   public InvokerPool(EventLoop loop, Network network, Settings settings) {
     this.loop = loop;
@@ -60,11 +64,15 @@ public final class InvokerPool implements FunctionPlatform {
 
   @Override
   public boolean startInstance(long instanceId) {
+    boolean discovering =
+        loop.getMonotonicNanos() - lastDiscoveryNanos < DISCOVERY_TIMEOUT.toNanos()
+            && invokers.stream().anyMatch(invoker -> invoker.state.getCapacity() == 0);
     Optional<InvokerLink> leastLoaded =
         invokers.stream()
             .filter(
                 invoker ->
                     invoker.available && invoker.countInstances() < invoker.state.getCapacity())
+            .filter(invoker -> !discovering || invoker.countInstances() == 0)
             .min(
                 Comparator.comparingDouble(
                     invoker -> (invoker.countInstances() + 1.0) / invoker.state.getCoreCount()));
@@ -163,6 +171,9 @@ public final class InvokerPool implements FunctionPlatform {
       if (envelope.getInvoker().hasState()) {
         silentCheckCount = 0;
         available = true;
+        if (state.getCapacity() == 0) {
+          lastDiscoveryNanos = loop.getMonotonicNanos();
+        }
         state = envelope.getInvoker().getState();
         listedIds.clear();
         state.getInstancesList().forEach(instance -> listedIds.add(instance.getInstanceId()));

@@ -134,8 +134,12 @@ public final class Fleet {
         .toList();
   }
 
+  /** Includes briefly silent instances, so that a short delay on this side changes nothing. */
   public int countLiveInstances() {
-    return (int) instances.values().stream().filter(this::isLive).count();
+    return (int)
+        instances.values().stream()
+            .filter(instance -> !clock.hasElapsed(instance.getLastRenewalNanos(), BRIEF_SILENCE))
+            .count();
   }
 
   public void changeState(Instance instance, InstanceState state) {
