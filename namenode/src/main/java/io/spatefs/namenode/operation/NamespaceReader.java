@@ -93,7 +93,8 @@ final class NamespaceReader {
   /** Returns the directory at the first {@code depth} names of {@code path}. */
   Attributes resolveDirectory(Task<?> task, Principal principal, SpatePath path, int depth) {
     SpatePath prefix = path.getPrefix(depth);
-    CachedEntry[] entries = memo.find(prefix);
+    // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
+    CachedEntry[] entries = task.missedCache ? null : memo.find(prefix);
     if (entries == null) {
       return walk(task, principal, prefix);
     }
@@ -116,8 +117,8 @@ final class NamespaceReader {
         throw new OperationException(Status.NOT_DIRECTORY);
       }
     }
-    // Otherwise an entry on the path may not be durable yet.
-    if (task.requiredSequence == 0) {
+    // Otherwise an entry on the path may not be durable yet, or be under this task's own barrier.
+    if (task.requiredSequence == 0 && task.getWaitPriority() == LockHolder.NO_PRIORITY) {
       List<CachedEntry> entries = usedEntries.subList(firstIndex, usedEntries.size());
       entries.forEach(entry -> entry.setTraversable(true));
       memo.put(path, entries);
