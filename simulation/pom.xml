@@ -26,6 +26,10 @@
       <artifactId>spate-chaos</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-admin</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultInjector {
   private static final long MAX_DURATION_NANOS = 2 * SECOND;
+  private static final Predicate<SimulatedProcess> SERVERS =
+      process -> process.getPrincipal().server();
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -60,6 +63,8 @@ final class FaultInjector {
     enableFault(routing::publishRandomTable);
     enableFault(workload::crashClient);
     enableFault(this::stepWallClock);
+    enableFault(() -> selectNamenode(this::replaceDuringCoordinatorRestart));
+    enableFault(() -> selectNamenode(this::delayGrants));
     enableFault(this::partitionNetwork);
   }
 
@@ -105,7 +110,8 @@ final class FaultInjector {
   }
 
   private LinkFaults drawLinkFaults(long latencyNanos) {
-    return new LinkFaults(latencyNanos, drawProbability(), drawProbability(), drawProbability());
+    return new LinkFaults(
+        latencyNanos, drawProbability(), drawProbability(), 10 * drawProbability());
   }
 
   private long drawDurationNanos() {
@@ -175,9 +181,32 @@ final class FaultInjector {
 
   /** Leaves a namenode that clients still reach, with its cache and without its lease. */
   private void isolateFromServers(SimulatedProcess process) {
-    cutBetween(
-        List.of(process),
-        cluster.getProcesses().stream().filter(other -> other.getPrincipal().server()).toList());
+    long durationNanos = drawDurationNanos();
+    scheduler.traceEvent(() -> "FAULT " + process + " is cut off from all servers");
+    network.cutLinks(SERVERS, process::equals, durationNanos, scheduler.drawBoolean(0.5));
+    if (scheduler.drawBoolean(0.7)) {
+      network.cutLinks(process::equals, SERVERS, durationNanos, scheduler.drawBoolean(0.5));
+    }
+  }
+
+  /**
+   * The coordinators forget a namenode whose lease is still valid, while others replace it (L3).
+   */
+  private void replaceDuringCoordinatorRestart(SimulatedProcess process) {
+    isolateFromServers(process);
+    cluster.getCoordinators().forEach(SimulatedProcess::crash);
+    scheduler.schedule(
+        scheduler.drawNanos(10 * MILLISECOND, 200 * MILLISECOND), routing::publishRandomTable);
+  }
+
+  /** Leaves grants in flight that are old when they arrive, and then withholds all newer ones. */
+  private void delayGrants(SimulatedProcess process) {
+    long delayNanos = scheduler.drawNanos(100 * MILLISECOND, SECOND);
+    scheduler.traceEvent(() -> "FAULT grants to " + process + " are delayed");
+    network.cutLinks(cluster.getCoordinators()::contains, process::equals, delayNanos, false);
+    network.cutLinks(SERVERS, process::equals, 2 * delayNanos, true);
+    scheduler.schedule(
+        50 * MILLISECOND, () -> network.cutLinks(process::equals, SERVERS, 2 * delayNanos, true));
   }
 
   private void partitionNetwork() {

@@ -2,11 +2,14 @@ package io.spatefs.simulation;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.SimulatedCluster;
@@ -39,6 +42,13 @@ final class RequestGenerator {
   private final List<OperationType> types = new ArrayList<>();
   private final List<SpatePath> recentPaths = new ArrayList<>(List.of(SpatePath.ROOT));
   private final Map<ByteString, Long> observedIds = new HashMap<>();
+
+  /** The next request of each open file that has none in flight. */
+  private final List<ClientRequest.Builder> appends = new ArrayList<>();
+
+  /** Files get their sizes either from writers or from attributes: one file cannot have both. */
+  private final boolean withContents;
+
   private List<SpatePath> directories = List.of(SpatePath.ROOT);
   private long refreshNanos;
 
@@ -46,7 +56,8 @@ final class RequestGenerator {
     scheduler = cluster.getScheduler();
     store = cluster.getStore().getContents();
     partitionCount = cluster.getPartitionCount();
-    names = List.of("a", "b", "c", "d").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
+    // An imported directory has the name a0.
+    names = List.of("a", "b", "a0", "c").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
     recentProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.85));
     addType(OperationType.STAT, 2, 30);
     addType(OperationType.LIST, 1, 20);
@@ -57,6 +68,13 @@ final class RequestGenerator {
     addType(OperationType.SET_ATTRIBUTES, 0, 8);
     addType(OperationType.CREATE_SYMLINK, 0, 1);
     addType(OperationType.GET_CHILD_CHANGE_TIME, 0, 1);
+    withContents = scheduler.drawBoolean(0.25);
+    if (withContents) {
+      addType(OperationType.CREATE, 2, 6);
+      addType(OperationType.OPEN_FOR_WRITE, 1, 4);
+      addType(OperationType.OPEN_FOR_READ, 1, 4);
+      addType(OperationType.COMMIT_CONTENT, 4, 20);
+    }
   }
 
   ClientRequest.Builder drawRequest() {
@@ -76,8 +94,14 @@ final class RequestGenerator {
               .setExpectedId(expectedId);
       case MKDIR ->
           Requests.mkdir(path, scheduler.drawBoolean(0.8) ? 0777 : scheduler.drawElement(MODES));
-      case CREATE ->
-          Requests.create(path, 0666, random.nextBoolean()).setSize(random.nextInt(1_000));
+      case CREATE -> {
+        ClientRequest.Builder request = Requests.create(path, 0666, random.nextBoolean());
+        yield withContents ? addWriter(request) : request.setSize(random.nextInt(1_000));
+      }
+      case OPEN_FOR_WRITE -> addWriter(Requests.openForWrite(path, scheduler.drawBoolean(0.3)));
+      case OPEN_FOR_READ -> Requests.openForRead(path);
+      case COMMIT_CONTENT ->
+          appends.isEmpty() ? Requests.stat(path) : appends.remove(random.nextInt(appends.size()));
       case CREATE_SYMLINK -> Requests.createSymlink(path, "target");
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
@@ -87,11 +111,35 @@ final class RequestGenerator {
     };
   }
 
-  /** Remembers the id in {@code reply}, for conditional requests. */
-  void recordReply(ByteString path, ClientReply reply) {
-    if (!reply.getAttributes().isEmpty()) {
-      observedIds.put(path, Messages.parse(Attributes.parser(), reply.getAttributes()).getId());
+  /** Remembers the id in {@code reply} for conditional requests, and its writer for appends. */
+  void recordReply(ClientRequest request, ClientReply reply) {
+    long id = Messages.parse(Attributes.parser(), reply.getAttributes()).getId();
+    if (id != 0) {
+      observedIds.put(request.getPath(), id);
     }
+    ContentReply content = reply.getContent();
+    if (content.hasLocator()) {
+      boolean moved = content.getResult() == ContentReply.Result.MOVED;
+      ClientRequest.Builder append =
+          ClientRequest.newBuilder()
+              .setType(OperationType.COMMIT_CONTENT)
+              .setPath(request.getPath())
+              .setExpectedId(moved ? request.getExpectedId() : id);
+      append
+          .getContentBuilder()
+          .setLocator(content.getLocator())
+          .setWriter(moved ? request.getContent().getWriter() : content.getContent().getWriters(0))
+          .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1))
+          .setClose(scheduler.drawBoolean(0.1));
+      appends.add(append);
+    }
+  }
+
+  private ClientRequest.Builder addWriter(ClientRequest.Builder request) {
+    byte[] token = new byte[ExtentMap.KEY_BYTES];
+    scheduler.getRandom().nextBytes(token);
+    request.getContentBuilder().getWriterBuilder().setToken(ByteString.copyFrom(token));
+    return request;
   }
 
   private void addType(OperationType type, int minWeight, int maxWeight) {
@@ -104,7 +152,7 @@ final class RequestGenerator {
     return switch (random.nextInt(10)) {
       case 0 -> request.setOwner(scheduler.drawElement(List.of("alice", "bob")));
       case 1 -> request.setGroup(scheduler.drawElement(List.of("staff", "lab")));
-      case 2 -> request.setSize(random.nextInt(1_000));
+      case 2 -> withContents ? request.setMtimeNow(true) : request.setSize(random.nextInt(1_000));
       case 3, 4 -> request.setMode(scheduler.drawElement(MODES));
       default -> request.setMtimeMicros(random.nextInt(1_000_000));
     };

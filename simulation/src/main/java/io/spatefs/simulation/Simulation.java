@@ -2,6 +2,7 @@ package io.spatefs.simulation;
 
 import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.chaos.history.Operation;
 import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
@@ -13,6 +14,7 @@ import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +43,16 @@ public final class Simulation {
     ClusterOptions options = ClusterOptions.drawOptions(scheduler);
     scheduler.traceEvent(() -> options.getNamenodeOptions().toString());
     SimulatedCluster cluster = new SimulatedCluster(scheduler, options);
+    if (scheduler.drawBoolean(0.25)) {
+      // More files than one store scan returns; rarely, so many that the cache trims the directory.
+      ImportedDirectory.storeFiles(
+          cluster, scheduler.drawBoolean(0.04) ? 4_400 : 150, scheduler.drawBoolean(0.5));
+    }
     SimulatedClient auditor = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
     if (scheduler.drawBoolean(0.9)) {
       auditor.runOperation(Requests.stat(SpatePath.ROOT));
     }
+    listImportedFiles(cluster, auditor);
     Workload workload = new Workload(cluster, scheduler.getRandom().nextInt(3, 11));
     FaultInjector faults = new FaultInjector(cluster, workload);
     faults.startFaults();
@@ -64,5 +72,20 @@ public final class Simulation {
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),
         scheduler.getEventCount(),
         scheduler.getNanos());
+  }
+
+  /** Reads a large directory in overlapping pages at once, so that a cache holds all of it. */
+  private static void listImportedFiles(SimulatedCluster cluster, SimulatedClient client) {
+    List<SpatePath> files =
+        cluster.getInitialEntries().keySet().stream().sorted().map(SpatePath::parse).toList();
+    for (int index = 0;
+        files.size() > Requests.DEFAULT_PAGE_SIZE && index < files.size();
+        index += 900) {
+      ByteString startAfter = ByteString.copyFromUtf8(index == 0 ? "" : files.get(index).getName());
+      client.startOperation(
+          Requests.list(files.getLast().getParent(), Requests.DEFAULT_PAGE_SIZE)
+              .setStartAfter(startAfter),
+          _ -> {});
+    }
   }
 }

@@ -83,7 +83,7 @@ final class Workload {
     client.startOperation(
         request,
         reply -> {
-          generator.recordReply(request.getPath(), reply);
+          generator.recordReply(request.build(), reply);
           // Clients mostly start together, so that they race even if operations are short.
           long delayNanos =
               scheduler.drawBoolean(0.4) ? 0 : roundNanos - scheduler.getNanos() % roundNanos;

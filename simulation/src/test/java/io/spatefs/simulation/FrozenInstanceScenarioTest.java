@@ -8,7 +8,6 @@ import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,21 +43,21 @@ class FrozenInstanceScenarioTest {
         scenario.makeDirectoryOnOtherInstance(scenario.makeDirectory(TOP)).resolve("f");
     runSuccessfully(scenario.first, createFile(file));
     SimulatedProcess zombie = scenario.getOwner(file.getParent());
-    var retriedStat = scenario.startOperation(Requests.stat(file));
-    var stat = scenario.interceptNext(Envelope::hasClientRequest);
+    Supplier<Status> pinnedStat = scenario.pinStatToOwner(file);
+    assertThat(pinnedStat.get()).isEqualTo(Status.OK);
+    scenario
+        .cluster
+        .getNetwork()
+        .cutLinks(
+            sender -> sender.getPrincipal().server(),
+            zombie::equals,
+            FREEZE_NANOS + Scheduler.SECOND / 10,
+            false);
     zombie.freeze(FREEZE_NANOS, clocksStop);
 
     assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_SHARER_STALL);
-    assertThat(retriedStat.get().getStatus()).isIn(Status.OK, Status.NOT_FOUND);
-    stat.deliverMessage();
-    var reply =
-        scenario.interceptNext(
-            envelope ->
-                envelope.hasClientReply() && envelope.getReplyTo() == stat.envelope().getCallId());
-
-    assertThat(reply.sender().getProcess()).isSameAs(zombie);
-    assertThat(reply.envelope().getClientReply().getStatus())
-        .isIn(Status.NOT_FOUND, Status.UNAVAILABLE, Status.NOT_OWNER);
+    // When it wakes, the zombie reads the request before any message from a server.
+    assertThat(pinnedStat.get()).isIn(Status.NOT_FOUND, Status.UNAVAILABLE, Status.NOT_OWNER);
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
@@ -100,7 +100,7 @@ class FrozenInstanceScenarioTest {
         new Scenario(
             ClusterOptions.createDefault(1_000, 2_000).withSetting(Setting.DEPLOYMENT_COUNT, 10));
     assertThat(scenario.cluster.getNamenodes()).hasSize(1_000);
-    List<SpatePath> directories = shareTopDirectory(scenario, 600);
+    List<SpatePath> directories = shareTopDirectory(scenario, 1_000);
     assertThat(directories).hasSizeGreaterThan(400);
     directories
         .subList(0, 20)

@@ -8,6 +8,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -17,6 +18,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.cluster.SimulatedPlatform;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedProcess;
@@ -85,9 +87,31 @@ final class Scenario {
 
   /** Returns the owner of the children of a directory that was created at {@code directory}. */
   SimulatedProcess getOwner(SpatePath directory) {
+    return getOwnerInstance(directory).process();
+  }
+
+  /**
+   * Returns a function that sends one attempt of a stat to the current owner, on one connection.
+   */
+  Supplier<Status> pinStatToOwner(SpatePath path) {
+    String address = getOwnerInstance(path.getParent()).address();
+    SimulatedProcess process =
+        cluster.createProcess("reader", new Principal("alice", List.of(), false, false));
+    RpcClient rpc = new RpcClient(process, cluster.getNetwork().attachProcess(process));
+    int partition = Partitioning.hashDirectory(path.getParent(), cluster.getPartitionCount());
+    var request =
+        Envelope.newBuilder().setClientRequest(Requests.stat(path).setPartition(partition));
+    return () -> {
+      List<Envelope> replies = new ArrayList<>();
+      rpc.call(address, request, Duration.ofMinutes(1), replies::add);
+      return awaitElement(replies).getClientReply().getStatus();
+    };
+  }
+
+  private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
     int partition = Partitioning.hashDirectory(directory, cluster.getPartitionCount());
     Holder owner = cluster.getStore().getContents().getState(partition).getOwner();
-    return cluster.getPlatform().findInstance(owner.getInstanceId()).process();
+    return cluster.getPlatform().findInstance(owner.getInstanceId());
   }
 
   Status getStatStatus(SpatePath path) {

@@ -1,6 +1,5 @@
 package io.spatefs.chaos.history;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.HashMap;
@@ -39,13 +38,11 @@ public final class HistoryChecker {
    */
   public static Verdict checkHistory(
       Map<String, Attributes> initialEntries, List<Operation> history) {
-    ModelNode root = ModelNode.fromAttributes(EMPTY_ROOT);
+    ModelNode root =
+        ModelNode.fromEntries(
+            initialEntries.getOrDefault("/", EMPTY_ROOT), "", new TreeMap<>(initialEntries));
     Map<Long, Object> creators = new HashMap<>(Map.of(EMPTY_ROOT.getId(), "/"));
-    for (Map.Entry<String, Attributes> entry : new TreeMap<>(initialEntries).entrySet()) {
-      List<ByteString> path = ModelStep.splitPath(ByteString.copyFromUtf8(entry.getKey()));
-      root = root.withDescendant(path, ModelNode.fromAttributes(entry.getValue()));
-      creators.put(entry.getValue().getId(), entry.getKey());
-    }
+    initialEntries.forEach((path, attributes) -> creators.put(attributes.getId(), path));
     for (Operation operation : history) {
       Attributes created = operation.isCreation() ? operation.getAttributes() : null;
       Object other = created == null ? null : creators.put(created.getId(), operation);

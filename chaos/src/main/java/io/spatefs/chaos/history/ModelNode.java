@@ -5,6 +5,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,8 +35,38 @@ record ModelNode(
     return new ModelNode(visible, NO_CHILDREN, hashBytes(0, visible.toByteString()));
   }
 
+  /** Returns the subtree of {@code entries} at {@code path}, which is empty for the root. */
+  static ModelNode fromEntries(
+      Attributes attributes, String path, NavigableMap<String, Attributes> entries) {
+    ModelNode node = fromAttributes(attributes);
+    NavigableMap<ByteString, ModelNode> children = new TreeMap<>(NO_CHILDREN);
+    long fingerprint = node.fingerprint;
+    for (var entry : entries.subMap(path + '/', false, path + (char) ('/' + 1), false).entrySet()) {
+      String name = entry.getKey().substring(path.length() + 1);
+      if (!name.contains("/")) {
+        ModelNode child = fromEntries(entry.getValue(), entry.getKey(), entries);
+        children.put(ByteString.copyFromUtf8(name), child);
+        fingerprint += hashChild(ByteString.copyFromUtf8(name), child);
+      }
+    }
+    return new ModelNode(node.attributes, children, fingerprint);
+  }
+
   boolean isDirectory() {
     return attributes.getType() == EntryType.DIRECTORY;
+  }
+
+  /** Returns the node with {@code id}, if there is one, and appends its names to {@code path}. */
+  @Nullable ModelNode findDescendant(long id, List<ByteString> path) {
+    for (Map.Entry<ByteString, ModelNode> child : children.entrySet()) {
+      path.add(child.getKey());
+      ModelNode found = child.getValue().findDescendant(id, path);
+      if (found != null) {
+        return found;
+      }
+      path.removeLast();
+    }
+    return attributes.getId() == id ? this : null;
   }
 
   ModelNode withAttributes(Attributes replacement) {

@@ -43,7 +43,7 @@ record ModelPermissions(Principal caller) {
             && (!changesGroup || caller.groups().contains(request.getGroup()))
             && (isOwner(node) || !(request.hasMode() || request.hasOwner() || request.hasGroup()))
             && (!request.hasSize() || mayAccess(node, WRITE))
-            && (!request.hasMtimeMicros() || isOwner(node) || mayAccess(node, WRITE)));
+            && (isOwner(node) || mayAccess(node, WRITE)));
   }
 
   private boolean isOwner(ModelNode node) {

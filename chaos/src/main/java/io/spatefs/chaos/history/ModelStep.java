@@ -8,6 +8,8 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
@@ -64,7 +66,7 @@ final class ModelStep {
     }
   }
 
-  static List<ByteString> splitPath(ByteString path) {
+  private static List<ByteString> splitPath(ByteString path) {
     List<ByteString> names = new ArrayList<>();
     for (String name : path.toStringUtf8().split("/")) {
       if (!name.isEmpty()) {
@@ -77,7 +79,9 @@ final class ModelStep {
   private void executeRequest() throws StepFailure {
     List<ByteString> path = splitPath(request.getPath());
     switch (request.getType()) {
-      case STAT -> putNode(path, matchReply(resolveNode(path)));
+      case OPEN_FOR_WRITE -> openFile(path);
+      case COMMIT_CONTENT -> commitEdit();
+      case STAT, OPEN_FOR_READ -> putNode(path, matchReply(resolveNode(path)));
       case LIST -> listDirectory(path);
       case CREATE -> createEntry(path, EntryType.FILE, 0644);
       case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
@@ -206,6 +210,45 @@ final class ModelStep {
       changed.setMtimeMicros(request.getMtimeNow() ? UNKNOWN : request.getMtimeMicros());
     }
     putNode(path, matchReply(node.withAttributes(changed.build())));
+  }
+
+  private void openFile(List<ByteString> path) throws StepFailure {
+    ModelNode node = resolveNode(path);
+    require(!node.isDirectory(), Status.IS_DIRECTORY);
+    require(node.attributes().getType() == EntryType.FILE, Status.INVALID_ARGUMENT);
+    requirePermission(permissions.mayAccess(node, ModelPermissions.WRITE));
+    putNode(path, matchReply(applyEdit(node)));
+  }
+
+  /** A writer follows its file. Edits of a deleted file may succeed until it is reclaimed. */
+  private void commitEdit() throws StepFailure {
+    ClientReply reply = operation.reply();
+    List<ByteString> path = new ArrayList<>();
+    ModelNode file = root.findDescendant(request.getExpectedId(), path);
+    if (file == null) {
+      require(reply != null && reply.getStatus() == Status.OK, Status.NOT_FOUND);
+    } else if (reply == null || reply.getContent().getResult() == ContentReply.Result.APPLIED) {
+      putNode(path, matchReply(applyEdit(file)));
+    }
+  }
+
+  /** The model has the size and times of a file, but not its extents. */
+  private ModelNode applyEdit(ModelNode file) {
+    if (!request.getContent().hasEdit()) {
+      return file;
+    }
+    ContentEdit edit = request.getContent().getEdit();
+    long size =
+        Math.min(
+            file.attributes().getSize(),
+            edit.hasTruncatedSize() ? edit.getTruncatedSize() : Long.MAX_VALUE);
+    size = edit.getAppend() ? size + edit.getMinSize() : Math.max(size, edit.getMinSize());
+    return file.withAttributes(
+        file.attributes().toBuilder()
+            .setSize(size)
+            .setMtimeMicros(UNKNOWN)
+            .setCtimeMicros(UNKNOWN)
+            .build());
   }
 
   private ModelNode resolveParent(List<ByteString> path) throws StepFailure {

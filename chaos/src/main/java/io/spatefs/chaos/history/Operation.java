@@ -37,7 +37,7 @@ public record Operation(
   /** Returns whether the operation may have changed the namespace. */
   public boolean mayMutate() {
     return switch (request.getType()) {
-      case STAT, LIST, GET_CHILD_CHANGE_TIME -> false;
+      case STAT, OPEN_FOR_READ, LIST, GET_CHILD_CHANGE_TIME -> false;
       default -> reply == null || reply.getStatus() == Status.OK;
     };
   }

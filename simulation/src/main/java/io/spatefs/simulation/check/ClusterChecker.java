@@ -1,5 +1,8 @@
 package io.spatefs.simulation.check;
 
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.admin.fsck.FsckReport;
+import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.chaos.history.HistoryChecker;
 import io.spatefs.chaos.history.Operation;
 import io.spatefs.chaos.history.Verdict;
@@ -7,8 +10,10 @@ import io.spatefs.client.Requests;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.store.InMemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +25,7 @@ public final class ClusterChecker {
 
   /** Checks the clients' history alone. */
   public static void checkHistory(SimulatedCluster cluster) {
-    requireValid(HistoryChecker.checkHistory(cluster.getHistory()));
+    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), cluster.getHistory()));
   }
 
   /**
@@ -47,9 +52,22 @@ public final class ClusterChecker {
       nowNanos++;
       history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
     }
-    requireValid(HistoryChecker.checkHistory(history));
+    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
     if (!stored.findOrphans().isEmpty()) {
       throw new AssertionError("orphans: " + stored.findOrphans());
+    }
+    runFsck(cluster.getStore().getContents(), cluster.getPartitionCount());
+  }
+
+  private static void runFsck(InMemoryStore store, int partitionCount) {
+    InMemoryRows rows = new InMemoryRows(partitionCount);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      rows.getRows(partition).putAll(store.copyRows(partition, Table.NAMESPACE));
+      rows.setHeader(partition, store.getState(partition).getHeader());
+    }
+    FsckReport report = Fsck.checkRows(rows, 1);
+    if (!report.isClean()) {
+      throw new AssertionError(report.toString());
     }
   }
 

@@ -36,7 +36,11 @@ public final class StoredNamespace {
           case RecordKeys.ENTRY_TAG ->
               getPage(partition, RecordKeys.decodeDirectoryId(key))
                   .addNames(ByteString.copyFrom(RecordKeys.decodeName(key)))
-                  .addAttributes(row.getValue());
+                  .addAttributes(
+                      Messages.parse(Attributes.parser(), row.getValue()).toBuilder()
+                          .clearContent()
+                          .build()
+                          .toByteString());
           case RecordKeys.CHILD_CHANGE_TAG -> getPage(partition, RecordKeys.decodeDirectoryId(key));
           case RecordKeys.PENDING_TAG -> {
             recordCount++;

@@ -6,12 +6,14 @@ import io.spatefs.coordinator.Coordinator;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedNetwork;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.simulation.runtime.SimulatedStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +29,7 @@ public final class SimulatedCluster {
   private final Map<Integer, SimulatedProcess> coordinators = new TreeMap<>();
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<Operation> history = new ArrayList<>();
+  private final Map<String, Attributes> initialEntries = new HashMap<>();
   private int clientCount;
 
   /** Starts the coordinators, which start the namenodes. */
@@ -88,6 +91,11 @@ public final class SimulatedCluster {
     return history;
   }
 
+  /** Returns the modifiable map, by path, of entries that were stored before the history began. */
+  public Map<String, Attributes> getInitialEntries() {
+    return initialEntries;
+  }
+
   public SimulatedClient addClient(Principal principal, ClientMode mode) {
     int index = clientCount++;
     return new SimulatedClient(this, index, createProcess("client" + index, principal), mode);
@@ -114,7 +122,7 @@ public final class SimulatedCluster {
     process.addCrashListener(
         () ->
             scheduler.schedule(
-                scheduler.drawNanos(Scheduler.MILLISECOND, Scheduler.SECOND),
+                scheduler.drawNanos(Scheduler.MILLISECOND / 100, Scheduler.SECOND),
                 () -> startCoordinator(index)));
   }
 }

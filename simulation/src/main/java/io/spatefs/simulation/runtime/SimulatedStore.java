@@ -67,7 +67,8 @@ public final class SimulatedStore {
     return new View(process);
   }
 
-  private <T> T applyWrite(Function<InMemoryStore, T> write) {
+  /** Applies {@code write} to the leader now, and to the follower later. */
+  public <T> T applyWrite(Function<InMemoryStore, T> write) {
     unreplicatedWrites.add(write);
     long writeIndex = ++writeCount;
     scheduler.schedule(

@@ -1,0 +1,65 @@
+package io.spatefs.simulation;
+
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.simulation.cluster.SimulatedCluster;
+import io.spatefs.simulation.runtime.SimulatedStore;
+
+/**
+ * Stores a directory as an import would, before the cluster starts. Its files lie between the names
+ * that the workload uses, so caches hold only parts of it.
+ */
+final class ImportedDirectory {
+  private ImportedDirectory() {}
+
+  /** Fills the root, or a new {@code /a}, with {@code fileCount} files. */
+  static void storeFiles(SimulatedCluster cluster, int fileCount, boolean inRoot) {
+    Attributes directory = RecordKeys.DEFAULT_ROOT;
+    SpatePath path = inRoot ? SpatePath.ROOT : SpatePath.parse("/a");
+    if (!inRoot) {
+      Attributes.Builder created =
+          directory.toBuilder()
+              .setMode(0777)
+              .setChildPartition(Partitioning.hashDirectory(path, cluster.getPartitionCount()));
+      directory = storeEntry(cluster, directory, path, created);
+    }
+    for (int index = 0; index < fileCount; index++) {
+      Attributes.Builder file =
+          Attributes.newBuilder().setMode(0666).setOwner("alice").setGroup("lab");
+      storeEntry(cluster, directory, path.resolve("0abc".charAt(index % 4) + "" + index / 4), file);
+    }
+  }
+
+  private static Attributes storeEntry(
+      SimulatedCluster cluster, Attributes parent, SpatePath path, Attributes.Builder entry) {
+    int partition = parent.getChildPartition();
+    SimulatedStore store = cluster.getStore();
+    PartitionState state =
+        store.applyWrite(replica -> replica.applyClaim(partition, 0, Holder.getDefaultInstance()));
+    long idCount = state.getSequence() + 1;
+    Attributes attributes = entry.setId(RecordKeys.composeId(partition, idCount)).build();
+    Commit commit =
+        Commit.newBuilder()
+            .setPartition(partition)
+            .setEpoch(state.getEpoch())
+            .setSequence(idCount)
+            .setHeader(PartitionHeader.newBuilder().setIdCount(idCount).build().toByteString())
+            .addMutations(
+                Mutation.newBuilder()
+                    .setKey(
+                        RecordKeys.encodeEntryKey(
+                            parent.getId(), path.getNameBytes(path.getDepth() - 1)))
+                    .setValue(attributes.toByteString()))
+            .build();
+    store.applyWrite(replica -> replica.applyCommit(commit));
+    cluster.getInitialEntries().put(path.toString(), attributes);
+    return attributes;
+  }
+}
