@@ -130,7 +130,7 @@ public final class RaftNode implements AutoCloseable {
     raftOptions.setMaxElectionDelayMs(options.getElectionTimeoutMs() / HEARTBEATS_PER_TIMEOUT);
     raftOptions.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     // Heartbeats share the connection, so little may be queued ahead of them.
-    raftOptions.setMaxReplicatorInflightMsgs(4);
+    raftOptions.setMaxReplicatorInflightMsgs(6);
     raftOptions.setDisruptorBufferSize(4096);
     raftOptions.setMaxLogsInMemoryBytes(64 << 20);
     return options;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProposalBatcher {
   private static final int MAX_ENTRY_BYTES = 512 << 10;
-  private static final int MAX_INFLIGHT_ENTRIES = 3;
+  private static final int MAX_INFLIGHT_ENTRIES = 6;
   private static final int MAX_INFLIGHT_BYTES = 3 << 20;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final Duration MAX_HOLD = Duration.ofMillis(500);
