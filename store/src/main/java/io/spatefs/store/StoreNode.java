@@ -65,10 +65,12 @@ public final class StoreNode implements AutoCloseable {
     checkAddresses(address, addresses);
     StoreTuning tuning = StoreTuning.fromSettings(settings);
     ShardLayout layout = ShardLayout.fromSettings(settings);
-    NettyRuntime listenerRuntime = NettyRuntime.createServer(settings);
+    // Log entries are paced already, and a commit passes through these loops several times.
+    Settings unpaced = settings.with(Setting.SEND_INTERVAL, "0ms");
+    NettyRuntime listenerRuntime = NettyRuntime.createServer(unpaced);
     resources.register(listenerRuntime::close);
     // Responses to Raft requests can make JRaft read its log, so they have their own loop.
-    NettyRuntime peerRuntime = NettyRuntime.createServer(settings);
+    NettyRuntime peerRuntime = NettyRuntime.createServer(unpaced);
     resources.register(peerRuntime::close);
     // JRaft refuses to install a snapshot below a path that is not canonical.
     Path root = dataDirectory.toFile().getCanonicalFile().toPath();

@@ -28,6 +28,10 @@ public enum Setting {
   TOKEN_FILE("token.file", null, "File with a user token; for clients."),
   TLS_MODE(
       "tls.mode", "remote", "Which connections use TLS: remote (between machines), always or off."),
+  SEND_INTERVAL(
+      "transport.send.interval",
+      "1ms",
+      "Time between a busy process's sends to other machines; 0ms disables the batching."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 

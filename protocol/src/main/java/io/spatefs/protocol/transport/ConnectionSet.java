@@ -20,10 +20,12 @@ final class ConnectionSet {
   private final ArrayDeque<NettyConnection> unflushed = new ArrayDeque<>();
   private final Consumer<Runnable> afterIteration;
   private final Runnable flushTask = this::flushAll;
+  private final SendPacer pacer;
   private long unsentBytes;
   private int warningCount;
 
-  ConnectionSet(Consumer<Runnable> afterIteration) {
+  ConnectionSet(Consumer<Runnable> afterIteration, SendPacer pacer) {
+    this.pacer = pacer;
     this.afterIteration = afterIteration;
   }
 
@@ -44,8 +46,13 @@ final class ConnectionSet {
 
   private void flushAll() {
     while (!unflushed.isEmpty()) {
-      unflushed.remove().flush();
+      NettyConnection connection = unflushed.remove();
+      connection.flush();
+      if (connection.isRemote()) {
+        pacer.recordRemoteWrite(connection);
+      }
     }
+    pacer.awaitInterval();
   }
 
   void addUnsentBytes(long byteCount) {

@@ -34,6 +34,7 @@ final class NettyConnection implements Connection {
   private int previousFlushBytes;
   private long unsentBytes;
   private int handshakeCheckCount;
+  private boolean remote;
   private boolean closed;
 
   NettyConnection(
@@ -131,6 +132,7 @@ final class NettyConnection implements Connection {
 
   void completeHandshake(Principal remotePrincipal, boolean inbound) {
     principal = remotePrincipal;
+    remote = !TlsMode.isSameMachine(Objects.requireNonNull(channel));
     flush();
     if (inbound) {
       runtime.runGuarded(() -> handler.onAccept(this));
@@ -161,6 +163,10 @@ final class NettyConnection implements Connection {
   @Override
   public @Nullable String getRefusal() {
     return refusal;
+  }
+
+  boolean isRemote() {
+    return remote;
   }
 
   boolean isClosed() {

@@ -76,7 +76,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
-    connections = new ConnectionSet(loop::executeAfterEventLoopIteration);
+    connections =
+        new ConnectionSet(
+            loop::executeAfterEventLoopIteration,
+            new SendPacer(settings.getDuration(Setting.SEND_INTERVAL)));
     scheduleRepeating(CREDENTIAL_CHECK_INTERVAL, connections::checkAll);
     scheduleCredentialReload();
   }

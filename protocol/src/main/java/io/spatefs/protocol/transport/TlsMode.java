@@ -18,10 +18,13 @@ enum TlsMode {
   }
 
   boolean requiresTls(Channel socket) {
-    return requiresTls(
-        socket.remoteAddress() instanceof InetSocketAddress remote
-            && socket.localAddress() instanceof InetSocketAddress local
-            && (remote.getAddress().isLoopbackAddress()
-                || remote.getAddress().equals(local.getAddress())));
+    return requiresTls(isSameMachine(socket));
+  }
+
+  static boolean isSameMachine(Channel socket) {
+    return socket.remoteAddress() instanceof InetSocketAddress remote
+        && socket.localAddress() instanceof InetSocketAddress local
+        && (remote.getAddress().isLoopbackAddress()
+            || remote.getAddress().equals(local.getAddress()));
   }
 }
