@@ -9,7 +9,7 @@ import java.time.Duration;
  * The bounds and modes of a namenode.
  *
  * @param cacheBytes bound of the cache and the sharer tables together
- * @param storeReadsPerSecond fleet-wide budget, divided by the number of owned partitions
+ * @param storeReadsPerSecond fleet-wide budget, divided among the instances
  */
 public record NamenodeOptions(
     int partitionCount,

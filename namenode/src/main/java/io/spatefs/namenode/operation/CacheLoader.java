@@ -41,7 +41,7 @@ final class CacheLoader {
     this.driver = driver;
     this.instance = instance;
     this.ownership = ownership;
-    this.limiter = new StoreReadLimiter(instance, ownership);
+    this.limiter = new StoreReadLimiter(instance);
   }
 
   /** Suspends {@code task} until the fetch of {@code key} ends, with or without a result. */

@@ -2,7 +2,6 @@ package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.NamenodeOptions;
 import io.spatefs.namenode.ownership.Instance;
-import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -13,8 +12,8 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Keeps this instance within its share of the fleet's store read budget. Shares follow owned
- * partitions, so they add up to the budget at any fleet size, with no coordination.
+ * Keeps this instance within its share of the fleet's store read budget. Load is balanced per
+ * instance, so the shares are equal, and they add up to the budget at any fleet size.
  */
 final class StoreReadLimiter {
   private static final Duration REFILL_INTERVAL = Duration.ofMillis(2);
@@ -27,7 +26,7 @@ final class StoreReadLimiter {
   private int pendingCount;
   private boolean refillScheduled;
 
-  StoreReadLimiter(Instance instance, Ownership ownership) {
+  StoreReadLimiter(Instance instance) {
     this.instance = instance;
     NamenodeOptions options = instance.options;
     this.budget =
@@ -35,8 +34,8 @@ final class StoreReadLimiter {
             instance.loop,
             () ->
                 Math.ceilDiv(
-                    (long) options.storeReadsPerSecond() * Math.max(1, ownership.getOwnedCount()),
-                    options.partitionCount()));
+                    options.storeReadsPerSecond(),
+                    Math.max(1, instance.getRouting().getTable().getInstancesCount())));
   }
 
   void requireCapacity() {
