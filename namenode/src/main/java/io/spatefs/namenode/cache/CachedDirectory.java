@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What an instance knows of one directory's children, as their owner or as a sharer. */
@@ -17,14 +15,14 @@ public final class CachedDirectory {
   public static final long UNKNOWN_TIME = -1;
 
   /** Heap bytes besides names and attributes, with compact object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 104;
+  private static final int ENTRY_OVERHEAD_BYTES = 66;
 
   /** Includes the parsed attributes of the directory's own entry. */
-  private static final int DIRECTORY_OVERHEAD_BYTES = 480;
+  private static final int DIRECTORY_OVERHEAD_BYTES = 640;
 
   private final PartitionCache partition;
   private final long id;
-  private final NavigableMap<Name, CachedEntry> entries = new TreeMap<>();
+  private final EntryIndex entries = new EntryIndex();
   private final Coverage coverage = new Coverage();
 
   /** Oldest first. Null while empty, as it is for most directories. */
@@ -85,19 +83,22 @@ public final class CachedDirectory {
   /** Returns the cached part of the page of {@code limit} entries from {@code start}. */
   public Page readPage(Name start, int limit) {
     Name end = coverage.findEnd(start);
-    List<Name> pageNames = new ArrayList<>();
+
     List<CachedEntry> pageEntries = new ArrayList<>();
-    for (var entry : entries.subMap(start, end).entrySet()) {
-      if (entry.getValue().exists()) {
-        if (pageNames.size() == limit) {
-          end = pageNames.getLast().getSuccessor();
+    for (var iterator = entries.iterateFrom(start); iterator.hasNext(); ) {
+      CachedEntry entry = iterator.next();
+      if (entry.compareName(end) >= 0) {
+        break;
+      }
+      if (entry.exists()) {
+        if (pageEntries.size() == limit) {
+          end = pageEntries.getLast().getName().getSuccessor();
           break;
         }
-        pageNames.add(entry.getKey());
-        pageEntries.add(entry.getValue());
+        pageEntries.add(entry);
       }
     }
-    return new Page(id, pageNames, pageEntries, end);
+    return new Page(id, pageEntries, end);
   }
 
   /** Returns the encoded whole listing if it is cached and fits {@code limit}; else no bytes. */
@@ -115,9 +116,9 @@ public final class CachedDirectory {
   public void write(Name name, CachedEntry entry) {
     CachedEntry previous = entries.put(name, entry);
     if (previous != null) {
-      onRemove(name, previous);
+      onRemove(previous);
     }
-    addBytes(measureEntry(name, entry));
+    addBytes(measureEntry(entry));
     requiredSequence = Math.max(requiredSequence, entry.getRequiredSequence());
     storedSequence = entry.getStoredSequence();
     setEncodedListing(ByteString.EMPTY, 0);
@@ -136,9 +137,10 @@ public final class CachedDirectory {
 
   /** Adds a fetched entry. A cached version is at least as new, so it wins (C3). */
   public void fill(Name name, ByteString encoded) {
-    CachedEntry entry = encoded.isEmpty() ? CachedEntry.ABSENT : CachedEntry.createDurable(encoded);
-    if (entries.putIfAbsent(name, entry) == null) {
-      addBytes(measureEntry(name, entry));
+    if (entries.get(name) == null) {
+      CachedEntry entry = CachedEntry.createDurable(name, encoded);
+      entries.put(name, entry);
+      addBytes(measureEntry(entry));
     }
   }
 
@@ -253,21 +255,16 @@ public final class CachedDirectory {
 
   /** Evicts among the next {@code entryCount} entries of a cursor that cycles over the names. */
   void trim(int entryCount) {
-    List<Name> evicted = new ArrayList<>();
-    var iterator = entries.tailMap(trimCursor).entrySet().iterator();
-    for (int count = 0; count < entryCount && iterator.hasNext(); count++) {
-      var next = iterator.next();
-      Name name = next.getKey();
-      CachedEntry entry = next.getValue();
-      if (isEvictable(entry)) {
-        iterator.remove();
-        onRemove(name, entry);
-        if (entry.exists()) {
-          evicted.add(name);
-        }
-      }
+    List<CachedEntry> candidates = new ArrayList<>();
+    var iterator = entries.iterateFrom(trimCursor);
+    while (candidates.size() < entryCount && iterator.hasNext()) {
+      candidates.add(iterator.next());
     }
-    trimCursor = iterator.hasNext() ? iterator.next().getKey() : Name.MIN;
+    trimCursor = iterator.hasNext() ? iterator.next().getName() : Name.MIN;
+    candidates.removeIf(entry -> !isEvictable(entry));
+    candidates.forEach(entry -> remove(entry.getName()));
+    List<Name> evicted =
+        candidates.stream().filter(CachedEntry::exists).map(CachedEntry::getName).toList();
     long coverageBytes = coverage.getByteCount();
     coverage.evict(evicted);
     addBytes(coverage.getByteCount() - coverageBytes);
@@ -276,7 +273,7 @@ public final class CachedDirectory {
   /** Removes the directory from the cache and voids its fetches. */
   void drop() {
     partition.remove(this);
-    entries.values().forEach(entry -> entry.setTraversable(false));
+    entries.forEach(entry -> entry.setTraversable(false));
     entries.clear();
     addBytes(-byteCount);
     if (fetches != null) {
@@ -288,11 +285,11 @@ public final class CachedDirectory {
   DirectorySnapshot takeSnapshot(int maxEntryCount) {
     var page = ListingPage.newBuilder().setDirectoryId(id);
     page.setHasMore(!coverage.isComplete() || entries.size() > maxEntryCount);
-    for (var entry : entries.entrySet()) {
+    for (CachedEntry entry : entries) {
       if (page.getNamesCount() == maxEntryCount) {
         break;
       }
-      page.addNames(entry.getKey().encode()).addAttributes(entry.getValue().getEncoded());
+      page.addNames(entry.getName().encode()).addAttributes(entry.getEncoded());
     }
     return DirectorySnapshot.newBuilder().setEntries(page).setBirthMicros(birthMicros).build();
   }
@@ -300,13 +297,13 @@ public final class CachedDirectory {
   private void remove(Name name) {
     CachedEntry removed = entries.remove(name);
     if (removed != null) {
-      onRemove(name, removed);
+      onRemove(removed);
     }
   }
 
-  private void onRemove(Name name, CachedEntry entry) {
+  private void onRemove(CachedEntry entry) {
     entry.setTraversable(false);
-    addBytes(-measureEntry(name, entry));
+    addBytes(-measureEntry(entry));
   }
 
   private void addBytes(long delta) {
@@ -314,7 +311,7 @@ public final class CachedDirectory {
     partition.onResize(this, delta);
   }
 
-  private static long measureEntry(Name name, CachedEntry entry) {
-    return (long) ENTRY_OVERHEAD_BYTES + name.bytes().length + entry.getByteCount();
+  private static long measureEntry(CachedEntry entry) {
+    return (long) ENTRY_OVERHEAD_BYTES + entry.getByteCount();
   }
 }

@@ -5,14 +5,17 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of an entry, or the knowledge that a name is absent. */
 public final class CachedEntry {
-  static final CachedEntry ABSENT = createDurable(ByteString.EMPTY);
+  static final CachedEntry ABSENT = createDurable(Name.MIN, ByteString.EMPTY);
 
-  /** Kept encoded: it is the smaller form, and replies and commits need no other. */
-  private final byte[] encoded;
+  /** The name, then the encoded attributes: replies and commits need no other form. */
+  private final byte[] bytes;
+
+  private final short nameLength;
 
   /** The commit that stores this version; negated if readers need not wait for it. */
   private final long sequence;
@@ -21,32 +24,41 @@ public final class CachedEntry {
   private boolean searchableByAll;
   private boolean traversable;
 
-  private CachedEntry(ByteString encoded, long sequence) {
-    this.encoded = encoded.toByteArray();
+  private CachedEntry(Name name, ByteString encoded, long sequence) {
+    this.bytes = name.encode().concat(encoded).toByteArray();
+    this.nameLength = (short) name.bytes().length;
     this.sequence = sequence;
   }
 
   /** Empty {@code encoded} attributes mean that the name is absent. */
-  public static CachedEntry createDurable(ByteString encoded) {
-    return new CachedEntry(encoded, 0);
+  public static CachedEntry createDurable(Name name, ByteString encoded) {
+    return new CachedEntry(name, encoded, 0);
   }
 
   /** Creates a version that is lost unless commit {@code sequence} becomes durable. */
-  public static CachedEntry createDecided(ByteString encoded, long sequence) {
-    return new CachedEntry(encoded, sequence);
+  public static CachedEntry createDecided(Name name, ByteString encoded, long sequence) {
+    return new CachedEntry(name, encoded, sequence);
   }
 
   /** Creates a version that commit {@code sequence} stores, but that recovery would also derive. */
-  public static CachedEntry createRecoverable(ByteString encoded, long sequence) {
-    return new CachedEntry(encoded, -sequence);
+  public static CachedEntry createRecoverable(Name name, ByteString encoded, long sequence) {
+    return new CachedEntry(name, encoded, -sequence);
+  }
+
+  public Name getName() {
+    return new Name(Arrays.copyOf(bytes, nameLength));
+  }
+
+  int compareName(Name other) {
+    return Arrays.compareUnsigned(bytes, 0, nameLength, other.bytes(), 0, other.bytes().length);
   }
 
   public boolean exists() {
-    return encoded.length != 0;
+    return bytes.length != nameLength;
   }
 
   public ByteString getEncoded() {
-    return UnsafeByteOperations.unsafeWrap(encoded);
+    return UnsafeByteOperations.unsafeWrap(bytes, nameLength, bytes.length - nameLength);
   }
 
   public Attributes getAttributes() {
@@ -89,6 +101,6 @@ public final class CachedEntry {
   }
 
   int getByteCount() {
-    return encoded.length;
+    return bytes.length;
   }
 }

@@ -27,7 +27,7 @@ public final class MetadataCache {
   private final @Nullable PartitionCache[] partitions;
   private final SequencedSet<CachedDirectory> clock = new LinkedHashSet<>();
 
-  /** Directories above a third of the bound: one long listing must not evict all others. */
+  /** Directories above three quarters of the bound: one long listing must not evict all others. */
   private final Set<CachedDirectory> oversized = new LinkedHashSet<>();
 
   private long byteCount;
@@ -90,7 +90,7 @@ public final class MetadataCache {
   }
 
   private boolean isOversized(CachedDirectory directory) {
-    return directory.getByteCount() > maxBytes / 3 && isLarge(directory);
+    return directory.getByteCount() > maxBytes / 4 * 3 && isLarge(directory);
   }
 
   private static boolean isLarge(CachedDirectory directory) {

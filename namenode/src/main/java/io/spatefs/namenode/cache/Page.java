@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** All existing entries of a range of names that ends before {@code end}. */
-public record Page(long directoryId, List<Name> names, List<CachedEntry> entries, Name end) {
+public record Page(long directoryId, List<CachedEntry> entries, Name end) {
   public static final int MAX_ENTRY_COUNT = 1000;
 
   public boolean hasMore() {
@@ -19,9 +19,9 @@ public record Page(long directoryId, List<Name> names, List<CachedEntry> entries
 
   public ListingPage encode(UnaryOperator<ByteString> attributeFilter) {
     var page = ListingPage.newBuilder().setDirectoryId(directoryId).setHasMore(hasMore());
-    for (int index = 0; index < names.size(); index++) {
-      page.addNames(names.get(index).encode())
-          .addAttributes(attributeFilter.apply(entries.get(index).getEncoded()));
+    for (CachedEntry entry : entries) {
+      page.addNames(entry.getName().encode())
+          .addAttributes(attributeFilter.apply(entry.getEncoded()));
     }
     return page.build();
   }

@@ -43,7 +43,7 @@ final class ListDirectory extends ClientTask {
       Page page = driver.reader.readPage(this, directory, start, limit);
       encoded = page.encode(StoredAttributes::removeContent).toByteString();
       if (start == Name.MIN && !page.hasMore()) {
-        cached.setEncodedListing(encoded, page.names().size());
+        cached.setEncodedListing(encoded, page.entries().size());
       }
     } else {
       driver.reader.requireListable(this, directory, cached, Name.MIN, Name.MAX);

@@ -183,10 +183,10 @@ final class NamespaceReader {
   Page readPage(Task<?> task, Attributes directory, Name start, int limit) {
     CachedDirectory cached = open(directory);
     Page page = cached.readPage(start, limit);
-    if (page.hasMore() && page.names().size() < limit) {
+    if (page.hasMore() && page.entries().size() < limit) {
       // One more than is missing, to learn whether the listing ends there.
       throw loader.load(
-          task, directory, cached, new Fetch.Key(page.end(), limit - page.names().size() + 1));
+          task, directory, cached, new Fetch.Key(page.end(), limit - page.entries().size() + 1));
     }
     requireListable(task, directory, cached, start, page.end());
     return page;

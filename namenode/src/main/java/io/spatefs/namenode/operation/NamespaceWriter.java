@@ -134,8 +134,8 @@ final class NamespaceWriter {
     cached.write(
         name,
         recoverable
-            ? CachedEntry.createRecoverable(encoded, sequence)
-            : CachedEntry.createDecided(encoded, sequence));
+            ? CachedEntry.createRecoverable(name, encoded, sequence)
+            : CachedEntry.createDecided(name, encoded, sequence));
     return sequence;
   }
 }

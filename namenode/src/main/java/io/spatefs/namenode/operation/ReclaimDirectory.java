@@ -1,5 +1,6 @@
 package io.spatefs.namenode.operation;
 
+import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.protocol.wire.Attributes;
@@ -27,10 +28,10 @@ final class ReclaimDirectory extends PeerTask {
     Attributes directory = request.getDirectory();
     Reclaimer reclaimer = driver.records.getReclaimer();
     Page page = driver.reader.readPage(this, directory, Name.MIN, reclaimer.getPageLimit());
-    reclaimer.recordRemovals(page.names().size());
-    for (int index = 0; index < page.names().size(); index++) {
-      driver.writer.remove(this, directory, page.names().get(index));
-      driver.writer.dispose(getPartition(), page.entries().get(index).getAttributes());
+    reclaimer.recordRemovals(page.entries().size());
+    for (CachedEntry entry : page.entries()) {
+      driver.writer.remove(this, directory, entry.getName());
+      driver.writer.dispose(getPartition(), entry.getAttributes());
     }
     hasMore = page.hasMore();
     if (!hasMore) {

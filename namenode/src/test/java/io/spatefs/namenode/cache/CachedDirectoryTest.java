@@ -65,7 +65,8 @@ class CachedDirectoryTest {
     int nameCount = 50_000;
     for (int index = 0; index < nameCount; index++) {
       directory.write(
-          createName(2 * index), CachedEntry.createDecided(ByteString.copyFromUtf8("x"), 1));
+          createName(2 * index),
+          CachedEntry.createDecided(createName(2 * index), ByteString.copyFromUtf8("x"), 1));
     }
     directory.trim(nameCount);
 
@@ -80,7 +81,7 @@ class CachedDirectoryTest {
   private void write(CachedDirectory directory, Name name, ByteString value) {
     NavigableMap<Name, ByteString> next = new TreeMap<>(versions.getLast());
     next.compute(name, (_, _) -> value.isEmpty() ? null : value);
-    directory.write(name, CachedEntry.createDecided(value, versions.size()));
+    directory.write(name, CachedEntry.createDecided(name, value, versions.size()));
     versions.add(next);
   }
 
@@ -109,7 +110,9 @@ class CachedDirectoryTest {
       }
     }
     Page page = directory.readPage(start, 5);
-    assertThat(page.names()).containsExactlyElementsOf(expected.subMap(start, page.end()).keySet());
+    assertThat(page.entries())
+        .extracting(CachedEntry::getName)
+        .containsExactlyElementsOf(expected.subMap(start, page.end()).keySet());
   }
 
   private static Name createName(int index) {

@@ -1,0 +1,37 @@
+package io.spatefs.namenode.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class EntryIndexTest {
+  @Property(tries = 10, seed = "11")
+  void matchesTreeMapWhileGrowingAndShrinking(@ForAll long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    EntryIndex index = new EntryIndex();
+    NavigableMap<Name, CachedEntry> expected = new TreeMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      Name name = Name.decode(ByteString.copyFromUtf8("é" + random.nextInt(1000)));
+      if (step % 12_000 < 3000) {
+        CachedEntry entry = CachedEntry.createDurable(name, ByteString.EMPTY);
+        assertThat(index.put(name, entry)).isSameAs(expected.put(name, entry));
+      } else {
+        assertThat(index.remove(name)).isSameAs(expected.remove(name));
+      }
+      assertThat(index.get(name)).isSameAs(expected.get(name));
+      assertThat(index.size()).isEqualTo(expected.size());
+      if (step % 500 == 0) {
+        assertThat(index.iterateFrom(name))
+            .toIterable()
+            .isEqualTo(List.copyOf(expected.tailMap(name).values()));
+      }
+    }
+  }
+}
