@@ -4,7 +4,10 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.StoreOperation;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +41,7 @@ final class PostgresShard implements AutoCloseable {
             "postgres-read-" + schema.shard(),
             loop,
             calls -> runTask(connection -> ReadBatch.executeReads(connection, schema, calls)));
-    cutWorker =
-        new BatchWorker(
-            "postgres-cut-" + schema.shard(), loop, calls -> calls.forEach(this::executeCutCall));
+    cutWorker = new BatchWorker("postgres-cut-" + schema.shard(), loop, this::executeCutCalls);
   }
 
   void submitCall(Call call) {
@@ -64,15 +65,17 @@ final class PostgresShard implements AutoCloseable {
     }
   }
 
-  private void executeCutCall(Call call) {
-    runTask(
-        connection -> {
-          if (call.operation.hasCutStep()) {
-            call.result = cuts.executeStep(connection, call.operation);
-          } else {
-            cuts.executeRead(connection, call);
-          }
-        });
+  private void executeCutCalls(List<Call> calls) {
+    Map<Long, List<Call>> readsByCut = new HashMap<>();
+    for (Call call : calls) {
+      if (call.operation.hasCutStep()) {
+        runTask(connection -> call.result = cuts.executeStep(connection, call.operation));
+      } else {
+        readsByCut.computeIfAbsent(call.operation.getCutIndex(), _ -> new ArrayList<>()).add(call);
+      }
+    }
+    readsByCut.forEach(
+        (cutIndex, reads) -> runTask(connection -> cuts.executeReads(connection, cutIndex, reads)));
   }
 
   private void runTask(SqlTask task) {

@@ -59,16 +59,14 @@ final class ShardCuts {
     return valid ? StoreResult.newBuilder().setCutIndex(cutIndex) : createExpiredResult();
   }
 
-  /** Works on any node and thread. */
-  void executeRead(Connection connection, Call call) throws SQLException {
+  /** Works on any node. */
+  void executeReads(Connection connection, long cutIndex, List<Call> calls) throws SQLException {
     String snapshot =
         queryText(
             connection,
-            schema.qualifySql(
-                "SELECT snapshot FROM $shard.cuts WHERE cut_index = "
-                    + call.operation.getCutIndex()));
+            schema.qualifySql("SELECT snapshot FROM $shard.cuts WHERE cut_index = " + cutIndex));
     if (snapshot.isEmpty()) {
-      call.result = createExpiredResult();
+      calls.forEach(expired -> expired.result = createExpiredResult());
       return;
     }
     connection.setAutoCommit(false);
@@ -78,12 +76,12 @@ final class ShardCuts {
           "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"
               + snapshot
               + "'");
-      ReadBatch.executeReads(connection, schema, List.of(call));
+      ReadBatch.executeReads(connection, schema, calls);
     } catch (SQLException e) {
       if (!EXPIRED_STATES.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
-      call.result = createExpiredResult();
+      calls.forEach(expired -> expired.result = createExpiredResult());
     }
     connection.rollback();
     connection.setAutoCommit(true);
