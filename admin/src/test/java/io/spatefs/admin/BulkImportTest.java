@@ -139,7 +139,8 @@ class BulkImportTest {
           .hasMessageContaining("another process claimed partition 20");
     }
     assertThat(store.readNamespace()).doesNotContainKey("/resumed");
-    long loadedCount = store.assertClean().unpublishedCount();
+    // The plan stands for the top directory.
+    long loadedCount = store.assertClean().unpublishedCount() - 1;
     assertThat(loadedCount).isBetween(1000L, 5000L);
 
     assertThat(runImport("--synthetic", "files=5000", "/resumed"))

@@ -21,6 +21,7 @@ import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreCut;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class BulkImport {
           rows.getPartitionCount(),
           partition -> pollUntilPresent(partition, () -> rows.readRow(partition, markerKey)));
       publishTop(plan);
+      progress.addCount(1);
     }
     return publisher;
   }
@@ -160,6 +162,14 @@ public final class BulkImport {
       PartitionHeader header = Messages.parse(PartitionHeader.parser(), loader.getHeader());
       long birthWatermarkMicros =
           Math.max(header.getBirthWatermarkMicros(), current.parent().getBirthMicros());
+      ByteString changeKey = RecordKeys.encodeChildChangeKey(plan.getParentId());
+      ByteString lastChange = rows.readRow(destination.getPartition(), changeKey);
+      long changeMicros =
+          Math.max(
+              TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+              lastChange == null ? 0 : Longs.fromByteArray(lastChange.toByteArray()) + 1);
+      loader.addRow(
+          Table.NAMESPACE, changeKey, ByteString.copyFrom(Longs.toByteArray(changeMicros)));
       loader.addRow(Table.NAMESPACE, destination.getEntryKey(), plan.getTop().toByteString());
       addPlanRow(loader, plan.toBuilder().setPublished(true).build());
       loader.commitHeader(
