@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultInjector {
   private static final long MAX_DURATION_NANOS = 2 * SECOND;
-  private static final Predicate<SimulatedProcess> SERVERS =
-      process -> process.getPrincipal().server();
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -105,6 +102,10 @@ final class FaultInjector {
         });
   }
 
+  private static boolean isServer(SimulatedProcess process) {
+    return process.getPrincipal().server();
+  }
+
   private double drawProbability() {
     return scheduler.drawElement(List.of(0.0, 0.0, 0.002, 0.02));
   }
@@ -183,9 +184,11 @@ final class FaultInjector {
   private void isolateFromServers(SimulatedProcess process) {
     long durationNanos = drawDurationNanos();
     scheduler.traceEvent(() -> "FAULT " + process + " is cut off from all servers");
-    network.cutLinks(SERVERS, process::equals, durationNanos, scheduler.drawBoolean(0.5));
+    network.cutLinks(
+        FaultInjector::isServer, process::equals, durationNanos, scheduler.drawBoolean(0.5));
     if (scheduler.drawBoolean(0.7)) {
-      network.cutLinks(process::equals, SERVERS, durationNanos, scheduler.drawBoolean(0.5));
+      network.cutLinks(
+          process::equals, FaultInjector::isServer, durationNanos, scheduler.drawBoolean(0.5));
     }
   }
 
@@ -204,9 +207,10 @@ final class FaultInjector {
     long delayNanos = scheduler.drawNanos(100 * MILLISECOND, SECOND);
     scheduler.traceEvent(() -> "FAULT grants to " + process + " are delayed");
     network.cutLinks(cluster.getCoordinators()::contains, process::equals, delayNanos, false);
-    network.cutLinks(SERVERS, process::equals, 2 * delayNanos, true);
+    network.cutLinks(FaultInjector::isServer, process::equals, 2 * delayNanos, true);
     scheduler.schedule(
-        50 * MILLISECOND, () -> network.cutLinks(process::equals, SERVERS, 2 * delayNanos, true));
+        50 * MILLISECOND,
+        () -> network.cutLinks(process::equals, FaultInjector::isServer, 2 * delayNanos, true));
   }
 
   private void partitionNetwork() {
