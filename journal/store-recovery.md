@@ -1,0 +1,54 @@
+# Store: recovering a replica whose disk may be old
+
+## Problem
+
+Raft assumes that a disk never goes back in time. In a trial before the design, with SOFAJRaft and
+with Ratis alike, a wiped replica restarted under its old identity, formed a quorum with a lagging
+one, and lost 800 of 800 acknowledged entries. An old copy of a disk does the same and looks healthy.
+It has forgotten two things: entries that it acknowledged, and terms in which it voted. The second
+lets it vote twice, or help a deposed leader to commit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust a clean-shutdown marker | A copy taken after a clean shutdown has the marker too |
+| Rejoin under a new identity after every start | Needs a leader, so nothing recovers from a power loss, and every restart copies the shard |
+| Follow a leader, but do not vote until caught up | The leader may be deposed, and a power loss needs a second protocol |
+| **Floors from a majority of the other voters** | Chosen: one rule for a restart, a power loss, the first start and a new member |
+
+Every quorum that included the replica also included one of any majority of the other voters. Their
+highest term and newest log id are therefore floors for all that it may have promised. `RecoveryGate`
+drops all Raft requests until it has them. Afterwards it drops appends below the term floor, votes at
+or below it, and votes for a log below the log floor. It filters outbound requests too, because a
+candidate votes for itself. JRaft is unmodified, but five private fields are read by reflection.
+
+Details that reasoning about the rule turned up:
+
+- A peer must report its in-memory log, since an acknowledgement from before the restart may still be
+  counted for an entry that the leader has not synced. That entry can then be lost, which makes the
+  floor unreachable. Every poll gives a valid floor, so the gate keeps the lowest.
+- Pre-votes are exempt from the term floor. Otherwise the replica with the best log and an old term
+  never learns the current term, and nobody can be elected.
+- Initial replicas are created once, when the node joins. If a node recreated them whenever it saw
+  none, three former members cut off from the rest would found the shard again, empty.
+
+## Evidence
+
+With the gate open from the start, `oldDiskDoesNotFormAQuorumWithALaggingReplica` fails in 14 s: the
+old disk and the lagging replica elect a leader and answer about 1,800 commits. With the gate they
+wait, and every replica ends with exactly the acknowledged commits.
+
+A leader on a 200 MiB tmpfs was filled up under load. Its snapshot failed with ENOSPC, another replica
+took over, and it led again without a restart once the space was freed. 1,143 of 1,143 acknowledged
+rows were stored. The committed test uses a file size limit instead, which needs no privilege.
+
+## Wrong guesses
+
+- The first empty-disk test wiped one node while restarting a second, and expected recovery without
+  help. The shard waited, correctly: the restarted node held the only copy of some commits and could
+  not prove that its disk was current. The test now expects the request to vouch.
+- New replicas were to join as learners. JRaft rejects a change that turns a learner into a voter
+  ("Invalid conf entry"). Now the leader names the joining node in its status, that node creates the
+  replica, and it catches up inside JRaft's own change of voters. The cost: a joining node that is
+  silent for one election timeout starts its snapshot download again.
