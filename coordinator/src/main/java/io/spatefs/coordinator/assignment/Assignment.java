@@ -103,7 +103,7 @@ final class Assignment {
   }
 
   /** Returns the changes, without their version, or null if there are none. */
-  RoutingDelta.@Nullable Builder computeDelta() {
+  RoutingDelta.@Nullable Builder computeDelta(boolean allowEmpty) {
     RoutingDelta.Builder delta = membershipChanges.clone().setBaseVersion(base.getVersion());
     replicaIds.forEach(
         (partition, ids) ->
@@ -111,7 +111,8 @@ final class Assignment {
                 ReadReplicas.newBuilder()
                     .setPartition(partition)
                     .addAllInstanceIndexes(ids.stream().map(this::getIndex).toList())));
-    if (delta.getRemovedInstanceIdsCount() + delta.getAddedInstancesCount() == 0
+    if (!allowEmpty
+        && delta.getRemovedInstanceIdsCount() + delta.getAddedInstancesCount() == 0
         && Arrays.equals(owners, baseOwners)
         && delta.getReadReplicasList().equals(base.getReadReplicasList())) {
       return null;

@@ -128,7 +128,7 @@ public final class PartitionAssigner {
     }
     Assignment assignment = new Assignment(publisher.getView(), partitionCount, listMembers());
     change.accept(assignment);
-    RoutingDelta.Builder delta = assignment.computeDelta();
+    RoutingDelta.Builder delta = assignment.computeDelta(publisher.isClientAhead());
     if (delta != null) {
       publisher.publishDelta(delta);
     }

@@ -49,6 +49,7 @@ public final class TablePublisher {
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
   private List<String> ownerAddresses = new ArrayList<>();
   private long lastTableRequestNanos;
+  private boolean clientAhead;
 
   public TablePublisher(
       EventLoop loop,
@@ -78,6 +79,7 @@ public final class TablePublisher {
   public void adoptTable(RoutingTable table) {
     if (table.getVersion() > view.getVersion()) {
       view = new RoutingView(table);
+      clientAhead = false;
       ownerAddresses =
           table.getRunOwnersList().stream()
               .filter(ownerNumber -> ownerNumber != 0)
@@ -85,6 +87,14 @@ public final class TablePublisher {
               .map(ownerNumber -> table.getInstances(ownerNumber - 1).getAddress())
               .collect(Collectors.toCollection(ArrayList::new));
     }
+  }
+
+  /**
+   * Returns whether a client has a newer table. Its assigner may have crashed before any server got
+   * it, and the client keeps it until a still newer one is published.
+   */
+  boolean isClientAhead() {
+    return clientAhead;
   }
 
   void publishDelta(RoutingDelta.Builder delta) {
@@ -149,6 +159,7 @@ public final class TablePublisher {
   }
 
   public RoutingReply answerRequest(RoutingRequest request) {
+    clientAhead |= request.getKnownVersion() > view.getVersion();
     RoutingReply.Builder reply =
         RoutingReply.newBuilder()
             .setPartitionCount(partitionCount)
