@@ -52,6 +52,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <argLine>${argLine} -XX:TieredStopAtLevel=1</argLine>
           <systemPropertyVariables>
             <spate.root>${project.basedir}/..</spate.root>
             <spate.version>${project.version}</spate.version>

@@ -24,7 +24,8 @@ public final class FreshCluster {
     if (!options.getOverrides().containsKey(Setting.SHARD_COUNT)) {
       options.set(Setting.SHARD_COUNT, 2);
     }
-    LocalCluster cluster = new LocalCluster(Path.of("target", "clusters", name), options);
+    LocalCluster cluster =
+        new LocalCluster(Path.of("target", "clusters", name), options.disableOptimizingCompiler());
     // A JVM that was killed may have left this cluster running.
     cluster.killAll();
     LocalCluster.deleteRecursively(cluster.getDirectory());

@@ -11,8 +11,10 @@ import io.spatefs.cli.SpateCommand;
 import io.spatefs.observability.CoordinatorEndpoint;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,9 +89,11 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   /** Returns what went wrong. */
-  private static List<String> runLoad(DemoPlan plan, Settings settings, PrintWriter output) {
+  private static List<String> runLoad(DemoPlan plan, Settings settings, PrintWriter output)
+      throws IOException {
     try (Target target = new SpateTarget(settings, ClientPlan.DEFAULT.timeout());
-        DemoFaults faults = new DemoFaults(settings, plan.createFaultSchedule(), output)) {
+        ControlClient control = new ControlClient(settings)) {
+      DemoFaults faults = new DemoFaults(control, plan.createFaultSchedule(), output);
       LoadPlan loadPlan = plan.createLoadPlan();
       output.printf(
           Locale.ROOT,
@@ -99,11 +103,16 @@ public final class DemoCommand implements Callable<Integer> {
           plan.getQuietRate(),
           plan.peakRate());
       LoadRun run = new LoadRun(target, loadPlan, ClientPlan.DEFAULT);
+      // The setup runs at full speed, and must not grow the fleet before the burst does.
+      control.overrideLimits(DemoPlan.MIN_INSTANCES, DemoPlan.MIN_INSTANCES);
       run.runSetup();
       Report report =
           run.runLoad(
               progress -> {
                 output.println(progress.formatLine());
+                if (progress.second() == plan.getAutoscalingStartSecond()) {
+                  startAutoscaling(control);
+                }
                 faults.injectFault(progress.second());
               });
       output.println("\n" + report.formatSummary() + "\n");
@@ -119,6 +128,14 @@ public final class DemoCommand implements Callable<Integer> {
         failures.add("not every fault could be injected");
       }
       return failures;
+    }
+  }
+
+  private static void startAutoscaling(ControlClient control) {
+    try {
+      control.restoreLimits();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

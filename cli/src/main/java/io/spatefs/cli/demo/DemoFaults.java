@@ -1,6 +1,5 @@
 package io.spatefs.cli.demo;
 
-import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.InstanceStatus;
@@ -12,14 +11,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Kills one instance, and freezes and wakes another, as the load passes the scheduled seconds. */
-final class DemoFaults implements AutoCloseable {
+final class DemoFaults {
   private final ControlClient control;
   private final Map<Integer, InstanceSignal> schedule;
   private final PrintWriter output;
   private final List<InstanceStatus> targets = new ArrayList<>();
 
-  DemoFaults(Settings settings, Map<Integer, InstanceSignal> schedule, PrintWriter output) {
-    this.control = new ControlClient(settings);
+  DemoFaults(ControlClient control, Map<Integer, InstanceSignal> schedule, PrintWriter output) {
+    this.control = control;
     this.schedule = schedule;
     this.output = output;
   }
@@ -70,10 +69,5 @@ final class DemoFaults implements AutoCloseable {
                     .noneMatch(target -> target.getInstanceId() == instance.getInstanceId()))
         .max(Comparator.comparingInt(InstanceStatus::getAssignedPartitionCount))
         .orElseThrow(() -> new IOException("no instance is running"));
-  }
-
-  @Override
-  public void close() {
-    control.close();
   }
 }

@@ -7,6 +7,7 @@ import io.spatefs.bench.workload.Layout;
 import io.spatefs.bench.workload.Workload;
 import io.spatefs.bench.workload.WorkloadType;
 import io.spatefs.platform.local.ClusterOptions;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.InstanceSignal;
 import java.time.Duration;
@@ -23,6 +24,7 @@ record DemoPlan(int peakRate, int seconds) {
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_INSTANCES = Math.clamp(CORE_COUNT / 3, 4, 16);
+  private static final int MIN_WORKER_COUNT = 1000;
   private static final int MIN_RATE = 100;
   private static final int MIN_SECONDS = 20;
 
@@ -45,7 +47,16 @@ record DemoPlan(int peakRate, int seconds) {
 
   /** Sets the target rate so that the burst needs the largest fleet that the machine can hold. */
   ClusterOptions createClusterOptions() {
-    return new ClusterOptions()
+    ClusterOptions options = new ClusterOptions();
+    if (CORE_COUNT < 16) {
+      options.disableOptimizingCompiler();
+    }
+    if (CORE_COUNT < 8) {
+      // With more JVMs than cores, a namenode can wait for the CPU longer than the default lease.
+      options.set(Setting.LEASE_DURATION, "750ms").set(Setting.SHARD_COUNT, 1);
+    }
+    return options
+        .set(Setting.PARTITION_COUNT, 64 * MAX_INSTANCES)
         .set(Setting.DEPLOYMENT_COUNT, MIN_INSTANCES)
         .set(Setting.MIN_INSTANCES, MIN_INSTANCES)
         .set(Setting.MAX_INSTANCES, MAX_INSTANCES)
@@ -64,7 +75,17 @@ record DemoPlan(int peakRate, int seconds) {
                 peakRate + ":" + getSecond(30) + "s",
                 peakRate + "-" + quietRate + ":" + getSecond(5) + "s",
                 quietRate + ":" + getSecond(25) + "s"));
-    Workload workload = new BuiltInWorkload(WorkloadType.PIPELINE, Layout.createDefault());
+    Layout defaults = Layout.createDefault();
+    int directoryCount = Math.min(peakRate / 5, defaults.directoryCount());
+    Layout layout =
+        new Layout(
+            SpatePath.parse("/demo"),
+            directoryCount,
+            defaults.filesPerDirectory(),
+            defaults.depth(),
+            defaults.zipfExponent());
+    Workload workload = new BuiltInWorkload(WorkloadType.PIPELINE, layout);
+    int workerCount = Math.max(MIN_WORKER_COUNT, LoadPlan.computeWorkerCount(profile));
     return new LoadPlan(
         workload,
         profile,
@@ -72,6 +93,10 @@ record DemoPlan(int peakRate, int seconds) {
         Duration.ofSeconds(getSecond(5)),
         0,
         1);
+  }
+
+  int getAutoscalingStartSecond() {
+    return getSecond(7);
   }
 
   /** Returns the faults by second. All of them fall in the burst. */

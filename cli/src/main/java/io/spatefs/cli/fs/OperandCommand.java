@@ -4,6 +4,8 @@ import io.spatefs.cli.ErrorReporter;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -26,7 +28,12 @@ abstract class OperandCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     List<String> operands = getOperands();
     int exitStatus = ExitCode.OK;
-    try (SpateClient client = SpateClient.connect(config.loadSettings())) {
+    Settings settings = config.loadSettings();
+    if (!settings.isSet(Setting.CLIENT_DEADLINE)) {
+      // The library's default suits a pipeline; a person should learn sooner of a stopped cluster.
+      settings = settings.with(Setting.CLIENT_DEADLINE, "30s");
+    }
+    try (SpateClient client = SpateClient.connect(settings)) {
       for (String operand : operands) {
         try {
           processOperand(client, operand);

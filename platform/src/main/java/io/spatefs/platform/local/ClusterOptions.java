@@ -3,6 +3,7 @@ package io.spatefs.platform.local;
 import io.spatefs.protocol.config.Setting;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,18 @@ public final class ClusterOptions {
   /** Fixes the number of namenodes. */
   public ClusterOptions setInstanceCount(int instanceCount) {
     return set(Setting.MIN_INSTANCES, instanceCount).set(Setting.MAX_INSTANCES, instanceCount);
+  }
+
+  /**
+   * For a cluster that runs for a minute or two on few cores, where a dozen optimizing compilers
+   * cost more CPU than they save. It lowers peak throughput; see journal/local-cluster.md.
+   */
+  public ClusterOptions disableOptimizingCompiler() {
+    for (Setting setting : List.of(Setting.LOCAL_JVM_OPTIONS, Setting.INSTANCE_JVM_OPTIONS)) {
+      overrides.merge(
+          setting, "-XX:TieredStopAtLevel=1", (existing, added) -> existing + " " + added);
+    }
+    return this;
   }
 
   /** Sets the first port of a new cluster. By default it takes free ports. */

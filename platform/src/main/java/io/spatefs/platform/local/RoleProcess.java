@@ -1,5 +1,7 @@
 package io.spatefs.platform.local;
 
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.InstanceSignal;
 import java.io.File;
 import java.io.IOException;
@@ -133,6 +135,10 @@ public final class RoleProcess {
         role == Role.STORE
             ? List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
             : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    Settings settings = Settings.load(files.getServerConfig());
+    if (settings.isSet(Setting.LOCAL_JVM_OPTIONS)) {
+      Collections.addAll(command, settings.getString(Setting.LOCAL_JVM_OPTIONS).split("\\s+"));
+    }
     Collections.addAll(command, "-cp", findClassPath(), MAIN_CLASS);
     command.addAll(role.buildArguments(index, address, getDataDirectory()));
     command.add(

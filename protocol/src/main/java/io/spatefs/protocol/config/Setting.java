@@ -8,6 +8,8 @@ public enum Setting {
   PARTITION_COUNT("partition.count", "8192", "Number of partitions; fixed at format."),
   COORDINATOR_ADDRESSES("coordinator.addresses", null, "host:port of each coordinator."),
   INVOKER_ADDRESSES("invoker.addresses", null, "host:port of each invoker."),
+  LOCAL_JVM_OPTIONS(
+      "local.jvm.options", null, "Additional JVM options of the roles that `cluster up` starts."),
 
   // Store.
   STORE_ADDRESSES("store.addresses", null, "host:port of each store node."),
