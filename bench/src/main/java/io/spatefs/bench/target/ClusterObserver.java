@@ -1,6 +1,7 @@
 package io.spatefs.bench.target;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.bench.report.Latencies;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ClusterObserver implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterObserver.class);
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration ROUND_TRIP_PROBE_DURATION = Duration.ofMillis(300);
+  private static final Duration ROUND_TRIP_PROBE_DURATION = Duration.ofMillis(600);
 
   private record ProcessKey(String role, String address, long pid) {}
 
@@ -82,21 +84,39 @@ final class ClusterObserver implements AutoCloseable {
     List<InstanceStatus> instances =
         control.getStatus().getInstancesList().stream()
             .filter(instance -> instance.getState() == InstanceState.ACTIVE)
-            .limit(4)
+            .limit(2)
             .toList();
     Latencies latencies = new Latencies();
-    long endNanos = System.nanoTime() + ROUND_TRIP_PROBE_DURATION.toNanos();
-    for (int index = 0; !instances.isEmpty() && System.nanoTime() - endNanos < 0; index++) {
-      Envelope.Builder request =
-          Envelope.newBuilder().setRoutingRequest(RoutingRequest.newBuilder().setAddressCount(1));
-      long startNanos = System.nanoTime();
-      if (callServer(instances.get(index % instances.size()).getAddress(), request)
-          .join()
-          .isPresent()) {
-        latencies.recordMicros((System.nanoTime() - startNanos) / 1000);
-      }
+    for (InstanceStatus instance : instances) {
+      long endNanos = System.nanoTime() + ROUND_TRIP_PROBE_DURATION.toNanos() / instances.size();
+      CountDownLatch finished = new CountDownLatch(1);
+      runtime.execute(() -> timeCalls(instance.getAddress(), endNanos, latencies, finished));
+      Uninterruptibles.awaitUninterruptibly(finished);
     }
     return latencies.getPercentileMillis(50);
+  }
+
+  /** Stays on the loop, because waking another thread can take longer than a local round trip. */
+  private void timeCalls(
+      String address, long endNanos, Latencies latencies, CountDownLatch finished) {
+    Envelope.Builder request =
+        Envelope.newBuilder()
+            .setRoutingRequest(RoutingRequest.newBuilder().setKnownVersion(Long.MAX_VALUE));
+    long startNanos = System.nanoTime();
+    if (startNanos - endNanos >= 0) {
+      finished.countDown();
+      return;
+    }
+    rpc.call(
+        address,
+        request,
+        CALL_TIMEOUT,
+        reply -> {
+          if (reply != null) {
+            latencies.recordMicros((System.nanoTime() - startNanos) / 1000);
+          }
+          timeCalls(address, endNanos, latencies, finished);
+        });
   }
 
   @Override
