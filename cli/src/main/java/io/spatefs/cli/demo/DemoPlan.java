@@ -24,7 +24,6 @@ record DemoPlan(int peakRate, int seconds) {
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int MAX_INSTANCES = Math.clamp(CORE_COUNT / 3, 4, 16);
-  private static final int MIN_WORKER_COUNT = 1000;
   private static final int MIN_RATE = 100;
   private static final int MIN_SECONDS = 20;
 
@@ -85,7 +84,6 @@ record DemoPlan(int peakRate, int seconds) {
             defaults.depth(),
             defaults.zipfExponent());
     Workload workload = new BuiltInWorkload(WorkloadType.PIPELINE, layout);
-    int workerCount = Math.max(MIN_WORKER_COUNT, LoadPlan.computeWorkerCount(profile));
     return new LoadPlan(
         workload,
         profile,
