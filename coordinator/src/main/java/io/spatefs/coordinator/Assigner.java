@@ -28,6 +28,12 @@ final class Assigner {
   /** A fleet that starts together is awaited, or its first instance would claim every partition. */
   private static final Duration FIRST_TABLE_TIMEOUT = Duration.ofSeconds(5);
 
+  /**
+   * Batches failures that follow another. Each table is a packet to every instance, and too many
+   * would delay renewals and so cause more failures.
+   */
+  private static final Duration PUSH_INTERVAL_PER_INSTANCE = Duration.ofNanos(250_000);
+
   private final RunningClock clock;
   private final FleetClock fleetClock;
   private final Fleet fleet;
@@ -39,6 +45,7 @@ final class Assigner {
   private long lastSampleNanos;
   private long lastRebalanceNanos;
   private long lastServedNanos;
+  private long lastFailureNanos;
   private double instanceSeconds;
 
   Assigner(
@@ -71,7 +78,10 @@ final class Assigner {
 
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
-    if (controller.updateLiveness(suspectedByPeers)) {
+    Duration pushInterval = PUSH_INTERVAL_PER_INSTANCE.multipliedBy(fleet.getInstances().size());
+    if (clock.hasElapsed(lastFailureNanos, pushInterval)
+        && controller.updateLiveness(suspectedByPeers)) {
+      lastFailureNanos = clock.getNanos();
       replaceLostInstances();
     }
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
