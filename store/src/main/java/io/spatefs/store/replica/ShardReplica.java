@@ -28,6 +28,8 @@ public final class ShardReplica implements AutoCloseable {
 
   private static final long INVITATION_LIFETIME_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long TRANSFER_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private record Invitation(StoreMember member, long timeNanos) {}
 
   private final NodeContext context;
@@ -36,6 +38,7 @@ public final class ShardReplica implements AutoCloseable {
   private final RaftNode raft;
   private final ProposalBatcher batcher;
   private volatile @Nullable Invitation invitation;
+  private long earliestTransferNanos = System.nanoTime();
 
   /** The applied index at the previous maintenance. A member that has reached it is up to date. */
   private volatile long previousAppliedIndex = Long.MAX_VALUE;
@@ -156,11 +159,22 @@ public final class ShardReplica implements AutoCloseable {
     }
     ReplicaStatus status = raft.getStatus().build();
     if (status.getRole() == ReplicaStatus.Role.LEADER
-        && !status.getVoters(0).equals(context.getMember())
-        && isUpToDate(status.getVoters(0), view)) {
-      raft.transferLeadership(status.getVoters(0));
+        && !status.getVoters(0).equals(context.getMember())) {
+      returnLeadership(status, view);
     }
     previousAppliedIndex = status.getAppliedIndex();
+  }
+
+  /** A node that has just missed writes may be cold or flapping, so it first has to keep up. */
+  private void returnLeadership(ReplicaStatus status, ShardView view) {
+    StoreMember preferredLeader = status.getVoters(0);
+    if (isUpToDate(preferredLeader, view)) {
+      if (System.nanoTime() - earliestTransferNanos >= 0) {
+        raft.transferLeadership(preferredLeader);
+      }
+    } else if (status.getAppliedIndex() - previousAppliedIndex > 1) {
+      earliestTransferNanos = System.nanoTime() + TRANSFER_DELAY_NANOS;
+    }
   }
 
   /** A snapshot truncates the log up to the previous one, which a slow member may still need. */
