@@ -73,6 +73,19 @@ class ObservabilityIT {
   }
 
   @Test
+  void statusReportsLatencyOfReads() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              JsonNode status =
+                  new ObjectMapper()
+                      .readTree(Cli.runInProcess(cluster, "status", "--json").requireOutput());
+              assertThat(status.at("/load/read_p99_ms").asDouble()).isPositive();
+            });
+  }
+
+  @Test
   void topShowsHotDirectoryWithoutControlCharacters() {
     await()
         .atMost(TIMEOUT)

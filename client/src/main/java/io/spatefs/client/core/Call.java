@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
@@ -80,10 +81,7 @@ public final class Call {
     this.origin = origin;
     this.callback = callback;
     path = SpatePath.decode(request.getPath());
-    mutation =
-        request.getType() != OperationType.STAT
-            && request.getType() != OperationType.OPEN_FOR_READ
-            && !readsChildren();
+    mutation = OperationTypes.isMutation(request.getType());
     inDoubt = origin != Origin.NEW;
     startNanos = core.loop.getMonotonicNanos();
     resendNanos = startNanos;

@@ -2,6 +2,7 @@ package io.spatefs.namenode.frontend;
 
 import io.spatefs.namenode.operation.Driver;
 import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
@@ -46,7 +47,8 @@ public final class Admission {
         reply -> {
           if (timed) {
             instance.meter.recordLatency(
-                request.getSequence() != 0, instance.loop.getMonotonicNanos() - startNanos);
+                OperationTypes.isMutation(request.getType()),
+                instance.loop.getMonotonicNanos() - startNanos);
           }
           sender.accept(completeReply(reply));
         };
