@@ -10,6 +10,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedNetwork;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -166,13 +167,21 @@ final class FaultInjector {
     } while (scheduler.drawBoolean(0.4));
   }
 
-  /** Only strict mode tolerates a pause that stops both clocks (L5). */
+  /**
+   * Outside strict mode one clock must advance (L5), which a wall clock that is stepped may not.
+   */
   private void freezeProcess(SimulatedProcess process) {
+    StoppedClocks stoppedClocks = StoppedClocks.NONE;
+    if (strictLease) {
+      stoppedClocks = StoppedClocks.BOTH;
+    } else if (cluster.getOptions().maxSkewMicros() == 0) {
+      stoppedClocks = StoppedClocks.MONOTONIC;
+    }
     if (scheduler.drawBoolean(0.5)) {
-      process.freeze(drawDurationNanos(), strictLease);
+      process.freeze(drawDurationNanos(), stoppedClocks);
     } else {
       process.freezeAtClockRead(
-          scheduler.getRandom().nextInt(1, 30), drawDurationNanos(), strictLease);
+          scheduler.getRandom().nextInt(1, 30), drawDurationNanos(), stoppedClocks);
     }
   }
 

@@ -13,6 +13,7 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +54,7 @@ class FrozenInstanceScenarioTest {
             zombie::equals,
             FREEZE_NANOS + Scheduler.SECOND / 10,
             false);
-    zombie.freeze(FREEZE_NANOS, clocksStop);
+    zombie.freeze(FREEZE_NANOS, clocksStop ? StoppedClocks.BOTH : StoppedClocks.NONE);
 
     assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_SHARER_STALL);
     // When it wakes, the zombie reads the request before any message from a server.
@@ -69,7 +70,7 @@ class FrozenInstanceScenarioTest {
     if (killed) {
       scenario.getOwner(SpatePath.ROOT).crash();
     } else {
-      scenario.getOwner(SpatePath.ROOT).freeze(FREEZE_NANOS, false);
+      scenario.getOwner(SpatePath.ROOT).freeze(FREEZE_NANOS, StoppedClocks.NONE);
     }
 
     assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_OWNER_STALL);
@@ -80,7 +81,7 @@ class FrozenInstanceScenarioTest {
   void frozenSharerDelaysWriteButNotReadsBelowIt() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(10, 40));
     List<SpatePath> directories = shareTopDirectory(scenario, 40);
-    scenario.getOwner(directories.getFirst()).freeze(FREEZE_NANOS, false);
+    scenario.getOwner(directories.getFirst()).freeze(FREEZE_NANOS, StoppedClocks.NONE);
     List<ClientReply> writeReplies = new ArrayList<>();
     scenario.first.startOperation(Requests.setAttributes(TOP).setMode(0777), writeReplies::add);
 
@@ -104,7 +105,8 @@ class FrozenInstanceScenarioTest {
     assertThat(directories).hasSizeGreaterThan(400);
     directories
         .subList(0, 20)
-        .forEach(directory -> scenario.getOwner(directory).freeze(Scheduler.SECOND, false));
+        .forEach(
+            directory -> scenario.getOwner(directory).freeze(Scheduler.SECOND, StoppedClocks.NONE));
     scenario.getOwner(directories.getLast()).crash();
 
     assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_SHARER_STALL);

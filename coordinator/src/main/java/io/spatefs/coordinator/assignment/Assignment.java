@@ -102,7 +102,7 @@ final class Assignment {
     }
   }
 
-  /** Returns the changes, without their version, or null if there are none. */
+  /** Returns the changes, without their version, or null if they are empty and must not be. */
   RoutingDelta.@Nullable Builder computeDelta(boolean allowEmpty) {
     RoutingDelta.Builder delta = membershipChanges.clone().setBaseVersion(base.getVersion());
     replicaIds.forEach(

@@ -39,6 +39,13 @@ public final class SimulatedProcess implements EventLoop {
   private int clockReadsUntilInterrupt;
   private Runnable interrupt = () -> {};
 
+  /** The clocks that do not advance during a freeze. */
+  public enum StoppedClocks {
+    NONE,
+    MONOTONIC,
+    BOTH
+  }
+
   private static final class ScheduledTask implements Timer {
     private Runnable task;
 
@@ -122,13 +129,14 @@ public final class SimulatedProcess implements EventLoop {
     scheduleIteration();
   }
 
-  /** Stops the loop. With {@code stopClocks}, its clocks do not advance meanwhile. */
-  public void freeze(long durationNanos, boolean stopClocks) {
+  /** Stops the loop between two iterations. */
+  public void freeze(long durationNanos, StoppedClocks stoppedClocks) {
     scheduler.traceEvent(() -> "FAULT " + name + " freezes for " + durationNanos / 1e6 + " ms");
     long addedNanos = durationNanos - Math.max(0, wakeNanos - scheduler.getNanos());
     if (addedNanos > 0) {
       wakeNanos = scheduler.getNanos() + durationNanos;
-      stoppedClockNanos += stopClocks ? addedNanos : 0;
+      stoppedClockNanos += stoppedClocks == StoppedClocks.NONE ? 0 : addedNanos;
+      wallOriginMicros += stoppedClocks == StoppedClocks.MONOTONIC ? addedNanos / 1_000 : 0;
     }
   }
 
@@ -136,11 +144,12 @@ public final class SimulatedProcess implements EventLoop {
    * Freezes in the middle of a step, at the {@code clockReadCount}th next read of a clock. The rest
    * of the simulation runs meanwhile, nested in that read.
    */
-  public void freezeAtClockRead(int clockReadCount, long durationNanos, boolean stopClocks) {
+  public void freezeAtClockRead(
+      int clockReadCount, long durationNanos, StoppedClocks stoppedClocks) {
     clockReadsUntilInterrupt = clockReadCount;
     interrupt =
         () -> {
-          freeze(durationNanos, stopClocks);
+          freeze(durationNanos, stoppedClocks);
           while (scheduler.getNanos() < wakeNanos) {
             scheduler.runFor(wakeNanos - scheduler.getNanos());
           }

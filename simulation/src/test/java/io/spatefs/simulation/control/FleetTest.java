@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,7 @@ class FleetTest {
   @Test
   void frozenInstanceLosesItsPartitionsAtOnceAndIsKilledAfterAMinute() {
     LeaseHolder frozen = plane.holders.getLast();
-    frozen.process.freeze(1_000 * SECOND, false);
+    frozen.process.freeze(1_000 * SECOND, StoppedClocks.NONE);
 
     plane.assertWithinMillis(280, () -> !plane.listOwnerIds().contains(frozen.id));
     plane.runForMillis(4_000);
@@ -33,7 +34,7 @@ class FleetTest {
   @Test
   void brieflyFrozenInstanceRegainsItsPartitionsAndIsNotReplaced() {
     List<Long> ownerIds = plane.listOwnerIds();
-    plane.holders.getLast().process.freeze(400 * MILLISECOND, false);
+    plane.holders.getLast().process.freeze(400 * MILLISECOND, StoppedClocks.NONE);
 
     plane.runForMillis(350);
     assertThat(plane.listOwnerIds()).isNotEqualTo(ownerIds);
@@ -89,7 +90,8 @@ class FleetTest {
 
     for (int pauseMillis : new int[] {300, 450, 900, 5_000}) {
       Arrays.stream(plane.coordinators)
-          .forEach(coordinator -> coordinator.freeze(pauseMillis * MILLISECOND, false));
+          .forEach(
+              coordinator -> coordinator.freeze(pauseMillis * MILLISECOND, StoppedClocks.NONE));
       plane.runForMillis(10_000);
     }
 

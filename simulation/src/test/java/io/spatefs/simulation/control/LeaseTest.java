@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.Holder;
 import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +35,7 @@ class LeaseTest {
 
   @Test
   void frozenTargetIsExpelledWithinOneLeaseAndResumesAfterTheDrop() {
-    sharer.process.freeze(20 * SECOND, false);
+    sharer.process.freeze(20 * SECOND, StoppedClocks.NONE);
     plane.runForMillis(50);
     owner.expelHolder(sharer, 7);
 
@@ -71,8 +72,8 @@ class LeaseTest {
   @Test
   void generationsResumeAfterTwoCoordinatorsWerePaused() {
     List<Long> ownerIds = plane.listOwnerIds();
-    plane.coordinators[plane.getAssignerIndex()].freeze(30 * SECOND, false);
-    plane.coordinators[(plane.getAssignerIndex() + 1) % 3].freeze(30 * SECOND, false);
+    plane.coordinators[plane.getAssignerIndex()].freeze(30 * SECOND, StoppedClocks.NONE);
+    plane.coordinators[(plane.getAssignerIndex() + 1) % 3].freeze(30 * SECOND, StoppedClocks.NONE);
     plane.runForMillis(29_999);
     assertThat(plane.holders).noneMatch(holder -> holder.lease.isValid());
 
@@ -96,8 +97,8 @@ class LeaseTest {
   void confirmationWaitsForAMajority() {
     List<Long> confirmedNanos = new ArrayList<>();
     long wakeNanos = plane.scheduler.getNanos() + 100 * MILLISECOND;
-    plane.coordinators[0].freeze(100 * MILLISECOND, false);
-    plane.coordinators[1].freeze(SECOND, false);
+    plane.coordinators[0].freeze(100 * MILLISECOND, StoppedClocks.NONE);
+    plane.coordinators[1].freeze(SECOND, StoppedClocks.NONE);
 
     owner.lease.confirm(() -> confirmedNanos.add(plane.scheduler.getNanos()));
 
@@ -157,8 +158,8 @@ class LeaseTest {
     boolean lossy = scheduler.drawBoolean(0.5);
     switch (scheduler.getRandom().nextInt(14)) {
       case 0 -> faulty.restartCoordinator(index);
-      case 1 -> coordinator.freeze(durationNanos, false);
-      case 2 -> holder.process.freeze(durationNanos, false);
+      case 1 -> coordinator.freeze(durationNanos, StoppedClocks.NONE);
+      case 2 -> holder.process.freeze(durationNanos, StoppedClocks.NONE);
       case 3, 4, 5 ->
           faulty.network.cutLinks(
               holder.process::equals, coordinator::equals, durationNanos, lossy);
