@@ -154,7 +154,8 @@ final class Assigner {
         .setTableVersion(publisher.getView().getVersion())
         .setReplicatedPartitionCount(publisher.getView().getTable().getReadReplicasCount())
         .setReady(
-            members.size() >= autoscaler.getLimits().getMinInstances()
+            members.size() + fleet.listInstances(InstanceState.PROBATION).size()
+                    >= autoscaler.getLimits().getMinInstances()
                 && ownedCount >= publisher.getPartitionCount())
         .setTimestampMicros(fleetClock.getMicros());
   }

@@ -47,6 +47,7 @@ public final class PartitionAssigner {
   private final int deploymentCount;
   private final int targetRate;
   private final PartitionRates rates;
+  private final InstanceSpeeds speeds = new InstanceSpeeds();
   private RoutingView viewBeforeFailure;
   private long failureNanos;
 
@@ -66,6 +67,7 @@ public final class PartitionAssigner {
   /** Called twice a second. */
   public void sampleLoad() {
     rates.addSample(listMembers());
+    speeds.addSample(fleet.listInstances(InstanceState.ACTIVE));
   }
 
   /** Moves only the partitions of instances that have become silent, or have just returned. */
@@ -161,6 +163,6 @@ public final class PartitionAssigner {
     long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
-    return active ? progress : 1 - progress;
+    return active ? progress * speeds.getSpeed(instance) : 1 - progress;
   }
 }

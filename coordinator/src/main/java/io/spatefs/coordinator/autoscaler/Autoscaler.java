@@ -1,6 +1,7 @@
 package io.spatefs.coordinator.autoscaler;
 
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.fleet.InstanceLoad;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.FleetLimits;
@@ -206,7 +207,7 @@ public final class Autoscaler {
   }
 
   private double computeWindowMedian(int windowIndex, ToDoubleFunction<FleetSample> field) {
-    return FleetSample.computeMedian(
+    return InstanceLoad.computeMedian(
         samples.stream()
             .skip((long) windowIndex * WINDOW_SAMPLE_COUNT)
             .limit(WINDOW_SAMPLE_COUNT)

@@ -26,6 +26,8 @@ import java.util.function.LongPredicate;
  *
  * <pre>
  * SILENT            -> ACTIVE    it renews, for the first time or again
+ * SILENT            -> PROBATION it renews after a repeated lapse
+ * PROBATION         -> ACTIVE    it has not lapsed for a time that doubles with each lapse
  * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
  * DRAINING          -> DRAINED   it is assigned nothing and owns nothing
  * DRAINED           -> STOPPING  clients have had time to learn the new routes
@@ -36,6 +38,8 @@ import java.util.function.LongPredicate;
  */
 public final class FleetController {
   private static final Duration RELAY_DURATION = Duration.ofSeconds(3);
+  private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
+  private static final int MAX_PROBATION_DOUBLINGS = 3;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /** Long enough for a load report to reflect every table that assigned it a partition. */
@@ -103,6 +107,10 @@ public final class FleetController {
         liveCount++;
         if (instance.getState() == InstanceState.SILENT) {
           changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
+          fleet.changeState(
+              instance, needsProbation(instance) ? InstanceState.PROBATION : InstanceState.ACTIVE);
+        } else if (instance.getState() == InstanceState.PROBATION
+            && hasCompletedProbation(instance)) {
           fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
@@ -128,6 +136,26 @@ public final class FleetController {
     return changed;
   }
 
+  private boolean needsProbation(Instance instance) {
+    // When most instances lapse, the others are no better and could not take the load.
+    return instance.getRecentLapseCount() > 1
+        && 2 * (fleet.listInstances(InstanceState.PROBATION).size() + 1)
+            <= fleet.listInstances(InstanceState.ACTIVE).size();
+  }
+
+  private boolean hasCompletedProbation(Instance instance) {
+    int doublingCount = Math.clamp(instance.getRecentLapseCount() - 2, 0, MAX_PROBATION_DOUBLINGS);
+    return clock.hasElapsed(
+        instance.getStateChangeNanos(), FIRST_PROBATION.multipliedBy(1L << doublingCount));
+  }
+
+  /** Returns the number of impaired instances whose replacement would make CPU starvation worse. */
+  private long countUnreplacedInstances() {
+    boolean hasFreeCore = platform.listInstances().size() < platform.getCoreCount();
+    return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
+        + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
+  }
+
   private boolean isBrieflySilent(Instance instance) {
     return instance.getConnection() != null
         && !clock.hasElapsed(instance.getLastRenewalNanos(), Fleet.BRIEF_SILENCE);
@@ -150,14 +178,12 @@ public final class FleetController {
             - fleet.listInstances(InstanceState.DRAINING).size();
     long replacedCount =
         Math.clamp(maxReplacedCount, 0, active.stream().filter(this::isExpired).count());
-    // Starting a JVM for one of these would make CPU starvation worse.
-    long brieflySilentCount =
-        fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count();
+
     long missingCount =
         desiredCount
             + replacedCount
             - active.size()
-            - brieflySilentCount
+            - countUnreplacedInstances()
             - countStartingInstances();
     boolean satisfied = addInstances(missingCount);
     if (!satisfied

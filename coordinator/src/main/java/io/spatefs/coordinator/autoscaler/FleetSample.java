@@ -4,7 +4,6 @@ import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.InstanceLoad;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.DoubleStream;
 
 /**
  * The load of the fleet at one time.
@@ -40,17 +39,12 @@ record FleetSample(
             : warmLoads.stream().mapToDouble(InstanceLoad::utilization).sum() / warmRate,
         loads.stream().mapToDouble(InstanceLoad::utilization).average().orElse(0),
         instances.stream().mapToLong(instance -> instance.getReport().getConnectionCount()).sum(),
-        computeMedian(
+        InstanceLoad.computeMedian(
             instances.stream()
                 .mapToDouble(instance -> instance.getReport().getPendingOperationCount())),
-        computeMedian(
+        InstanceLoad.computeMedian(
             loads.stream()
                 .mapToDouble(InstanceLoad::commitLatencyMicros)
                 .filter(micros -> micros > 0)));
-  }
-
-  static double computeMedian(DoubleStream values) {
-    double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 }

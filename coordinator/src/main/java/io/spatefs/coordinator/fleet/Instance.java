@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a coordinator knows of one namenode. Times are those of the {@code RunningClock}. */
 public final class Instance {
+  /** A lapse this long after the previous one counts as the first. */
+  private static final Duration LAPSE_RETENTION = Duration.ofMinutes(1);
+
   private final RoutedInstance route;
   private @Nullable Connection connection;
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
@@ -18,6 +21,8 @@ public final class Instance {
   private long lastRenewalNanos;
   private InstanceState state = InstanceState.SILENT;
   private long stateChangeNanos;
+  private int recentLapseCount;
+  private long lastLapseNanos;
 
   Instance(Holder holder) {
     route =
@@ -70,7 +75,17 @@ public final class Instance {
     return stateChangeNanos;
   }
 
+  /** Returns how often it has become silent in short succession. */
+  public int getRecentLapseCount() {
+    return recentLapseCount;
+  }
+
   void setState(InstanceState newState, long nowNanos) {
+    if (newState == InstanceState.SILENT && state != InstanceState.SILENT) {
+      recentLapseCount =
+          nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount + 1 : 1;
+      lastLapseNanos = nowNanos;
+    }
     state = newState;
     stateChangeNanos = nowNanos;
   }

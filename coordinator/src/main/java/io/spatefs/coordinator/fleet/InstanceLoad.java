@@ -2,6 +2,7 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
+import java.util.stream.DoubleStream;
 
 /**
  * The rates between two load reports of one instance.
@@ -16,6 +17,12 @@ public record InstanceLoad(
     double utilization,
     double commitLatencyMicros) {
   static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0);
+
+  /** Returns the median of a figure over instances, or 0 if there are none. */
+  public static double computeMedian(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
 
   static InstanceLoad computeBetween(Renewal earlier, Renewal later) {
     LoadReport before = earlier.getReport();

@@ -8,6 +8,7 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -57,6 +58,34 @@ class FleetTest {
     plane.runForMillis(3_000);
 
     assertThat(holder.view.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void instanceThatLapsesRepeatedlyGetsNoPartitionsAndIsReplaced() {
+    LeaseHolder unstable = plane.holders.getLast();
+
+    for (int lapseCount = 1; lapseCount <= 10; lapseCount++) {
+      unstable.process.freeze(400 * MILLISECOND, false);
+      plane.runForMillis(2_000);
+      assertThat(plane.listOwnerIds().contains(unstable.id)).isEqualTo(lapseCount == 1);
+    }
+
+    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(5);
+    plane.assertWithinMillis(60_000, () -> plane.holders.size() == 5);
+  }
+
+  @Test
+  void instanceWithALongQueueShedsLoadUntilItRecovers() {
+    LeaseHolder slow = plane.holders.getLast();
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+
+    slow.pendingOperationCount = 3_000;
+    plane.runForMillis(8_000);
+    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isBetween(10, 30);
+
+    slow.pendingOperationCount = 0;
+    plane.runForMillis(90_000);
+    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isGreaterThan(42);
   }
 
   @Test

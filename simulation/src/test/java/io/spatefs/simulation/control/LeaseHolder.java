@@ -35,6 +35,7 @@ final class LeaseHolder implements Lease.Listener {
   Holder generation = Holder.getDefaultInstance();
 
   int pendingQueryCount;
+  int pendingOperationCount;
   private final Supplier<Load> load;
   private final List<Obligation> obligations = new ArrayList<>();
   private long operationCount;
@@ -139,7 +140,7 @@ final class LeaseHolder implements Lease.Listener {
         report.setOwnedPartitionCount(report.getOwnedPartitionCount() + (owned ? 1 : 0));
       }
     }
-    return report.setReadCount(operationCount);
+    return report.setReadCount(operationCount).setPendingOperationCount(pendingOperationCount);
   }
 
   long getOwnerId(int partition) {

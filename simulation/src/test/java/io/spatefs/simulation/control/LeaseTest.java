@@ -141,7 +141,8 @@ class LeaseTest {
         () ->
             faulty.holders.stream()
                 .allMatch(holder -> holder.pendingQueryCount == 0 && holder.lease.isValid()));
-    faulty.runForMillis(15_000);
+    // Includes the longest probation.
+    faulty.runForMillis(55_000);
     assertThat(faulty.holders)
         .extracting(holder -> holder.id)
         .hasSize(3)
