@@ -7,21 +7,10 @@ import io.spatefs.client.content.OpenFile;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "cat", description = "Copies files to the standard output.")
-final class CatCommand extends OperandCommand {
-  @Parameters(arity = "1..*", paramLabel = "PATH")
-  List<String> paths = new ArrayList<>();
-
-  @Override
-  List<String> getOperands() {
-    return paths;
-  }
-
+final class CatCommand extends PathsCommand {
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
     try (FileContents contents = new FileContents(client, config.loadSettings());

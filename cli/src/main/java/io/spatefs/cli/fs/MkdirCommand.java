@@ -5,14 +5,11 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "mkdir", description = "Creates directories.")
-final class MkdirCommand extends OperandCommand {
+final class MkdirCommand extends PathsCommand {
   @Option(
       names = {"-p", "--parents"},
       description = "Creates missing ancestors, and accepts an existing directory.")
@@ -23,14 +20,6 @@ final class MkdirCommand extends OperandCommand {
       paramLabel = "MODE",
       description = "As in chmod. Default: 755.")
   String modeExpression = "755";
-
-  @Parameters(arity = "1..*", paramLabel = "PATH")
-  List<String> paths = new ArrayList<>();
-
-  @Override
-  List<String> getOperands() {
-    return paths;
-  }
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {

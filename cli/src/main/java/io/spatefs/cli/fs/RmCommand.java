@@ -4,14 +4,11 @@ import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "rm", description = "Deletes entries.")
-final class RmCommand extends OperandCommand {
+final class RmCommand extends PathsCommand {
   @Option(
       names = {"-r", "-R", "--recursive"},
       description = "Deletes a directory with its subtree, atomically.")
@@ -26,14 +23,6 @@ final class RmCommand extends OperandCommand {
       names = {"-f", "--force"},
       description = "Ignores a missing entry.")
   boolean force;
-
-  @Parameters(arity = "1..*", paramLabel = "PATH")
-  List<String> paths = new ArrayList<>();
-
-  @Override
-  List<String> getOperands() {
-    return paths;
-  }
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {

@@ -2,14 +2,11 @@ package io.spatefs.cli.fs;
 
 import io.spatefs.client.SpateClient;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "stat", description = "Prints the attributes of entries.")
-final class StatCommand extends OperandCommand {
+final class StatCommand extends PathsCommand {
   @Option(
       names = {"-c", "--format"},
       paramLabel = "FORMAT",
@@ -23,14 +20,6 @@ final class StatCommand extends OperandCommand {
       Modify: %y
       Change: %z\
       """;
-
-  @Parameters(arity = "1..*", paramLabel = "PATH")
-  List<String> paths = new ArrayList<>();
-
-  @Override
-  List<String> getOperands() {
-    return paths;
-  }
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {

@@ -8,26 +8,15 @@ import io.spatefs.client.SpateException;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "touch", description = "Creates empty files, or sets the mtime of entries to now.")
-final class TouchCommand extends OperandCommand {
+final class TouchCommand extends PathsCommand {
   @Option(
       names = {"-c", "--no-create"},
       description = "Creates no file.")
   boolean noCreate;
-
-  @Parameters(arity = "1..*", paramLabel = "PATH")
-  List<String> paths = new ArrayList<>();
-
-  @Override
-  List<String> getOperands() {
-    return paths;
-  }
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
