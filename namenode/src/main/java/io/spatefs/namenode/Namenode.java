@@ -132,7 +132,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private void onPartitionRequest(
       Connection connection, PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
     if (!request.hasRelayed()) {
-      driver.submit(request, responder);
+      admission.admit(request, responder);
       return;
     }
     RelayedRequest relayed = request.getRelayed();

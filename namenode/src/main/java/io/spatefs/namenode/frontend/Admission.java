@@ -7,24 +7,31 @@ import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Limits client work per loop iteration, so that leases, ACKs and commits go ahead of it. Requests
- * past the limit wait in a bounded fair queue.
+ * Limits the time that requests take per loop iteration, so that leases, ACKs and commits go ahead
+ * of them. Requests past the limit wait in bounded queues: peers' steps first, then clients in
+ * turn.
  */
 public final class Admission {
-  /** About one millisecond of work. */
-  private static final int REQUESTS_PER_ITERATION = 256;
+  /** A time and not a count, because a new instance is fifty times slower until it is compiled. */
+  private static final long ITERATION_NANOS = Duration.ofMillis(3).toNanos();
 
   private static final int RETRY_DELAY_MILLIS = 100;
 
   private final Instance instance;
   private final Driver driver;
   private final FairQueue<Runnable> queue = new FairQueue<>();
-  private int iterationRequestCount;
+  private final Deque<Runnable> peerQueue = new ArrayDeque<>();
+  private boolean iterationStarted;
+  private long iterationEndNanos;
 
   public Admission(Instance instance, Driver driver) {
     this.instance = instance;
@@ -32,7 +39,7 @@ public final class Admission {
   }
 
   public int getQueuedCount() {
-    return queue.size();
+    return queue.size() + peerQueue.size();
   }
 
   /** Executes, queues or refuses {@code request}, which arrived on {@code connection}. */
@@ -42,7 +49,7 @@ public final class Admission {
       Principal principal,
       Consumer<ClientReply.Builder> sender) {
     boolean timed = instance.meter.shouldTimeRequest();
-    long startNanos = timed ? instance.loop.getMonotonicNanos() : 0;
+    long startNanos = instance.loop.getMonotonicNanos();
     Consumer<ClientReply.Builder> responder =
         reply -> {
           if (timed) {
@@ -52,11 +59,7 @@ public final class Admission {
           }
           sender.accept(completeReply(reply));
         };
-    if (iterationRequestCount == 0) {
-      instance.loop.execute(this::endIteration);
-    }
-    if (iterationRequestCount < REQUESTS_PER_ITERATION) {
-      iterationRequestCount++;
+    if (hasTimeLeft(startNanos)) {
       driver.submit(request, principal, responder);
     } else if (!queue.offer(
         connection,
@@ -65,6 +68,34 @@ public final class Admission {
         instance.options.maxPendingOperations())) {
       responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
     }
+  }
+
+  /** Executes, queues or refuses a step of an operation that a peer has admitted. */
+  public void admit(PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
+    long startNanos = instance.loop.getMonotonicNanos();
+    if (hasTimeLeft(startNanos)) {
+      driver.submit(request, responder);
+    } else if (peerQueue.size() >= instance.options.maxPendingOperations()) {
+      responder.accept(PartitionReply.newBuilder().setStatus(Status.OVERLOADED));
+    } else {
+      peerQueue.add(
+          () -> {
+            // After its timeout the peer no longer expects a reply, and has sent the request again.
+            if (instance.loop.getMonotonicNanos() - startNanos
+                < request.getTimeoutMillis() * 1_000_000L) {
+              driver.submit(request, responder);
+            }
+          });
+    }
+  }
+
+  private boolean hasTimeLeft(long nowNanos) {
+    if (!iterationStarted) {
+      iterationStarted = true;
+      iterationEndNanos = nowNanos + ITERATION_NANOS;
+      instance.loop.execute(this::endIteration);
+    }
+    return nowNanos - iterationEndNanos < 0 && getQueuedCount() == 0;
   }
 
   private ClientReply.Builder completeReply(ClientReply.Builder reply) {
@@ -82,8 +113,8 @@ public final class Admission {
   }
 
   private void endIteration() {
-    if (queue.size() == 0) {
-      iterationRequestCount = 0;
+    if (getQueuedCount() == 0) {
+      iterationStarted = false;
     } else {
       // A timer, unlike a task, lets the loop read its sockets first.
       instance.loop.schedule(Duration.ofNanos(1), this::serveQueue);
@@ -91,9 +122,14 @@ public final class Admission {
   }
 
   private void serveQueue() {
-    for (int count = 0; count < REQUESTS_PER_ITERATION && queue.size() > 0; count++) {
-      queue.remove().run();
-    }
+    long nowNanos = instance.loop.getMonotonicNanos();
+    // Requests get twice the time that the sockets took, or reading alone could fill the loop.
+    iterationEndNanos =
+        nowNanos
+            + Math.clamp(2 * (nowNanos - iterationEndNanos), ITERATION_NANOS, 8 * ITERATION_NANOS);
+    do {
+      (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
+    } while (getQueuedCount() > 0 && instance.loop.getMonotonicNanos() - iterationEndNanos < 0);
     endIteration();
   }
 }
