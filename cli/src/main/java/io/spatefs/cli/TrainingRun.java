@@ -56,6 +56,7 @@ public final class TrainingRun implements FunctionPlatform {
               .with(Setting.TLS_MODE, "always")
               .with(Setting.PARTITION_COUNT, 256)
               .with(Setting.LEASE_DURATION, "1s")
+              .with(Setting.TLS_MODE, "always")
               .with(Setting.MIN_INSTANCES, INSTANCE_COUNT - 1);
       new TrainingRun(settings).runWorkload();
     } finally {

@@ -31,9 +31,9 @@ public final class PartitionAssigner {
   private static final double UNIFORM_SHARE = 0.25;
 
   /** A new instance takes these shares of its load, each for one step. Draining mirrors them. */
-  private static final double[] WARM_UP_CAPACITIES = {0.25, 0.5, 1};
+  private static final double[] WARM_UP_CAPACITIES = {0.05, 0.15, 0.3, 0.5, 0.75, 1};
 
-  private static final Duration WARM_UP_STEP = Duration.ofSeconds(3);
+  private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
 
   /** The number of partitions of an instance, and the deployment of its median one, or -1. */
   public record Placement(int partitionCount, int deployment) {

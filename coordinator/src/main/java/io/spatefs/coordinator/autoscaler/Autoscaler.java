@@ -30,7 +30,7 @@ public final class Autoscaler {
   private static final int WINDOW_SAMPLE_COUNT = 3;
 
   /** The rate is projected this many windows ahead: about the time a new instance needs. */
-  private static final int LOOKAHEAD_WINDOW_COUNT = 4;
+  private static final int LOOKAHEAD_WINDOW_COUNT = 7;
 
   /** Only more than this many unanswered operations per instance are a queue. */
   private static final int MAX_PENDING_COUNT = 2_000;
