@@ -1,0 +1,47 @@
+# Bulk import and restore
+
+**Problem.** Load 2.3 billion entries in minutes. Through the client, three namenodes imported 31,000
+entries/s, at which rate it takes 20 hours.
+
+## No shuffle
+
+A directory's partition is the hash of its path, so a machine that generates a subtree produces rows for
+every shard, while table files need all rows of a partition in key order.
+
+- Generating by subtree and exchanging rows moves all uncompressed data over the network, and then sorts it. Not built.
+- Choosing partitions by index instead of by hash is legal, but costs clients a redirect in every imported directory for good. Not built.
+- Chosen: every process hashes all 300 million directory paths and keeps its own. That repeats the work 60
+  times, but a share had its first partitions stored within 20 s.
+
+One real share of 60 took 54 s and 113 CPU seconds for 38.4 million entries. A whole import of 34.5
+million took 62 CPU seconds, 560,000 entries/s per core, so hashing is about 40% of a share. Both are
+single runs on a busy 32-core machine. The budget was 10 minutes, so it was not optimized further.
+Tables took 28 bytes per entry against a budget of 80, so `Attributes` needed no special encoding. The
+generator's siblings share a name prefix, an owner and an hour, as a sequencer's outputs do; random names would take more.
+
+Trees and listings are sorted and numbered in a temporary RocksDB, which gives them the generator's
+interface, accepts any line order, and finds every input error before the first write. That stage is
+serial and limits a listing to about 70,000 entries/s.
+
+## Ids
+
+Allocating from each row's own partition would need a counting pass, and a directory's children
+could not know its id. So one commit raises a single partition's counter by the entry count, and an entry's
+id is the first id plus its index. Every row then follows from the plan, which makes resuming trivial.
+
+## Caches
+
+A claim fences a namenode's writes, but not its cached reads, and it also erases the record of whom the
+next owner must prove gone. So epochs alone do not make a direct write safe. Checking that no namenode
+runs and then claiming has a race too. The order that works: read the epochs, see every coordinator refuse
+connections, wait one lease, then claim conditionally on those epochs. A timeout is not a refusal.
+
+The online import does not build in a staging directory and rename it, because every directory would be
+hashed under the staging path. It builds in place under mode 0.
+
+## Restore
+
+A marker for "restore in progress" would have to be deleted afterwards. Instead a partition is accepted
+if its rows are a prefix of the backup's, which covers an empty store and an interrupted restore with no
+state. The cost: nothing stops an operator from starting namenodes on a partial restore. Outcomes are
+copied, not replaced by a raised horizon, because a horizon would depend on the clock of the restoring machine.
