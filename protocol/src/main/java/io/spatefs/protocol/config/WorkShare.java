@@ -1,4 +1,4 @@
-package io.spatefs.admin.task;
+package io.spatefs.protocol.config;
 
 import io.spatefs.protocol.Partitioning;
 import java.util.Arrays;
