@@ -48,6 +48,6 @@ mean much. Saturation was not measured. The default stays because of size: 228 b
 against 28, and a bulk import of 80,000 entries/s against 1.1 million.
 
 All five chaos scenarios passed on it, with a clean fsck each: `random` for 60 s, `random` with only store
-node kills and freezes, `storm`, `zombie`, `subtree` and `stampede`, on 3 to 6 instances, 890,000
+node kills and freezes, `storm`, `zombie`, `subtree` and `stampede`, on 3 to 6 instances, 870,000
 operations in all. So did 40 s of `random` with three immediate restarts of the primary, where the slowest
 operation took 6.7 s.
