@@ -1,0 +1,26 @@
+# Build and launcher
+
+**Problem.** Servers need JDK 25, many machines default to 17, and a fresh clone must work with no set-up.
+
+| Entry | Choice | Why |
+|---|---|---|
+| `bin/spate`, `./mvnw` | One script searches the usual locations and reads each JDK's `release` file | It starts no JVM to learn a version |
+| Plain `mvn` on 17 | Toolchain discovery, with a forked compiler | Maven cannot change its own JVM, and discovery needs no `toolchains.xml` |
+
+google-java-format uses the parser of the JVM that runs Maven, and 17 cannot parse unnamed variables or
+pattern switches. So plain `mvn` on 17 skips the format check, and only that. Error Prone and NullAway run
+in the forked compiler.
+
+The standard Maven wrapper always downloads Maven and cannot choose the JDK, so `mvnw` is a short script
+of our own that prefers the installed Maven.
+
+**Layout.** The product is a directory of plain jars. `spate.jar` names the others in its manifest, so every
+command line has one short class path entry, and a jar left from an earlier build is never loaded, as it would
+be with `lib/*`. A shaded jar was not tried: the archive is 106 MiB, and each build would rewrite it.
+
+**What went wrong.**
+- The ignore rule `target/` hid the source package `bench.target`, and main did not compile.
+- Maven does not recompile when only compiler options change. After `-Dquick`, the checkers see a module only
+  once a source changes, or after `clean`.
+- A systemd unit and the launcher each named a collector, and the JVM refused to start. `systemd-analyze verify`
+  cannot see that; running the units' command lines did. The user's collector now replaces the default.
