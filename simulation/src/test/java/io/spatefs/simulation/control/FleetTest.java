@@ -65,7 +65,7 @@ class FleetTest {
     LeaseHolder unstable = plane.holders.getLast();
 
     for (int lapseCount = 1; lapseCount <= 10; lapseCount++) {
-      unstable.process.freeze(400 * MILLISECOND, false);
+      unstable.process.freeze(400 * MILLISECOND, StoppedClocks.NONE);
       plane.runForMillis(2_000);
       assertThat(plane.listOwnerIds().contains(unstable.id)).isEqualTo(lapseCount == 1);
     }
