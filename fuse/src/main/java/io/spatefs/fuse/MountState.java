@@ -103,11 +103,7 @@ final class MountState {
   /** Fetches the inode's attributes. One that has left its path keeps the last ones, for fstat. */
   Stat fetchStat(Inode inode) throws IOException {
     try {
-      inode.updateSnapshot(FileSnapshot.decode(executeOnInode(inode, Requests::openForRead)));
-      return createCompleteStat(inode);
-    } catch (ErrnoException _) {
-      return createStat(inode.getAttributes());
-    }
+      if (isDirectory(inode)) { return fetchDirectoryStat(inode); } inode.updateSnapshot(FileSnapshot.decode(executeOnInode(inode, Requests::openForRead))); return createStat(inode.getAttributes()); } catch (ErrnoException _) { return createStat(inode.getAttributes()); }
   }
 
   /** Counts a lookup of {@code snapshot}, and returns the attributes for the reply. */
@@ -116,7 +112,7 @@ final class MountState {
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
     inode.updateSnapshot(snapshot);
     // Without caching, stat always sends a separate request for the attributes.
-    return kernelCaching ? createCompleteStat(inode) : createStat(inode.getAttributes());
+    return kernelCaching && isDirectory(inode) ? fetchDirectoryStat(inode) : createStat(inode.getAttributes());
   }
 
   Stat createStat(Attributes attributes) {
@@ -138,13 +134,10 @@ final class MountState {
     };
   }
 
-  /** In POSIX, adding or removing a child changes a directory's times. */
-  private Stat createCompleteStat(Inode inode) throws IOException {
-    Attributes attributes = inode.getAttributes();
-    if (attributes.getType() != EntryType.DIRECTORY) {
-      return createStat(attributes);
-    }
-    long changeMicros = executeOnInode(inode, Requests::getChildChangeTime).getChildChangeMicros();
+  private static boolean isDirectory(Inode inode) { return inode.getAttributes().getType() == EntryType.DIRECTORY; }
+
+/** In POSIX, adding or removing a child changes a directory's times. */
+  private Stat fetchDirectoryStat(Inode inode) throws IOException { ClientReply reply = executeOnInode(inode, Requests::getChildChangeTime); inode.updateSnapshot(FileSnapshot.decode(reply)); Attributes attributes = inode.getAttributes(); long changeMicros = reply.getChildChangeMicros();
     return createStat(
         attributes.toBuilder()
             .setMtimeMicros(

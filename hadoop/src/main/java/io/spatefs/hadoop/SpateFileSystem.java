@@ -1,9 +1,5 @@
 package io.spatefs.hadoop;
 
-import static io.spatefs.hadoop.HadoopErrors.callCreating;
-import static io.spatefs.hadoop.HadoopErrors.callTranslated;
-import static io.spatefs.hadoop.HadoopErrors.runTranslated;
-
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -25,6 +21,7 @@ import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BufferedFSInputStream;
 import org.apache.hadoop.fs.CommonPathCapabilities;
@@ -47,6 +44,9 @@ import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
+import static io.spatefs.hadoop.HadoopErrors.callCreating;
+import static io.spatefs.hadoop.HadoopErrors.callTranslated;
+import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
 /** The Hadoop file system for {@code spate://}, with the semantics of HDFS. */
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize in place of a constructor.
@@ -58,7 +58,8 @@ public final class SpateFileSystem extends FileSystem {
           CommonPathCapabilities.FS_APPEND,
           CommonPathCapabilities.FS_PERMISSIONS,
           CommonPathCapabilities.FS_TRUNCATE);
-  private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
+  private static final Pattern UNESCAPED_NAME = Pattern.compile("[A-Za-z0-9_.=-]+");
+private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
 
   private URI uri;
   private Path workingDirectory;
@@ -134,7 +135,7 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
     SpatePath target = toSpatePath(path);
-    return createStatus(target, callTranslated(path, () -> client.stat(target.toString())));
+    return createStatus(toHadoopPath(target), callTranslated(path, () -> client.stat(target.toString())));
   }
 
   @Override
@@ -147,7 +148,7 @@ public final class SpateFileSystem extends FileSystem {
     SpatePath directory = toSpatePath(path);
     Iterator<DirectoryEntry> entries =
         callTranslated(path, () -> operations.list(directory)).iterator();
-    return new RemoteIterator<>() {
+    URI base = URI.create(toHadoopPath(directory).toUri() + (directory.isRoot() ? "" : "/")); return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
         return callTranslated(path, entries::hasNext);
@@ -156,7 +157,8 @@ public final class SpateFileSystem extends FileSystem {
       @Override
       public FileStatus next() throws IOException {
         DirectoryEntry entry = callTranslated(path, entries::next);
-        return createStatus(directory.resolve(entry.name()), entry.attributes());
+        // Escaping and parsing the whole path for each entry would double the cost of a listing.
+Path child = UNESCAPED_NAME.matcher(entry.name()).matches() ? new Path(base.resolve(entry.name())) : toHadoopPath(directory.resolve(entry.name())); return createStatus(child, entry.attributes());
       }
     };
   }
@@ -363,7 +365,7 @@ public final class SpateFileSystem extends FileSystem {
     }
   }
 
-  private FileStatus createStatus(SpatePath path, Attributes attributes) {
+  private FileStatus createStatus(Path path, Attributes attributes) {
     boolean file = attributes.getType() == EntryType.FILE;
     long mtimeMillis = HdfsOperations.getMtimeMillis(attributes);
     return new FileStatus(
@@ -378,8 +380,7 @@ public final class SpateFileSystem extends FileSystem {
         attributes.getGroup(),
         attributes.getType() == EntryType.SYMLINK
             ? new Path(null, null, attributes.getSymlinkTarget())
-            : null,
-        toHadoopPath(path));
+            : null, path);
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {

@@ -33,8 +33,7 @@ class InterfaceBenchmark {
       drivers.add(NamespaceDriver.openDriver(name));
     }
     System.out.println("| Median, ms | Entries | " + String.join(" | ", INTERFACES) + " |");
-    measureDirectory(100, 3000);
-    measureDirectory(1_000_000, 7);
+    int entryCount = Integer.getInteger("entries", 100); measureDirectory(entryCount, Math.max(5, 300_000 / entryCount));
     for (NamespaceDriver driver : drivers) {
       driver.close();
     }

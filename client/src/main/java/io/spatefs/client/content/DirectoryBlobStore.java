@@ -74,7 +74,9 @@ public final class DirectoryBlobStore implements BlobStore {
   @Override
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
     requireLayout(key);
-    return Files.deleteIfExists(getBlobPath(fileId, key));
+    Path path = getBlobPath(fileId, key);
+// A user who put a directory there must not block the collection of a partition.
+return !Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path);
   }
 
   @Override

@@ -62,11 +62,5 @@ interface LibFuse {
 
   int fuseReplyStatfs(MemorySegment request, MemorySegment statvfs);
 
-  long fuseAddDirentry(
-      MemorySegment request,
-      MemorySegment buffer,
-      long size,
-      MemorySegment name,
-      MemorySegment stat,
-      long nextOffset);
+  
 }

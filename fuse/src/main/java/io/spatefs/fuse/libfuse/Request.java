@@ -1,12 +1,13 @@
 package io.spatefs.fuse.libfuse;
 
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * A request of the kernel. Exactly one reply method must be called, and it must be the last use.
@@ -16,7 +17,8 @@ public final class Request {
   private static final int ENTRY_STAT_OFFSET = 16;
   private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
   private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
-  private static final long BLOCK_BYTES = 4096;
+  private static final int DIRENT_HEADER_SIZE = 24;
+private static final long BLOCK_BYTES = 4096;
 
   private final LibFuse library;
   private final MemorySegment pointer;
@@ -35,25 +37,15 @@ public final class Request {
     return arena.allocate(size).asByteBuffer();
   }
 
-  /** Appends a directory entry to {@code buffer}, and returns whether it fit. */
+  /** Appends a {@code struct fuse_dirent} to {@code buffer}, and returns whether it fit. */
   public boolean addDirectoryEntry(
       ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
-    MemorySegment stat = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
-    stat.set(JAVA_LONG, Stat.INODE_OFFSET, inode);
-    stat.set(JAVA_INT, Stat.MODE_OFFSET, mode);
-    long size =
-        library.fuseAddDirentry(
-            pointer,
-            MemorySegment.ofBuffer(buffer),
-            buffer.remaining(),
-            arena.allocateFrom(name),
-            stat,
-            nextOffset);
-    if (size > buffer.remaining()) {
-      return false;
-    }
-    buffer.position(buffer.position() + (int) size);
-    return true;
+    byte[] nameBytes = name.getBytes(UTF_8);
+int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
+if (size > buffer.remaining()) { return false; }
+int end = buffer.position() + size;
+buffer.order(ByteOrder.nativeOrder()).putLong(inode).putLong(nextOffset).putInt(nameBytes.length).putInt((mode & Stat.S_IFMT) >> 12).put(nameBytes).position(end);
+return true;
   }
 
   public void replySuccess() {

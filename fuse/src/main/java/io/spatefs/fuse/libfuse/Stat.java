@@ -17,8 +17,8 @@ public record Stat(
 
   // The layout on x86-64.
   static final int STRUCT_SIZE = 144;
-  static final int INODE_OFFSET = 8;
-  static final int MODE_OFFSET = 24;
+  private static final int INODE_OFFSET = 8;
+  private static final int MODE_OFFSET = 24;
   private static final int LINK_COUNT_OFFSET = 16;
   private static final int UID_OFFSET = 28;
   private static final int GID_OFFSET = 32;

@@ -1,0 +1,39 @@
+# shellcheck shell=bash
+# Sourced by the examples. Starts a temporary cluster, and removes it when the script exits.
+set -euo pipefail
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+spate=$repository/bin/spate
+work_directory=$(mktemp -d)
+
+clean_up() {
+  local exit_status=$?
+  if mountpoint -q "$work_directory/mount"; then
+    fusermount3 -uz "$work_directory/mount"
+  fi
+  "$spate" cluster down --dir "$work_directory/cluster"
+  if ((exit_status == 0)); then
+    rm -rf "$work_directory"
+  else
+    echo "failed; the logs are in $work_directory" >&2
+  fi
+}
+trap clean_up EXIT
+
+# Runs a command, and kills or freezes a namenode about every two seconds until it has exited.
+run_with_faults() {
+  "$@" &
+  local process_id=$! seed=0 exit_status=0
+  while ((exit_status == 0)) && kill -0 "$process_id" 2>/dev/null; do
+    "$spate" chaos run random --faults kill_instance,freeze_instance --fault-interval 1500ms \
+      --duration 20s --rate 50 --race-groups 1 --no-fsck --seed $((++seed)) \
+      >>"$work_directory/faults.log" 2>&1 || exit_status=$?
+  done
+  wait "$process_id"
+  awk '$2 == "s" && $3 ~ /_instance$/ { print $3 }' "$work_directory/faults.log" | sort | uniq -c
+  "$spate" fsck | tail -n 1
+  return "$exit_status"
+}
+
+"$spate" cluster up --dir "$work_directory/cluster" --instances 3 >/dev/null
+export SPATE_CONFIG=$work_directory/cluster/client.properties
