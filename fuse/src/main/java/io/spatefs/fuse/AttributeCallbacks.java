@@ -66,7 +66,11 @@ final class AttributeCallbacks {
 
   @Callback(Member.ACCESS)
   void checkAccess(Request request, long id, int mask) throws IOException {
-    Attributes attributes = mount.inodes.getInode(id).getAttributes();
+    Inode inode = mount.inodes.getInode(id);
+    if (mount.directoryCaching && MountState.isDirectory(inode)) {
+      mount.fetchStat(inode);
+    }
+    Attributes attributes = inode.getAttributes();
     // Even a superuser executes only a file with an execute bit.
     boolean executable =
         attributes.getType() == EntryType.DIRECTORY || (attributes.getMode() & 0111) != 0;

@@ -3,6 +3,7 @@ package io.spatefs.fuse;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.fuse.libfuse.CacheTimeouts;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FuseSession;
@@ -44,6 +45,16 @@ public final class MountCommand implements Callable<Integer> {
           "Lets the kernel cache names and attributes, which gives up linearizability. Default: 0s.")
   Duration cacheTimeout = Duration.ZERO;
 
+  // Makes the cost of a call independent of path depth. Off because a few calls fail in the kernel
+  // for this long after another client replaces a directory with a file. Set it for deep trees. See
+  // journal/mount.md.
+  @Option(
+      names = "--directory-cache-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Lets the kernel cache only the names of directories, which each request still verifies. Default: 0s.")
+  Duration directoryCacheTimeout = Duration.ZERO;
+
   @Override
   public Integer call() throws IOException {
     if (!Files.isDirectory(mountPoint)) {
@@ -59,7 +70,8 @@ public final class MountCommand implements Callable<Integer> {
           .startsWith(mountPoint.toRealPath())) {
         throw new IOException("a mount at " + mountPoint + " would hide content.directory");
       }
-      MountState mount = new MountState(contents, !cacheTimeout.isZero());
+      CacheTimeouts timeouts = new CacheTimeouts(cacheTimeout, directoryCacheTimeout);
+      MountState mount = new MountState(contents, timeouts);
       List<Object> handlers =
           List.of(
               new NamespaceCallbacks(mount),
@@ -67,8 +79,7 @@ public final class MountCommand implements Callable<Integer> {
               new FileCallbacks(mount),
               new DirectoryCallbacks(mount));
       try (FuseSession session =
-          new FuseSession(
-              mountPoint.toRealPath(), handlers, MountCommand::mapError, cacheTimeout)) {
+          new FuseSession(mountPoint.toRealPath(), handlers, MountCommand::mapError, timeouts)) {
         Runtime.getRuntime().addShutdownHook(new Thread(session::close));
         System.out.println("mounted at " + mountPoint + " as " + client.getPrincipal().user());
         session.serveRequests();

@@ -9,6 +9,7 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.AccountDatabase;
+import io.spatefs.fuse.libfuse.CacheTimeouts;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Stat;
@@ -30,14 +31,16 @@ final class MountState {
   final IdentityMap users;
   final IdentityMap groups;
   final boolean kernelCaching;
+  final boolean directoryCaching;
 
   interface InodeOperation<T> {
     T execute(SpatePath path) throws IOException;
   }
 
-  MountState(FileContents contents, boolean kernelCaching) throws IOException {
+  MountState(FileContents contents, CacheTimeouts timeouts) throws IOException {
     this.contents = contents;
-    this.kernelCaching = kernelCaching;
+    kernelCaching = !timeouts.allEntries().isZero();
+    directoryCaching = !timeouts.directoryNames().isZero();
     client = contents.getClient();
     inodes =
         new InodeTable(FileSnapshot.decode(client.execute(Requests.openForRead(SpatePath.ROOT))));
@@ -103,7 +106,18 @@ final class MountState {
   /** Fetches the inode's attributes. One that has left its path keeps the last ones, for fstat. */
   Stat fetchStat(Inode inode) throws IOException {
     try {
-      if (isDirectory(inode)) { return fetchDirectoryStat(inode); } inode.updateSnapshot(FileSnapshot.decode(executeOnInode(inode, Requests::openForRead))); return createStat(inode.getAttributes()); } catch (ErrnoException _) { return createStat(inode.getAttributes()); }
+      if (isDirectory(inode)) {
+        return fetchDirectoryStat(inode);
+      }
+      inode.updateSnapshot(FileSnapshot.decode(executeOnInode(inode, Requests::openForRead)));
+      return createStat(inode.getAttributes());
+    } catch (ErrnoException e) {
+      // The kernel may have reached this directory through a stale cached name.
+      if (directoryCaching && isDirectory(inode) && !inode.isUnlinked()) {
+        throw e;
+      }
+      return createStat(inode.getAttributes());
+    }
   }
 
   /** Counts a lookup of {@code snapshot}, and returns the attributes for the reply. */
@@ -112,7 +126,9 @@ final class MountState {
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
     inode.updateSnapshot(snapshot);
     // Without caching, stat always sends a separate request for the attributes.
-    return kernelCaching && isDirectory(inode) ? fetchDirectoryStat(inode) : createStat(inode.getAttributes());
+    return kernelCaching && isDirectory(inode)
+        ? fetchDirectoryStat(inode)
+        : createStat(inode.getAttributes());
   }
 
   Stat createStat(Attributes attributes) {
@@ -134,10 +150,16 @@ final class MountState {
     };
   }
 
-  private static boolean isDirectory(Inode inode) { return inode.getAttributes().getType() == EntryType.DIRECTORY; }
+  static boolean isDirectory(Inode inode) {
+    return inode.getAttributes().getType() == EntryType.DIRECTORY;
+  }
 
-/** In POSIX, adding or removing a child changes a directory's times. */
-  private Stat fetchDirectoryStat(Inode inode) throws IOException { ClientReply reply = executeOnInode(inode, Requests::getChildChangeTime); inode.updateSnapshot(FileSnapshot.decode(reply)); Attributes attributes = inode.getAttributes(); long changeMicros = reply.getChildChangeMicros();
+  /** In POSIX, adding or removing a child changes a directory's times. */
+  private Stat fetchDirectoryStat(Inode inode) throws IOException {
+    ClientReply reply = executeOnInode(inode, Requests::getChildChangeTime);
+    inode.updateSnapshot(FileSnapshot.decode(reply));
+    Attributes attributes = inode.getAttributes();
+    long changeMicros = reply.getChildChangeMicros();
     return createStat(
         attributes.toBuilder()
             .setMtimeMicros(

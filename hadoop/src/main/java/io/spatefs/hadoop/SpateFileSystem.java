@@ -1,5 +1,9 @@
 package io.spatefs.hadoop;
 
+import static io.spatefs.hadoop.HadoopErrors.callCreating;
+import static io.spatefs.hadoop.HadoopErrors.callTranslated;
+import static io.spatefs.hadoop.HadoopErrors.runTranslated;
+
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -44,9 +48,6 @@ import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
-import static io.spatefs.hadoop.HadoopErrors.callCreating;
-import static io.spatefs.hadoop.HadoopErrors.callTranslated;
-import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
 /** The Hadoop file system for {@code spate://}, with the semantics of HDFS. */
 @SuppressWarnings("NullAway.Init") // Hadoop calls initialize in place of a constructor.
@@ -59,7 +60,7 @@ public final class SpateFileSystem extends FileSystem {
           CommonPathCapabilities.FS_PERMISSIONS,
           CommonPathCapabilities.FS_TRUNCATE);
   private static final Pattern UNESCAPED_NAME = Pattern.compile("[A-Za-z0-9_.=-]+");
-private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
+  private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
 
   private URI uri;
   private Path workingDirectory;
@@ -135,7 +136,8 @@ private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
     SpatePath target = toSpatePath(path);
-    return createStatus(toHadoopPath(target), callTranslated(path, () -> client.stat(target.toString())));
+    return createStatus(
+        toHadoopPath(target), callTranslated(path, () -> client.stat(target.toString())));
   }
 
   @Override
@@ -148,7 +150,8 @@ private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
     SpatePath directory = toSpatePath(path);
     Iterator<DirectoryEntry> entries =
         callTranslated(path, () -> operations.list(directory)).iterator();
-    URI base = URI.create(toHadoopPath(directory).toUri() + (directory.isRoot() ? "" : "/")); return new RemoteIterator<>() {
+    URI base = URI.create(toHadoopPath(directory).toUri() + (directory.isRoot() ? "" : "/"));
+    return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
         return callTranslated(path, entries::hasNext);
@@ -158,7 +161,11 @@ private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
       public FileStatus next() throws IOException {
         DirectoryEntry entry = callTranslated(path, entries::next);
         // Escaping and parsing the whole path for each entry would double the cost of a listing.
-Path child = UNESCAPED_NAME.matcher(entry.name()).matches() ? new Path(base.resolve(entry.name())) : toHadoopPath(directory.resolve(entry.name())); return createStatus(child, entry.attributes());
+        Path child =
+            UNESCAPED_NAME.matcher(entry.name()).matches()
+                ? new Path(base.resolve(entry.name()))
+                : toHadoopPath(directory.resolve(entry.name()));
+        return createStatus(child, entry.attributes());
       }
     };
   }
@@ -380,7 +387,8 @@ Path child = UNESCAPED_NAME.matcher(entry.name()).matches() ? new Path(base.reso
         attributes.getGroup(),
         attributes.getType() == EntryType.SYMLINK
             ? new Path(null, null, attributes.getSymlinkTarget())
-            : null, path);
+            : null,
+        path);
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {

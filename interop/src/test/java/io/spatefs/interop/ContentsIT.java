@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -216,15 +217,23 @@ class ContentsIT {
     assertThat(readText(directory + "/target")).isEqualTo("tree/kept");
   }
 
-  @Test void reportsEvictionOfIdleWriter() throws IOException {
-OpenFile evicted = createAndWrite("lost"); List<OpenFile> writers = new ArrayList<>();
-while (writers.size() < 256) { writers.add(alice.contents.openForWrite(path)); }
-assertThatThrownBy(evicted::close).hasMessageContaining("evicted");
-writers.get(0).append(UTF_8.encode("kept"));
-for (OpenFile writer : writers) { writer.close(); }
-assertThat(readText(path)).isEqualTo("kept"); }
+  @Test
+  void reportsEvictionOfIdleWriter() throws IOException {
+    OpenFile evicted = createAndWrite("lost");
+    List<OpenFile> writers = new ArrayList<>();
+    while (writers.size() < 256) {
+      writers.add(alice.contents.openForWrite(path));
+    }
+    assertThatThrownBy(evicted::close).hasMessageContaining("evicted");
+    writers.get(0).append(UTF_8.encode("kept"));
+    for (OpenFile writer : writers) {
+      writer.close();
+    }
+    assertThat(readText(path)).isEqualTo("kept");
+  }
 
-@Test void revealsKeysOnlyToReaders() throws IOException {
+  @Test
+  void revealsKeysOnlyToReaders() throws IOException {
     alice.client.setAttributes(directory, new AttributeChanges().setMode(0777));
     alice.writeFile(path, "secret".getBytes(UTF_8));
     assertFailure(Status.PERMISSION_DENIED, () -> bob.contents.openForWrite(path));

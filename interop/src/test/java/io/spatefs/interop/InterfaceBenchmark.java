@@ -33,7 +33,8 @@ class InterfaceBenchmark {
       drivers.add(NamespaceDriver.openDriver(name));
     }
     System.out.println("| Median, ms | Entries | " + String.join(" | ", INTERFACES) + " |");
-    int entryCount = Integer.getInteger("entries", 100); measureDirectory(entryCount, Math.max(5, 300_000 / entryCount));
+    int entryCount = Integer.getInteger("entries", 100);
+    measureDirectory(entryCount, Math.max(5, 300_000 / entryCount));
     for (NamespaceDriver driver : drivers) {
       driver.close();
     }

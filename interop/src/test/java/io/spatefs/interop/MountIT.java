@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +44,20 @@ class MountIT {
                 userMount,
                 operatorMount))
         .endsWith("OK\n");
+  }
+
+  @Test
+  void detectsStaleCachedDirectory() throws IOException {
+    Path cached =
+        cluster.getMount(
+            "directory-cache", cluster.getUserConfig("alice"), "--directory-cache-timeout=1h");
+    Path original = Path.of(userMount, "cache");
+    for (String text : List.of("first", "second")) {
+      Files.writeString(Files.createDirectories(original.resolve("a")).resolve("f"), text);
+      assertThat(cached.resolve("cache/a/f")).hasContent(text);
+      Files.move(original, original.resolveSibling("cache-" + text));
+    }
+    assertThat(cached.resolve("cache/a")).doesNotExist();
   }
 
   @Test

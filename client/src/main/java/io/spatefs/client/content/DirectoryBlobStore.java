@@ -75,8 +75,8 @@ public final class DirectoryBlobStore implements BlobStore {
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
     requireLayout(key);
     Path path = getBlobPath(fileId, key);
-// A user who put a directory there must not block the collection of a partition.
-return !Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path);
+    // A user who put a directory there must not block the collection of a partition.
+    return !Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path);
   }
 
   @Override

@@ -134,7 +134,13 @@ public final class OpenFile implements Closeable {
   public synchronized void stopWriting() throws IOException {
     try {
       if (pendingEdit != null) {
-        commit(pendingEdit, true); } } catch (IOException e) { abandonWriter(); throw e; } discardWrites();
+        commit(pendingEdit, true);
+      }
+    } catch (IOException e) {
+      abandonWriter();
+      throw e;
+    }
+    discardWrites();
   }
 
   /** Drops the unpublished writes, and leaves the file open for reading. */

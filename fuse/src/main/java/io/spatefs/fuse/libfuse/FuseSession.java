@@ -17,7 +17,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,7 +32,7 @@ public final class FuseSession implements AutoCloseable {
 
   private final LibFuse library;
   private final Function<Throwable, Errno> errorMapper;
-  private final double cacheSeconds;
+  private final CacheTimeouts timeouts;
   private final MemorySegment session;
   private boolean mounted;
 
@@ -42,13 +41,12 @@ public final class FuseSession implements AutoCloseable {
    *
    * @param handlers objects with {@link Callback} methods
    * @param errorMapper gives the reply to a request whose method threw
-   * @param cacheTimeout how long the kernel may cache names and attributes
    */
   public FuseSession(
       Path mountPoint,
       List<Object> handlers,
       Function<Throwable, Errno> errorMapper,
-      Duration cacheTimeout)
+      CacheTimeouts timeouts)
       throws IOException {
     String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
     if (!platform.equals("Linux amd64")) {
@@ -56,7 +54,7 @@ public final class FuseSession implements AutoCloseable {
     }
     this.library = LibFuse.load();
     this.errorMapper = errorMapper;
-    this.cacheSeconds = cacheTimeout.toMillis() / 1e3;
+    this.timeouts = timeouts;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment operations = createOperationTable(handlers, arena);
       // Without allow_other, the kernel refuses every user but the one who mounted.
@@ -147,7 +145,7 @@ public final class FuseSession implements AutoCloseable {
 
   void dispatchRequest(Object handler, Method method, Object[] arguments) {
     try (Arena arena = Arena.ofConfined()) {
-      Request request = new Request(library, (MemorySegment) arguments[0], arena, cacheSeconds);
+      Request request = new Request(library, (MemorySegment) arguments[0], arena, timeouts);
       arguments[0] = request;
       try {
         Class<?>[] types = method.getParameterTypes();

@@ -61,6 +61,4 @@ interface LibFuse {
   int fuseReplyBuf(MemorySegment request, MemorySegment buffer, long size);
 
   int fuseReplyStatfs(MemorySegment request, MemorySegment statvfs);
-
-  
 }

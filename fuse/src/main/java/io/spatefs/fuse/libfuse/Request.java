@@ -1,13 +1,13 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * A request of the kernel. Exactly one reply method must be called, and it must be the last use.
@@ -18,18 +18,18 @@ public final class Request {
   private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
   private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
   private static final int DIRENT_HEADER_SIZE = 24;
-private static final long BLOCK_BYTES = 4096;
+  private static final long BLOCK_BYTES = 4096;
 
   private final LibFuse library;
   private final MemorySegment pointer;
   private final Arena arena;
-  private final double cacheSeconds;
+  private final CacheTimeouts timeouts;
 
-  Request(LibFuse library, MemorySegment pointer, Arena arena, double cacheSeconds) {
+  Request(LibFuse library, MemorySegment pointer, Arena arena, CacheTimeouts timeouts) {
     this.library = library;
     this.pointer = pointer;
     this.arena = arena;
-    this.cacheSeconds = cacheSeconds;
+    this.timeouts = timeouts;
   }
 
   /** Returns a native buffer that lives as long as the request. */
@@ -41,11 +41,20 @@ private static final long BLOCK_BYTES = 4096;
   public boolean addDirectoryEntry(
       ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
     byte[] nameBytes = name.getBytes(UTF_8);
-int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
-if (size > buffer.remaining()) { return false; }
-int end = buffer.position() + size;
-buffer.order(ByteOrder.nativeOrder()).putLong(inode).putLong(nextOffset).putInt(nameBytes.length).putInt((mode & Stat.S_IFMT) >> 12).put(nameBytes).position(end);
-return true;
+    int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
+    if (size > buffer.remaining()) {
+      return false;
+    }
+    int end = buffer.position() + size;
+    buffer
+        .order(ByteOrder.nativeOrder())
+        .putLong(inode)
+        .putLong(nextOffset)
+        .putInt(nameBytes.length)
+        .putInt((mode & Stat.S_IFMT) >> 12)
+        .put(nameBytes)
+        .position(end);
+    return true;
   }
 
   public void replySuccess() {
@@ -71,7 +80,7 @@ return true;
   public void replyAttributes(Stat stat) {
     MemorySegment struct = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
     stat.encode(struct);
-    library.fuseReplyAttr(pointer, struct, cacheSeconds);
+    library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds());
   }
 
   public void replyOpen(FileInfo file) {
@@ -116,8 +125,8 @@ return true;
     MemorySegment entry = arena.allocate(ENTRY_SIZE, Long.BYTES);
     entry.set(JAVA_LONG, 0, stat.inode());
     stat.encode(entry.asSlice(ENTRY_STAT_OFFSET));
-    entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, cacheSeconds);
-    entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, cacheSeconds);
+    entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, timeouts.getAttributeSeconds());
+    entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, timeouts.getNameSeconds(stat));
     return entry;
   }
 }

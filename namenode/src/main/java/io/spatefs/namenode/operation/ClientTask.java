@@ -80,9 +80,20 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
 
   /** Resolves the searchable directory that holds the entry at {@link #path}. */
   final Attributes resolveParent() {
-    Attributes parent = driver.reader.resolveParent(this, principal, path);
-    requireId(request.getExpectedParentId(), parent);
+    Attributes parent = resolveExpectedParent(path, request.getExpectedParentId());
     return requirePartition(parent, path.getDepth() - 1);
+  }
+
+  /** Unless {@code expectedId} is 0, a missing parent is a mismatch too. */
+  final Attributes resolveExpectedParent(SpatePath child, long expectedId) {
+    try {
+      Attributes parent = driver.reader.resolveParent(this, principal, child);
+      requireId(expectedId, parent);
+      return parent;
+    } catch (OperationException e) {
+      boolean missing = e.status == Status.NOT_FOUND || e.status == Status.NOT_DIRECTORY;
+      throw missing && expectedId != 0 ? new OperationException(Status.ID_MISMATCH) : e;
+    }
   }
 
   /** Resolves the directory at {@link #path}. */
@@ -95,7 +106,7 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
     requireId(request.getExpectedId(), attributes);
   }
 
-  static void requireId(long expectedId, Attributes attributes) {
+  private static void requireId(long expectedId, Attributes attributes) {
     if (expectedId != 0 && expectedId != attributes.getId()) {
       throw new OperationException(Status.ID_MISMATCH);
     }

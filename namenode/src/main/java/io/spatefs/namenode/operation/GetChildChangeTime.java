@@ -23,6 +23,8 @@ final class GetChildChangeTime extends ClientTask {
     driver.reader.requireListable(this, directory, cached, Name.MIN, Name.MAX);
     long creationMicros =
         directory.getBirthMicros() != 0 ? directory.getBirthMicros() : directory.getMtimeMicros();
-    return ClientReply.newBuilder().setAttributes(directory.toByteString()).setChildChangeMicros(micros != 0 ? micros : creationMicros);
+    return ClientReply.newBuilder()
+        .setAttributes(directory.toByteString())
+        .setChildChangeMicros(micros != 0 ? micros : creationMicros);
   }
 }

@@ -60,8 +60,8 @@ final class Rename extends MutationTask {
     Attributes sourceParent = resolveParent();
     Name sourceName = getEntryName(path);
     Attributes source = driver.reader.getExisting(this, sourceParent, sourceName);
-    Attributes targetParent = driver.reader.resolveParent(this, principal, destination);
-    requireId(request.getExpectedDestinationParentId(), targetParent);
+    Attributes targetParent =
+        resolveExpectedParent(destination, request.getExpectedDestinationParentId());
     Name targetName = getEntryName(destination);
     if (path.equals(destination)) {
       Replacement.requireCompatible(source.getType(), source, request.getReplace());
