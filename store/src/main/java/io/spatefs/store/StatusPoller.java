@@ -86,6 +86,10 @@ public final class StatusPoller {
                     .flatMap(node -> node.getReplicasList().stream())
                     .flatMap(replica -> ShardView.listVoters(replica).stream())
                     .forEach(member -> pollNode(member.getAddress(), request, replies));
+                reply.ifPresent(
+                    node ->
+                        node.getPeerAddressesList()
+                            .forEach(peer -> pollNode(peer, request, replies)));
                 future.complete(reply);
               });
     }

@@ -90,6 +90,13 @@ class MembershipTest {
       cluster.startInProcess(node + 3);
       new ReplicaMover(cluster.getAdmin(), _ -> {})
           .replaceNode(cluster.getAddress(node), cluster.getAddress(node + 3));
+      // A configured node still leads the operator to the shard after deleting its replica.
+      String replaced = cluster.getAddress(node);
+      cluster.waitUntil(
+          status ->
+              status.isHealthy()
+                  && status.nodes().containsKey(replaced)
+                  && status.nodes().get(replaced).getReplicasCount() == 0);
       cluster.stopNodes(node);
       load.awaitCommits(5);
     }

@@ -83,6 +83,13 @@ public final class NodeSupervisor implements AutoCloseable {
     return polledRoutes.getOrDefault(shard, ShardRoute.getDefaultInstance());
   }
 
+  List<String> getPeerAddresses() {
+    return polledRoutes.values().stream()
+        .flatMap(route -> route.getReplicasList().stream())
+        .distinct()
+        .toList();
+  }
+
   void handleAdminRequest(StoreAdminRequest request) {
     if (!request.getSenderAddress().isEmpty()) {
       announcedAddresses.add(request.getSenderAddress());
@@ -113,7 +120,7 @@ public final class NodeSupervisor implements AutoCloseable {
     announcedAddresses.removeAll(addresses);
     addresses.add(address);
     addresses.addAll(configuredAddresses);
-    polledRoutes.values().forEach(route -> addresses.addAll(route.getReplicasList()));
+    addresses.addAll(getPeerAddresses());
     StoreStatus status =
         poller.pollNodes(
             addresses, StoreAdminRequest.newBuilder().setSenderAddress(address).build());

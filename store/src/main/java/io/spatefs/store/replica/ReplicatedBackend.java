@@ -70,6 +70,7 @@ public final class ReplicatedBackend implements StoreBackend {
                   StoreNodeStatus.newBuilder()
                       .setIdentity(context.directory().getIdentity())
                       .addAllReplicas(statuses)
+                      .addAllPeerAddresses(supervisor.getPeerAddresses())
                       .setDiskBytes(
                           statuses.stream()
                               .mapToLong(status -> status.getTableBytes() + status.getLogBytes())
