@@ -95,9 +95,7 @@ final class Assigner {
     Set<Long> ownerIds = partitions.computePlacements().keySet();
     if (!ownerIds.isEmpty()) {
       lastServedNanos = clock.getNanos();
-      autoscaler.evaluateLoad(
-          fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING),
-          platform.getCoreCount());
+      autoscaler.evaluateLoad(fleet, platform.getCoreCount());
     }
     controller.resizeFleet(autoscaler.getDesiredCount(), ownerIds);
     boolean due =

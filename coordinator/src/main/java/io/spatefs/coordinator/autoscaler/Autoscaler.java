@@ -1,11 +1,13 @@
 package io.spatefs.coordinator.autoscaler;
 
+import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.InstanceLoad;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -123,18 +125,24 @@ public final class Autoscaler {
     resizeFleet(clampToLimits(Math.max(desiredCount, liveCount)), "adopted the running instances");
   }
 
-  /** Takes a sample of {@code instances}, which run on {@code coreCount} cores. */
-  public void evaluateLoad(List<Instance> instances, int coreCount) {
-    addSample(FleetSample.measure(instances), instances.size(), coreCount);
+  /** Takes a sample of {@code fleet}, which runs on {@code coreCount} cores. */
+  public void evaluateLoad(Fleet fleet, int coreCount) {
+    List<Instance> instances = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    addSample(FleetSample.measure(instances), instances.size(), coreCount, fleet.isStarved());
   }
 
-  void addSample(FleetSample sample, int instanceCount, int coreCount) {
+  void addSample(FleetSample sample, int instanceCount, int coreCount, boolean starved) {
     samples.addFirst(sample);
     if (samples.size() > 3 * WINDOW_SAMPLE_COUNT) {
       samples.removeLast();
     }
     Demand demand = computeDemand(sample, instanceCount, coreCount);
-    if (clampToLimits(demand.instanceCount) > desiredCount && isStoreBottleneck(sample)) {
+    if (starved && demand.instanceCount > coreCount) {
+      demand =
+          new Demand(coreCount, demand.cause + ", limited to the core count because leases lapse");
+    }
+    if (clampToLimits(demand.instanceCount) > desiredCount
+        && samples.stream().anyMatch(this::isStoreBottleneck)) {
       reason = "no scale-out, because the store is the bottleneck: " + demand.cause;
       actionMicros = clockMicros.getAsLong();
       demand = new Demand(desiredCount, reason);

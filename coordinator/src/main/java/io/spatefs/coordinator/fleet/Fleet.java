@@ -30,6 +30,10 @@ public final class Fleet {
   /** Longer than a frozen instance is left running. */
   private static final Duration SILENT_RETENTION = Duration.ofSeconds(90);
 
+  private static final Duration STARVATION_WINDOW = Duration.ofSeconds(20);
+  private static final double STARVED_FRACTION = 0.1;
+  private static final int MAX_UNRELATED_LAPSE_COUNT = 3;
+
   private final RunningClock clock;
   private final Duration leaseDuration;
   private final Duration suspicionDelay;
@@ -140,6 +144,20 @@ public final class Fleet {
         instances.values().stream()
             .filter(instance -> !clock.hasElapsed(instance.getLastRenewalNanos(), BRIEF_SILENCE))
             .count();
+  }
+
+  /**
+   * Returns whether many running instances have lapsed recently, which means that their machines
+   * lack CPU.
+   */
+  public boolean isStarved() {
+    long lapsedCount =
+        instances.values().stream()
+            .filter(
+                instance -> instance.getConnection() != null && instance.getRecentLapseCount() > 0)
+            .filter(instance -> !clock.hasElapsed(instance.getLastLapseNanos(), STARVATION_WINDOW))
+            .count();
+    return lapsedCount > Math.max(MAX_UNRELATED_LAPSE_COUNT, STARVED_FRACTION * instances.size());
   }
 
   public void changeState(Instance instance, InstanceState state) {

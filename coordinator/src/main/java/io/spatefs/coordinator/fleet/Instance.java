@@ -75,6 +75,10 @@ public final class Instance {
     return stateChangeNanos;
   }
 
+  public long getLastLapseNanos() {
+    return lastLapseNanos;
+  }
+
   /** Returns how often it has become silent in short succession. */
   public int getRecentLapseCount() {
     return recentLapseCount;

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class AutoscalerTest {
   private static final int CORE_COUNT = 100;
 
+  private boolean starved;
   private Autoscaler autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
 
   @Test
@@ -54,6 +55,18 @@ class AutoscalerTest {
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
     assertThat(getReason()).contains("CPU");
+  }
+
+  @Test
+  void starvedFleetShrinksToTheCoreCount() {
+    FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0);
+    addSamples(20, sample);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(300);
+
+    starved = true;
+    addSamples(50, sample);
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
   }
 
   @Test
@@ -105,7 +118,7 @@ class AutoscalerTest {
 
   private void addSamples(int sampleCount, FleetSample sample) {
     for (int index = 0; index < sampleCount; index++) {
-      autoscaler.addSample(sample, autoscaler.getDesiredCount(), CORE_COUNT);
+      autoscaler.addSample(sample, autoscaler.getDesiredCount(), CORE_COUNT, starved);
     }
   }
 
