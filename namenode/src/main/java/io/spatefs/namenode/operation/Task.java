@@ -45,6 +45,7 @@ abstract class Task<R> implements LockHolder {
   boolean queued;
   boolean finished;
 
+  private int woundCount;
   private @Nullable Waiter waiter;
   private List<CachedDirectory> pins = List.of();
   private List<EntryKey> lockedKeys = List.of();
@@ -92,7 +93,8 @@ abstract class Task<R> implements LockHolder {
   @Override
   public final void wound() {
     releaseLocks();
-    backOff();
+    // Repeated wounds mean that the winner needs longer, for example to fetch the rest of its path.
+    resumeAfterRandomDelay(1 << Math.clamp(woundCount++ - 1L, 0, 6));
   }
 
   final OwnedPartition getPartition() {
@@ -144,7 +146,11 @@ abstract class Task<R> implements LockHolder {
 
   /** Resumes after a short random delay, in which the winner of a conflict can proceed. */
   final void backOff() {
-    Duration delay = Duration.ofMillis(2 + instance.loop.getRandom().nextInt(10));
+    resumeAfterRandomDelay(1);
+  }
+
+  private void resumeAfterRandomDelay(int delayFactor) {
+    Duration delay = Duration.ofMillis(2 + instance.loop.getRandom().nextInt(10 * delayFactor));
     instance.loop.schedule(delay, createWaiter()::wake);
   }
 
