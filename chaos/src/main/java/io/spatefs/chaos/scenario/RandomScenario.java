@@ -138,8 +138,7 @@ public final class RandomScenario implements Scenario {
           Tasks.sleepFor(duration);
         }
       }
-      case RESIZE_FLEET ->
-          resizeFleet(run, random.nextInt(initialInstanceCount, 2 * initialInstanceCount + 1));
+      case RESIZE_FLEET -> resizeFleet(run, random);
       case KILL_CLIENT -> run.load().getFaultyClient().crashAndRestart();
       case FREEZE_CLIENT -> run.load().getFaultyClient().freezeFor(duration);
       case KILL_STORE, KILL_COORDINATOR, KILL_INVOKER ->
@@ -159,7 +158,12 @@ public final class RandomScenario implements Scenario {
     }
   }
 
-  private synchronized void resizeFleet(ScenarioRun run, int instanceCount) throws IOException {
+  /** Stays near the initial size, so that the instances do not outnumber the cores. */
+  private synchronized void resizeFleet(ScenarioRun run, RandomGenerator random)
+      throws IOException {
+    int maxChange = Math.max(1, initialInstanceCount / 3);
+    int instanceCount =
+        Math.max(2, initialInstanceCount + random.nextInt(-maxChange, maxChange + 1));
     if (sizeOverride == null) {
       sizeOverride = run.fleet().fixSize(instanceCount);
     } else {
