@@ -136,7 +136,10 @@ public final class Autoscaler {
     if (samples.size() > 3 * WINDOW_SAMPLE_COUNT) {
       samples.removeLast();
     }
-    Demand demand = computeDemand(sample, instanceCount, coreCount);
+    // On starved machines, new instances only take CPU from the running ones.
+    Demand demand =
+        computeDemand(
+            sample, instanceCount, starved ? Math.min(coreCount, desiredCount) : coreCount);
     if (starved && demand.instanceCount > coreCount) {
       demand =
           new Demand(coreCount, demand.cause + ", limited to the core count because leases lapse");
@@ -169,7 +172,7 @@ public final class Autoscaler {
   }
 
   private Demand computeDemand(FleetSample sample, int instanceCount, int coreCount) {
-    double rate = computeWindowMedian(0, FleetSample::requestRate);
+    double rate = computeWindowMedian(0, FleetSample::operationRate);
     double projectedRate = rate + LOOKAHEAD_WINDOW_COUNT * computeRateIncrease();
     double cpuCost = computeWindowMedian(0, FleetSample::cpuSecondsPerOperation);
     double utilization = computeWindowMedian(0, FleetSample::utilization);
@@ -206,12 +209,12 @@ public final class Autoscaler {
     if (samples.size() < 3 * WINDOW_SAMPLE_COUNT) {
       return 0;
     }
-    double middleRate = computeWindowMedian(1, FleetSample::requestRate);
+    double middleRate = computeWindowMedian(1, FleetSample::operationRate);
     return Math.max(
         0,
         Math.min(
-            computeWindowMedian(0, FleetSample::requestRate) - middleRate,
-            middleRate - computeWindowMedian(2, FleetSample::requestRate)));
+            computeWindowMedian(0, FleetSample::operationRate) - middleRate,
+            middleRate - computeWindowMedian(2, FleetSample::operationRate)));
   }
 
   private double computeWindowMedian(int windowIndex, ToDoubleFunction<FleetSample> field) {

@@ -8,14 +8,14 @@ import java.util.List;
 /**
  * The load of the fleet at one time.
  *
- * @param requestRate operations executed or refused per second
+ * @param operationRate operations executed per second; refused ones would count once per retry
  * @param cpuSecondsPerOperation of the event loops of warm instances, or 0 if there are none
  * @param utilization the mean of all event loops
  * @param medianPendingCount unanswered operations of the median instance
  * @param medianCommitMicros commit latency of the median instance that committed
  */
 record FleetSample(
-    double requestRate,
+    double operationRate,
     double cpuSecondsPerOperation,
     double utilization,
     long connectionCount,
@@ -33,7 +33,7 @@ record FleetSample(
             .toList();
     double warmRate = warmLoads.stream().mapToDouble(InstanceLoad::operationRate).sum();
     return new FleetSample(
-        loads.stream().mapToDouble(load -> load.operationRate() + load.refusalRate()).sum(),
+        loads.stream().mapToDouble(InstanceLoad::operationRate).sum(),
         warmRate == 0
             ? 0
             : warmLoads.stream().mapToDouble(InstanceLoad::utilization).sum() / warmRate,

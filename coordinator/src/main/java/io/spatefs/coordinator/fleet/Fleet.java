@@ -30,9 +30,9 @@ public final class Fleet {
   /** Longer than a frozen instance is left running. */
   private static final Duration SILENT_RETENTION = Duration.ofSeconds(90);
 
-  private static final Duration STARVATION_WINDOW = Duration.ofSeconds(20);
-  private static final double STARVED_FRACTION = 0.1;
-  private static final int MAX_UNRELATED_LAPSE_COUNT = 3;
+  private static final Duration STARVATION_WINDOW = Duration.ofSeconds(10);
+  private static final double STARVED_FRACTION = 0.05;
+  private static final int MIN_STARVED_COUNT = 3;
 
   private final RunningClock clock;
   private final Duration leaseDuration;
@@ -157,7 +157,7 @@ public final class Fleet {
                 instance -> instance.getConnection() != null && instance.getRecentLapseCount() > 0)
             .filter(instance -> !clock.hasElapsed(instance.getLastLapseNanos(), STARVATION_WINDOW))
             .count();
-    return lapsedCount > Math.max(MAX_UNRELATED_LAPSE_COUNT, STARVED_FRACTION * instances.size());
+    return lapsedCount >= Math.max(MIN_STARVED_COUNT, STARVED_FRACTION * instances.size());
   }
 
   public void changeState(Instance instance, InstanceState state) {

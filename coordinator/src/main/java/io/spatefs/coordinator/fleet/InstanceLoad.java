@@ -11,12 +11,9 @@ import java.util.stream.DoubleStream;
  * @param commitLatencyMicros the mean, or 0 if no commit completed
  */
 public record InstanceLoad(
-    double intervalSeconds,
-    double operationRate,
-    double refusalRate,
-    double utilization,
-    double commitLatencyMicros) {
-  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0);
+    double intervalSeconds, double operationRate, double utilization, double commitLatencyMicros) {
+
+  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0);
 
   /** Returns the median of a figure over instances, or 0 if there are none. */
   public static double computeMedian(DoubleStream values) {
@@ -37,7 +34,6 @@ public record InstanceLoad(
     return new InstanceLoad(
         seconds,
         operationCount / seconds,
-        (after.getRefusedCount() - before.getRefusedCount()) / seconds,
         (after.getEventLoopCpuMicros() - before.getEventLoopCpuMicros()) / 1e6 / seconds,
         commitCount == 0
             ? 0

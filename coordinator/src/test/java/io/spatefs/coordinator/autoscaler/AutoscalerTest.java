@@ -70,6 +70,15 @@ class AutoscalerTest {
   }
 
   @Test
+  void starvedFleetDoesNotGrowForCpuOrQueues() {
+    starved = true;
+
+    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 5_000, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
+  }
+
+  @Test
   void connectionsGrowTheFleet() {
     addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0));
 

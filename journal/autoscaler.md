@@ -1,0 +1,22 @@
+# Autoscaler
+
+## Problem
+
+The load rises 80-fold in a minute, a new instance needs about 10 s to be useful, and the fleet should cost at most 1.5 times one that follows the load exactly.
+
+## Choices
+
+- **Absolute demands, not steps.** Each signal yields a fleet size, so instances that are still starting are never requested twice.
+- **The smaller of two consecutive slopes.** A stall is followed by a spike, which one slope would extrapolate.
+- **Event loop CPU of warm instances only.** Process CPU is half compiler at first, so each new instance would ask for another.
+- **Scale-in to the peak of 20 s.** In `AutoscalerTest`, for 3,000 to 250,000 ops/s and back, the desired size is at least the ideal from 6 s into the ramp,
+  and its integral is under 1.2 times the ideal. Draining adds about 15 s at the end.
+
+## What failed
+
+| Observation | Cause | Change |
+|---|---|---|
+| On separate machines, 60,000 ops/s grew the fleet to 22 and p99 got worse. | Utilization is mostly a cost per packet. More instances mean smaller batches, so it hardly falls. | The CPU target went from 50% to 75%. |
+| Seven of ten instances started on one of seven machines. | The other invokers had not reported yet. | For 5 s after an invoker first reports, each gets one instance while any is missing. |
+| On one oversubscribed machine, with a target of 200 ops/s, loading the benchmark's files grew the fleet from 3 to 50. It went on to 120, and 36,254 operations timed out. None was wrong. | Starved instances stalled. Draining the backlog looked like a rising rate. | Lapsed leases mark the fleet as starved, which limits it to the core count. A slow store blocks growth for 4.5 s, not for one sample. |
+| On saturated separate machines the fleet went from 41 to 106 while throughput fell from 130,000 to 60,000 ops/s. | The same, through CPU and queues. Refusals counted as load, once per retry. | A starved fleet does not grow for CPU or queues. Only executed operations count. |
