@@ -16,11 +16,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Sends invalidations, batched per sharer, and has silent sharers expelled (L2). */
 public final class Invalidator {
-  /** Expelling a live sharer costs it only its copies from one partition, so this can be short. */
-  private static final Duration ACK_TIMEOUT = Duration.ofMillis(40);
+  /** An earlier expulsion would still wait for the lease, and costs a slow sharer its copies. */
+  private static final Duration ACK_TIMEOUT = Duration.ofMillis(180);
 
   /** An ACK still counts after the expulsion has begun. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
@@ -31,8 +32,9 @@ public final class Invalidator {
   private final RpcClient rpc;
   private final Lease lease;
   private final long instanceId;
+  private final LongPredicate listedInstances;
 
-  /** Sharers that missed their last ACK timeout. The next invalidation does not wait for it. */
+  /** Sharers that were expelled before they replied. The next expulsion starts at once. */
   private final java.util.SequencedSet<Holder> suspects = new LinkedHashSet<>();
 
   private Map<Holder, Batch> unsent = new LinkedHashMap<>();
@@ -45,7 +47,9 @@ public final class Invalidator {
     final List<Item> items = new ArrayList<>();
   }
 
-  public Invalidator(EventLoop loop, RpcClient rpc, Lease lease, long instanceId) {
+  public Invalidator(
+      EventLoop loop, RpcClient rpc, Lease lease, long instanceId, LongPredicate listedInstances) {
+    this.listedInstances = listedInstances;
     this.loop = loop;
     this.rpc = rpc;
     this.lease = lease;
@@ -115,8 +119,9 @@ public final class Invalidator {
 
   private void send(Holder sharer, Batch batch) {
     Waiter expulsion = new Waiter(() -> expel(sharer, batch.items));
+    boolean responsive = listedInstances.test(sharer.getInstanceId()) && !suspects.contains(sharer);
     EventLoop.Timer timer =
-        loop.schedule(suspects.contains(sharer) ? Duration.ZERO : ACK_TIMEOUT, expulsion::wake);
+        loop.schedule(responsive ? ACK_TIMEOUT : Duration.ZERO, expulsion::wake);
     rpc.call(
         sharer.getAddress(),
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setInvalidation(batch.message)),
@@ -133,9 +138,18 @@ public final class Invalidator {
   }
 
   private void expel(Holder sharer, List<Item> items) {
-    if (suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
-      suspects.removeFirst();
+    for (Item item : items) {
+      lease.expel(
+          sharer,
+          item.partition,
+          () -> {
+            if (!item.completion.isDone()
+                && suspects.add(sharer)
+                && suspects.size() > MAX_SUSPECT_COUNT) {
+              suspects.removeFirst();
+            }
+            item.completion.wake();
+          });
     }
-    items.forEach(item -> lease.expel(sharer, item.partition, item.completion::wake));
   }
 }

@@ -26,7 +26,6 @@ final class CacheLoader {
   /** The fetch of a directory's child change time. */
   static final Fetch.Key CHILD_CHANGE_TIME = new Fetch.Key(Name.LISTING, 0);
 
-  private static final Duration PEER_TIMEOUT = Duration.ofMillis(120);
   private static final Duration PEER_RETRY_DELAY = Duration.ofMillis(10);
 
   /** Most directories are smaller, so one scan answers all their later lookups. */
@@ -142,7 +141,6 @@ final class CacheLoader {
       instance.meter.recordPeerFetch();
       driver.call(
           key.limit() == 0 ? request.setShareEntryWith(self) : request.setSharePageWith(self),
-          PEER_TIMEOUT,
           reply -> onOwnerReply(cached, fetch, reply));
     }
     if (task.getWaitPriority() != LockHolder.NO_PRIORITY) {
@@ -151,7 +149,6 @@ final class CacheLoader {
           PeerTask.createRequest(directory, key.name())
               .setPriority(task.getWaitPriority())
               .setWound(true),
-          PEER_TIMEOUT,
           _ -> {});
     }
   }

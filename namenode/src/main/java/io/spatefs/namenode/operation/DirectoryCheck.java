@@ -20,14 +20,13 @@ import org.jspecify.annotations.Nullable;
  * entry, and its sharers are invalidated, so nothing below it changes until the lock is released.
  */
 final class DirectoryCheck {
-  private static final Duration TIMEOUT = Duration.ofMillis(150);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final int MAX_CALL_COUNT = 64;
 
   private final Task<?> task;
   private @Nullable Traversal traversal;
 
-  private record Range(Attributes directory, Name start, int failureCount) {}
+  private record Range(Attributes directory, Name start) {}
 
   DirectoryCheck(Task<?> task) {
     this.task = task;
@@ -79,7 +78,7 @@ final class DirectoryCheck {
     Traversal(Attributes root, @Nullable Principal remover) {
       this.rootId = root.getId();
       this.remover = remover;
-      unvisited.push(new Range(root, Name.MIN, 0));
+      unvisited.push(new Range(root, Name.MIN));
     }
 
     void sendCalls() {
@@ -103,10 +102,7 @@ final class DirectoryCheck {
             .setLimit(Page.MAX_ENTRY_COUNT)
             .setRequiredOwner(Permissions.getRequiredOwner(remover, range.directory));
       }
-      task.driver.call(
-          request,
-          PeerTask.extendTimeout(TIMEOUT, range.failureCount),
-          reply -> onReply(range, reply));
+      task.driver.call(request, reply -> onReply(range, reply));
     }
 
     private void onReply(Range range, PartitionReply.Builder reply) {
@@ -115,9 +111,7 @@ final class DirectoryCheck {
       }
       int fullAccess = Permissions.READ | Permissions.WRITE | Permissions.EXECUTE;
       if (PeerTask.isRetryable(reply.getStatus())) {
-        task.instance.loop.schedule(
-            RETRY_DELAY,
-            () -> sendCall(new Range(range.directory, range.start, range.failureCount + 1)));
+        task.instance.loop.schedule(RETRY_DELAY, () -> sendCall(range));
       } else if (reply.getStatus() != Status.OK) {
         complete(reply.getStatus());
       } else if (reply.getEntryCount() > 0
@@ -125,10 +119,10 @@ final class DirectoryCheck {
         complete(remover == null ? Status.NOT_EMPTY : Status.PERMISSION_DENIED);
       } else {
         if (reply.getPage().getHasMore()) {
-          unvisited.push(new Range(range.directory, Name.decode(reply.getEndName()), 0));
+          unvisited.push(new Range(range.directory, Name.decode(reply.getEndName())));
         }
         for (ByteString subdirectory : reply.getPage().getAttributesList()) {
-          unvisited.push(new Range(Messages.parse(Attributes.parser(), subdirectory), Name.MIN, 0));
+          unvisited.push(new Range(Messages.parse(Attributes.parser(), subdirectory), Name.MIN));
         }
         task.extendDeadline();
         callCount--;

@@ -102,13 +102,10 @@ public final class Driver implements Ownership.Listener {
    * Sends {@code request} to its partition's owner, which may be this instance. A failure is a
    * reply with a retryable status. The callback is not called inline.
    */
-  void call(
-      PartitionRequest.Builder request,
-      Duration timeout,
-      Consumer<PartitionReply.Builder> callback) {
+  void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
     enqueue(
         PeerTask.create(
-            this, request.setTimeoutMillis((int) timeout.toMillis()).build(), callback));
+            this, request.setTimeoutMillis((int) PeerTask.TIMEOUT.toMillis()).build(), callback));
   }
 
   public void onLeaseValid() {

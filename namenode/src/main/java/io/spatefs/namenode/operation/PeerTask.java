@@ -14,6 +14,9 @@ import java.util.function.Consumer;
 
 /** A step of another task, or of background work, that runs at a partition's owner. */
 abstract class PeerTask extends Task<PartitionReply.Builder> {
+  /** Long, because resending to a peer that is merely slow amplifies its overload. */
+  static final Duration TIMEOUT = Duration.ofMillis(1500);
+
   final PartitionRequest request;
 
   /** A request, and where its reply goes. */
@@ -58,14 +61,6 @@ abstract class PeerTask extends Task<PartitionReply.Builder> {
     return status == Status.NOT_OWNER
         || status == Status.OVERLOADED
         || status == Status.UNAVAILABLE;
-  }
-
-  /**
-   * Short timeouts find a frozen owner's successor quickly; later, longer ones outlast a slow
-   * store.
-   */
-  static Duration extendTimeout(Duration timeout, int failureCount) {
-    return timeout.multipliedBy(1L << Math.clamp(failureCount - 2L, 0, 3));
   }
 
   final EntryKey getKey() {

@@ -11,8 +11,6 @@ import java.time.Duration;
 
 /** Completes the background work that stored records stand for, whichever owner wrote them. */
 final class PendingRecords {
-  /** Exceeds the time for which the other owner defers its commit. */
-  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -38,8 +36,9 @@ final class PendingRecords {
   /** Starts the work of {@code record} once commit {@code sequence} is durable. */
   void track(OwnedPartition partition, PendingRecord record, long sequence) {
     if (record.hasIntent()) {
-      StoredIntent.track(driver, partition, record, LockHolder.NO_PRIORITY, Duration.ZERO)
-          .markInDoubt();
+      StoredIntent intent = StoredIntent.track(driver, partition, record, LockHolder.NO_PRIORITY);
+      intent.markInDoubt();
+      intent.wound();
       return;
     }
     if (record.hasDecision()) {
@@ -65,7 +64,6 @@ final class PendingRecords {
             .setPartition(decision.getDestinationPartition())
             .setRenameId(decision.getRenameId())
             .setResolveRename(decision.getIntentId()),
-        CALL_TIMEOUT,
         reply -> {
           if (!partition.isServing()) {
             return;

@@ -54,8 +54,7 @@ final class PrepareIntent extends PeerTask {
     PendingRecord record = PendingRecord.newBuilder().setIntent(intent).build();
     NamespaceWriter.markWritten(partition, request.getDirectory());
     sequence = partition.getLog().appendRecord(record);
-    StoredIntent created =
-        StoredIntent.track(driver, partition, record, getPriority(), getTimeout());
+    StoredIntent created = StoredIntent.track(driver, partition, record, getPriority());
     stored = created;
     return created;
   }

@@ -65,7 +65,6 @@ final class Reclaimer {
         callCount++;
         driver.call(
             PeerTask.createRequest(directory, Name.MIN).setReclaimDirectory(true),
-            PendingRecords.CALL_TIMEOUT,
             reply -> onReply(item, reply));
       }
     }

@@ -15,7 +15,6 @@ import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PrepareRename;
 import io.spatefs.protocol.wire.RenameId;
 import io.spatefs.protocol.wire.Status;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +25,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Both paths are valid at the decision point, so comparing them is the whole cycle check.
  */
 final class Rename extends MutationTask {
-  private static final Duration PREPARE_TIMEOUT = Duration.ofMillis(150);
 
   private final SpatePath destination;
   private final DirectoryCheck check = new DirectoryCheck(this);
   private @Nullable Preparation preparation;
-  private int preparationCount;
 
   /** One request for an intent. */
   private static final class Preparation {
@@ -154,7 +151,6 @@ final class Rename extends MutationTask {
     driver.undecidedRenames.put(id, this);
     driver.call(
         target.toBuilder().setRenameId(id).setPriority(getPriority()),
-        PeerTask.extendTimeout(PREPARE_TIMEOUT, preparationCount++),
         reply -> {
           started.reply = reply;
           started.waiters.wakeAll();
@@ -182,7 +178,6 @@ final class Rename extends MutationTask {
               .setPartition(aborted.request.getPartition())
               .setRenameId(aborted.id)
               .setResolveRename(0),
-          PREPARE_TIMEOUT,
           _ -> {});
     }
   }

@@ -13,7 +13,7 @@ import java.time.Duration;
 
 /** Holds the lock of a rename's destination, and asks for the outcome if the source is silent. */
 final class StoredIntent implements OwnedPartition.PendingIntent {
-  private static final Duration QUERY_TIMEOUT = Duration.ofMillis(120);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private final Driver driver;
@@ -21,15 +21,11 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
   private final PendingRecord record;
   private final EntryKey key;
   private final long priority;
-  private final EventLoop.Timer silenceTimer;
+  private EventLoop.Timer silenceTimer;
   private boolean querying;
 
   private StoredIntent(
-      Driver driver,
-      OwnedPartition partition,
-      PendingRecord record,
-      long priority,
-      Duration silenceTimeout) {
+      Driver driver, OwnedPartition partition, PendingRecord record, long priority) {
     this.driver = driver;
     this.partition = partition;
     this.record = record;
@@ -37,17 +33,13 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
         new EntryKey(
             record.getIntent().getDirectoryId(), Name.decode(record.getIntent().getName()));
     this.priority = priority;
-    this.silenceTimer = driver.instance.loop.schedule(silenceTimeout, this::wound);
+    this.silenceTimer = driver.instance.loop.schedule(PeerTask.TIMEOUT, this::wound);
   }
 
   /** Registers the intent of {@code record} and passes the lock of its entry to it. */
   static StoredIntent track(
-      Driver driver,
-      OwnedPartition partition,
-      PendingRecord record,
-      long priority,
-      Duration silenceTimeout) {
-    StoredIntent intent = new StoredIntent(driver, partition, record, priority, silenceTimeout);
+      Driver driver, OwnedPartition partition, PendingRecord record, long priority) {
+    StoredIntent intent = new StoredIntent(driver, partition, record, priority);
     partition.getIntents().put(intent.getRenameId(), intent);
     partition.getLocks().assign(intent.key, intent, Lock.Mode.WRITE);
     return intent;
@@ -58,6 +50,8 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
   }
 
   void markInDoubt() {
+    silenceTimer.cancel();
+    silenceTimer = driver.instance.loop.schedule(SILENCE_TIMEOUT, this::wound);
     partition.getLocks().assign(key, this, Lock.Mode.IN_DOUBT);
   }
 
@@ -70,7 +64,7 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
   public void wound() {
     if (!querying) {
       querying = true;
-      sendQuery(0);
+      sendQuery();
     }
   }
 
@@ -96,7 +90,7 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
     return partition.isServing() && partition.getIntents().get(getRenameId()) == this;
   }
 
-  private void sendQuery(int failureCount) {
+  private void sendQuery() {
     if (!isUnresolved()) {
       return;
     }
@@ -105,12 +99,11 @@ final class StoredIntent implements OwnedPartition.PendingIntent {
             .setPartition(getRenameId().getSourcePartition())
             .setRenameId(getRenameId())
             .setQueryRename(true),
-        PeerTask.extendTimeout(QUERY_TIMEOUT, failureCount),
         reply -> {
           if (reply.getStatus() == Status.OK) {
             resolve(reply.getIntentId());
           } else {
-            driver.instance.loop.schedule(RETRY_DELAY, () -> sendQuery(failureCount + 1));
+            driver.instance.loop.schedule(RETRY_DELAY, this::sendQuery);
           }
         });
   }

@@ -19,7 +19,7 @@ import java.util.Map;
  */
 final class HandoffReceiver {
   private static final int MAX_PARTITIONS_PER_REQUEST = 32;
-  private static final Duration LIVE_OWNER_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration LIVE_OWNER_TIMEOUT = Duration.ofMillis(1500);
 
   /** For an owner that the routing table omits, which has most likely lost its lease. */
   private static final Duration UNLISTED_OWNER_TIMEOUT = Duration.ofMillis(40);
@@ -42,9 +42,7 @@ final class HandoffReceiver {
     if (queue == null) {
       Deque<Acquisition> created = new ArrayDeque<>();
       queues.put(owner, created);
-      boolean listed =
-          instance.getRouting().getTable().getInstancesList().stream()
-              .anyMatch(routed -> routed.getInstanceId() == owner.getInstanceId());
+      boolean listed = instance.isListed(owner.getInstanceId());
       Duration timeout = listed ? LIVE_OWNER_TIMEOUT : UNLISTED_OWNER_TIMEOUT;
       // The first request names no partition: none stalls while the connection opens.
       instance.loop.execute(() -> sendRequest(owner, created, 0, timeout));

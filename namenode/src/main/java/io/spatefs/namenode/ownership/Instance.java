@@ -17,6 +17,8 @@ import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.store.MetadataStore;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What every component of a namenode shares: identity, environment and current routing table. */
@@ -35,6 +37,7 @@ public final class Instance {
 
   private RoutingView routing = new RoutingView(RoutingTable.getDefaultInstance());
   private final BitSet replicatedPartitions = new BitSet();
+  private Map<Long, String> listedAddresses = Map.of();
   private @Nullable Holder generation;
 
   public Instance(
@@ -58,7 +61,8 @@ public final class Instance {
     this.cache =
         new MetadataCache(loop, options.partitionCount(), options.cacheBytes() - sharerBytes);
     this.sharers =
-        new SharerRegistry(loop, new Invalidator(loop, rpc, lease, id), meter, sharerBytes);
+        new SharerRegistry(
+            loop, new Invalidator(loop, rpc, lease, id, this::isListed), meter, sharerBytes);
   }
 
   /** Returns the current lease generation, which may be suspended, or null between two. */
@@ -80,12 +84,29 @@ public final class Instance {
 
   public void setRouting(RoutingTable table) {
     routing = new RoutingView(table);
+    Map<Long, String> previous = listedAddresses;
+    listedAddresses = new LinkedHashMap<>();
+    table
+        .getInstancesList()
+        .forEach(routed -> listedAddresses.put(routed.getInstanceId(), routed.getAddress()));
+    // This fails the calls to a frozen instance when it is replaced, so their timeouts can be long.
+    previous.forEach(
+        (instanceId, listedAddress) -> {
+          if (!isListed(instanceId)) {
+            rpc.disconnect(listedAddress);
+          }
+        });
     replicatedPartitions.clear();
     for (ReadReplicas replicas : table.getReadReplicasList()) {
       int partition = replicas.getPartition();
       replicatedPartitions.set(
           partition, routing.getReadReplicas(partition).stream().anyMatch(this::isSelf));
     }
+  }
+
+  /** Returns whether the routing table lists an instance, as it does while that has a lease. */
+  public boolean isListed(long instanceId) {
+    return listedAddresses.containsKey(instanceId);
   }
 
   public boolean isAssigned(int partition) {
