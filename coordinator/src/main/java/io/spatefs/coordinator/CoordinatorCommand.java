@@ -33,7 +33,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
             new MultithreadedNetwork(
                 runtime,
                 settings,
-                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()))) {
+                Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                envelope ->
+                    envelope.getCoordinator().hasExpelRequest()
+                        || envelope.getCoordinator().hasListHolders())) {
       runtime.runAndWait(
           () -> {
             InvokerPool platform = new InvokerPool(runtime, runtime, settings);

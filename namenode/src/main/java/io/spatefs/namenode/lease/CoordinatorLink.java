@@ -32,6 +32,7 @@ final class CoordinatorLink implements Network.Handler {
   private @Nullable Connection connection;
   private long lastCallId;
   private long lastCallNanos;
+  private @Nullable Call lastAnsweredCall;
 
   /** Time since the last message, excluding pauses of this process. */
   private long silentNanos;
@@ -65,6 +66,11 @@ final class CoordinatorLink implements Network.Handler {
     return silentNanos < UNRESPONSIVE_NANOS;
   }
 
+  /** Returns whether a call that was sent at or after {@code sentNanos} has been answered. */
+  boolean hasAnsweredSince(long sentNanos) {
+    return lastAnsweredCall != null && lastAnsweredCall.sentNanos - sentNanos >= 0;
+  }
+
   boolean acceptsRenewal() {
     return isResponsive() || loop.getMonotonicNanos() - lastCallNanos >= PROBE_INTERVAL_NANOS;
   }
@@ -92,6 +98,7 @@ final class CoordinatorLink implements Network.Handler {
     }
     Call call = calls.remove(envelope.getReplyTo());
     if (call != null) {
+      lastAnsweredCall = call;
       call.callback.accept(envelope.getCoordinator());
     }
   }

@@ -9,7 +9,9 @@ import io.spatefs.protocol.wire.Envelope;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,15 +25,22 @@ public final class MultithreadedNetwork implements Network, AutoCloseable {
   /** A connection is new until a timer on its worker has run, which a busy worker postpones. */
   private static final Duration NEW_CONNECTION_DURATION = Duration.ofMillis(2);
 
-  /** More are dropped, which bounds memory and the delay of servers' messages. Clients resend. */
-  private static final int MAX_QUEUED_USER_MESSAGES = 1_024;
+  /**
+   * Per class of message. More are dropped, which bounds memory and delay; their senders repeat
+   * them.
+   */
+  private static final int MAX_QUEUED_MESSAGES = 1_024;
 
   private final NettyRuntime runtime;
   private final List<NettyRuntime> workers;
+  private final Predicate<Envelope> lowPriority;
   private int nextWorkerIndex;
   private int newConnectionCount;
 
-  public MultithreadedNetwork(NettyRuntime runtime, Settings settings, int workerCount) {
+  /** {@code lowPriority} selects the servers' messages that must not displace their others. */
+  public MultithreadedNetwork(
+      NettyRuntime runtime, Settings settings, int workerCount, Predicate<Envelope> lowPriority) {
+    this.lowPriority = lowPriority;
     this.runtime = runtime;
     workers =
         Stream.generate(() -> NettyRuntime.createServer(settings)).limit(workerCount).toList();
@@ -44,9 +53,18 @@ public final class MultithreadedNetwork implements Network, AutoCloseable {
 
   @Override
   public void listen(String address, Handler handler) {
+    Semaphore userPermits = new Semaphore(MAX_QUEUED_MESSAGES);
+    Semaphore lowPriorityPermits = new Semaphore(MAX_QUEUED_MESSAGES);
+    Semaphore serverPermits = new Semaphore(8 * MAX_QUEUED_MESSAGES);
     runtime.listen(
         address,
-        new ForwardingHandler(runtime, handler, new Semaphore(MAX_QUEUED_USER_MESSAGES)),
+        new ForwardingHandler(
+            runtime,
+            handler,
+            (connection, envelope) ->
+                !connection.getPrincipal().server()
+                    ? userPermits
+                    : lowPriority.test(envelope) ? lowPriorityPermits : serverPermits),
         this::dispatchSocket);
   }
 
@@ -75,7 +93,8 @@ public final class MultithreadedNetwork implements Network, AutoCloseable {
     workers.forEach(NettyRuntime::close);
   }
 
-  private record ForwardingHandler(EventLoop loop, Handler handler, Semaphore userPermits)
+  private record ForwardingHandler(
+      EventLoop loop, Handler handler, BiFunction<Connection, Envelope, Semaphore> permitSelector)
       implements Handler {
     @Override
     public void onAccept(Connection connection) {
@@ -84,12 +103,11 @@ public final class MultithreadedNetwork implements Network, AutoCloseable {
 
     @Override
     public void onMessage(Connection connection, Envelope envelope) {
-      if (connection.getPrincipal().server()) {
-        loop.execute(() -> handler.onMessage(connection, envelope));
-      } else if (userPermits.tryAcquire()) {
+      Semaphore permits = permitSelector.apply(connection, envelope);
+      if (permits.tryAcquire()) {
         loop.execute(
             () -> {
-              userPermits.release();
+              permits.release();
               handler.onMessage(connection, envelope);
             });
       }

@@ -14,7 +14,7 @@ class MultithreadedNetworkTest extends TransportFixture {
 
   @Override
   Network createNetwork(Settings settings) {
-    MultithreadedNetwork network = new MultithreadedNetwork(server, settings, 2);
+    MultithreadedNetwork network = new MultithreadedNetwork(server, settings, 2, envelope -> false);
     networks.add(network);
     return network;
   }
