@@ -20,3 +20,7 @@ The load rises 80-fold in a minute, a new instance needs about 10 s to be useful
 | Seven of ten instances started on one of seven machines. | The other invokers had not reported yet. | For 5 s after an invoker first reports, each gets one instance while any is missing. |
 | On one oversubscribed machine, with a target of 200 ops/s, loading the benchmark's files grew the fleet from 3 to 50. It went on to 120, and 36,254 operations timed out. None was wrong. | Starved instances stalled. Draining the backlog looked like a rising rate. | Lapsed leases mark the fleet as starved, which limits it to the core count. A slow store blocks growth for 4.5 s, not for one sample. |
 | On saturated separate machines the fleet went from 41 to 106 while throughput fell from 130,000 to 60,000 ops/s. | The same, through CPU and queues. Refusals counted as load, once per retry. | A starved fleet does not grow for CPU or queues. Only executed operations count. |
+
+After these changes, one small run on the oversubscribed machine (load average 95; 200 to 1,400 ops/s in 20 s, held for 15 s; target 200; at most 12) went from 2 to 14
+processes, and was back at 2 within 32 s of the load falling. No operation was wrong or unfinished. It cost 1.51 times the ideal, since the scale-in delay exceeds so short a peak.
+Its worst p99 was 6.7 s, during scale-out, with 16 lapses; the cause was not isolated from the machine's load. The two failed runs were not repeated.

@@ -50,6 +50,11 @@ The cost side was measured with four sets of real coordinators at the same time,
 Idle holders do not lapse, so this run could not rank the lengths by lapses. Real, cold namenodes on that machine did lapse at 250 ms: 0 to 8 times
 per run of three instances at 20,000 ops/s for 27 to 45 s. 250 ms is the longest that meets the targets, so it is the default.
 
+## Outages on a real cluster
+
+Six instances at 300 ops/s, one run. Killing the invoker and then freezing the assigner did not change the rate. With a second coordinator frozen for 30 s nothing
+completed. Operations resumed about 1 s after both woke, the backlog was gone after 7 s, and none was wrong or unfinished.
+
 ## 1,000 holders
 
 One core of the test machines moves about 15,000 packets a second, and 1,000 instances at 20 Hz need 40,000. So sockets moved to four worker
