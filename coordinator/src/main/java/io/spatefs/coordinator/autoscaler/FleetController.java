@@ -28,6 +28,7 @@ import java.util.function.LongPredicate;
  * SILENT            -> ACTIVE    it renews, for the first time or again
  * SILENT            -> PROBATION it renews after a repeated lapse
  * PROBATION         -> ACTIVE    it has not lapsed for a time that doubles with each lapse
+ * PROBATION         -> STOPPING  the same, but it has been replaced
  * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
  * DRAINING          -> DRAINED   it is assigned nothing and owns nothing
  * DRAINED           -> STOPPING  clients have had time to learn the new routes
@@ -109,9 +110,6 @@ public final class FleetController {
           changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
           fleet.changeState(
               instance, needsProbation(instance) ? InstanceState.PROBATION : InstanceState.ACTIVE);
-        } else if (instance.getState() == InstanceState.PROBATION
-            && hasCompletedProbation(instance)) {
-          fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
         expired.add(instance);
@@ -143,6 +141,20 @@ public final class FleetController {
             <= fleet.listInstances(InstanceState.ACTIVE).size();
   }
 
+  private void endProbations(int desiredCount) {
+    for (Instance instance : fleet.listInstances(InstanceState.PROBATION)) {
+      if (!hasCompletedProbation(instance)) {
+        continue;
+      }
+      boolean replaced = fleet.listInstances(InstanceState.ACTIVE).size() >= desiredCount;
+      if (replaced && instance.getReport().getOwnedPartitionCount() == 0) {
+        stopInstance(instance);
+      } else {
+        fleet.changeState(instance, InstanceState.ACTIVE);
+      }
+    }
+  }
+
   private boolean hasCompletedProbation(Instance instance) {
     int doublingCount = Math.clamp(instance.getRecentLapseCount() - 2, 0, MAX_PROBATION_DOUBLINGS);
     return clock.hasElapsed(
@@ -151,7 +163,8 @@ public final class FleetController {
 
   /** Returns the number of impaired instances whose replacement would make CPU starvation worse. */
   private long countUnreplacedInstances() {
-    boolean hasFreeCore = platform.listInstances().size() < platform.getCoreCount();
+    boolean hasFreeCore =
+        platform.listInstances().size() < platform.getCoreCount() && !fleet.isStarved();
     return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
         + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
   }
@@ -166,6 +179,7 @@ public final class FleetController {
    */
   public void resizeFleet(int desiredCount, Set<Long> ownerIds) {
     processes.checkProcesses();
+    endProbations(desiredCount);
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
     active.sort(
         Comparator.comparing((Instance instance) -> !isExpired(instance))
@@ -220,6 +234,11 @@ public final class FleetController {
     return instance.getUptime().toMillis() > fraction * lifetime.toMillis();
   }
 
+  private void stopInstance(Instance instance) {
+    fleet.changeState(instance, InstanceState.STOPPING);
+    platform.stopInstance(instance.getId());
+  }
+
   private void advanceShutdown(Instance instance, Set<Long> ownerIds) {
     long sinceNanos = instance.getStateChangeNanos();
     switch (instance.getState()) {
@@ -232,8 +251,7 @@ public final class FleetController {
       }
       case DRAINED -> {
         if (clock.hasElapsed(sinceNanos, RELAY_DURATION)) {
-          fleet.changeState(instance, InstanceState.STOPPING);
-          platform.stopInstance(instance.getId());
+          stopInstance(instance);
         }
       }
       case STOPPING -> {

@@ -5,21 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.coordinator.Coordinator;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.InstanceStatus;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedNetwork;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -87,6 +95,27 @@ final class ControlPlane implements FunctionPlatform {
     LeaseHolder newest =
         Collections.max(holders, Comparator.comparingLong(holder -> holder.view.getVersion()));
     return IntStream.range(0, PARTITION_COUNT).mapToObj(newest::getOwnerId).toList();
+  }
+
+  /** Asks the assigner which instances are on probation. */
+  List<Long> listProbationIds() {
+    SimulatedProcess operator = createProcess("operator");
+    RpcClient rpc = new RpcClient(operator, network.attachProcess(operator));
+    List<InstanceStatus> instances = new ArrayList<>();
+    for (String address : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
+      rpc.call(
+          address,
+          Envelope.newBuilder().setCoordinator(CoordinatorMessage.newBuilder().setGetStatus(true)),
+          Duration.ofSeconds(1),
+          reply ->
+              instances.addAll(
+                  Objects.requireNonNull(reply).getCoordinator().getStatus().getInstancesList()));
+    }
+    assertWithinMillis(100, () -> !instances.isEmpty());
+    return instances.stream()
+        .filter(instance -> instance.getState() == InstanceState.PROBATION)
+        .map(InstanceStatus::getInstanceId)
+        .toList();
   }
 
   /** Returns the coordinator that published the first instance's table. */

@@ -141,8 +141,16 @@ class LeaseTest {
         () ->
             faulty.holders.stream()
                 .allMatch(holder -> holder.pendingQueryCount == 0 && holder.lease.isValid()));
-    // Includes the longest probation.
-    faulty.runForMillis(55_000);
+    faulty.runForMillis(15_000);
+    List<Long> probationIds = faulty.listProbationIds();
+    assertThat(faulty.holders).allMatch(holder -> holder.lease.isValid());
+    assertThat(faulty.holders)
+        .extracting(holder -> holder.id)
+        .filteredOn(id -> !probationIds.contains(id))
+        .hasSize(3)
+        .hasSameElementsAs(faulty.listOwnerIds());
+    // The longest probation.
+    faulty.runForMillis(40_000);
     assertThat(faulty.holders)
         .extracting(holder -> holder.id)
         .hasSize(3)
