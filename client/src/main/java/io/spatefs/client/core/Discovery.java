@@ -170,7 +170,7 @@ final class Discovery {
     refusalCount = 0;
     lastReplyNanos = nowNanos;
     partitionCount = Math.max(partitionCount, reply.getPartitionCount());
-    core.clock.addSample(reply.getTimestampMicros(), nowNanos);
+    core.clock.addFreshSample(reply.getTimestampMicros(), nowNanos);
     if (reply.getTable().getVersion() > view.getVersion()) {
       view = new RoutingView(reply.getTable());
     }

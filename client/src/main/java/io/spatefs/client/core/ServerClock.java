@@ -25,11 +25,26 @@ final class ServerClock {
       return;
     }
     observedMicros = Math.max(observedMicros, timestampMicros);
-    sampleWallClockMicros = loop.getWallClockMicros();
+    // A sample that is far behind was delayed, or server time was reset. A query tells which.
+    sampleWallClockMicros = isFarBehind(timestampMicros, nowNanos) ? 0 : loop.getWallClockMicros();
     if (timestampMicros > estimateMicros(nowNanos)) {
       baseMicros = timestampMicros;
       baseNanos = nowNanos;
     }
+  }
+
+  /** Adds a sample that is at most seconds old, so it may also move the estimate back. */
+  void addFreshSample(long timestampMicros, long nowNanos) {
+    if (timestampMicros != 0 && isFarBehind(timestampMicros, nowNanos)) {
+      baseMicros = timestampMicros;
+      baseNanos = nowNanos;
+      observedMicros = timestampMicros;
+    }
+    addSample(timestampMicros, nowNanos);
+  }
+
+  private boolean isFarBehind(long timestampMicros, long nowNanos) {
+    return estimateMicros(nowNanos) - timestampMicros > MAX_SAMPLE_AGE_MICROS;
   }
 
   long estimateMicros(long nowNanos) {

@@ -39,6 +39,7 @@ final class ScriptedCluster implements EventLoop, Network {
   Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
   @Nullable String refusal;
   int coordinatorQueryCount;
+  long clockErrorMicros;
 
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
@@ -118,7 +119,7 @@ final class ScriptedCluster implements EventLoop, Network {
     var reply =
         RoutingReply.newBuilder()
             .setPartitionCount(PARTITION_COUNT)
-            .setTimestampMicros(SERVER_EPOCH_MICROS + nowNanos / 1_000);
+            .setTimestampMicros(SERVER_EPOCH_MICROS + clockErrorMicros + nowNanos / 1_000);
     if (request.getAddressCount() > 0) {
       return reply.addAllAddresses(NAMENODES);
     }

@@ -203,6 +203,27 @@ class SessionTest {
   }
 
   @Test
+  void followsServerTimeBackAfterAReset() {
+    Session session = core.openSession(ClientMode.DIRECT);
+    cluster.script =
+        attempt ->
+            attempt
+                .responder()
+                .accept(
+                    ClientReply.newBuilder()
+                        .setTimestampMicros(
+                            ScriptedCluster.SERVER_EPOCH_MICROS + cluster.clockErrorMicros));
+    for (long errorMicros : List.of(3_600_000_000L, 0L, 0L)) {
+      cluster.clockErrorMicros = errorMicros;
+      createFile(session);
+      cluster.advanceMillis(100);
+    }
+    assertThat(
+            getLastAttempt().request().getTimestampMicros() - ScriptedCluster.SERVER_EPOCH_MICROS)
+        .isBetween(0L, 300_000L);
+  }
+
+  @Test
   void refusedCredentialsFailBeforeTheDeadline() {
     cluster.refusal = "the token expired";
     createFile(core.openSession(ClientMode.DIRECT));
