@@ -56,8 +56,9 @@ public final class Simulation {
     Workload workload = new Workload(cluster, scheduler.getRandom().nextInt(3, 11));
     FaultInjector faults = new FaultInjector(cluster, workload);
     faults.startFaults();
+    // An event, because runFor cannot return while nested freezes keep overlapping.
+    scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
     scheduler.runFor(FAULT_PHASE_NANOS);
-    faults.stopFaults();
     workload.stopClients(RECOVERY_TIMEOUT_NANOS);
     // Every directory must be readable and writable again, and the caches must agree with the
     // store.
