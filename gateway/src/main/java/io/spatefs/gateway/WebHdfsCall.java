@@ -3,7 +3,6 @@ package io.spatefs.gateway;
 import static java.net.HttpURLConnection.HTTP_CREATED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
@@ -17,6 +16,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +47,8 @@ final class WebHdfsCall {
               "FileStatus",
               FileStatusJson.fromEntry(new DirectoryEntry("", client.stat(path.toString()))));
       case "GET LISTSTATUS" ->
-          response.streamJson("FileStatuses", wrapStatuses(operations.list(path)));
+          response.streamJson(
+              "FileStatuses", wrapStatuses(operations.list(path, FileStatusJson::fromEntry)));
       case "GET LISTSTATUS_BATCH" -> sendListingPage();
       case "GET GETCONTENTSUMMARY" -> sendContentSummary();
       case "GET GETHOMEDIRECTORY" ->
@@ -126,7 +127,9 @@ final class WebHdfsCall {
         "DirectoryListing",
         Map.of(
             "partialListing",
-            Map.of("FileStatuses", wrapStatuses(entries)),
+            Map.of(
+                "FileStatuses",
+                wrapStatuses(entries.stream().map(FileStatusJson::fromEntry).iterator())),
             "remainingEntries",
             hasMore ? 1 : 0));
   }
@@ -191,7 +194,7 @@ final class WebHdfsCall {
     }
   }
 
-  private static Map<String, Object> wrapStatuses(Iterable<DirectoryEntry> entries) {
-    return Map.of("FileStatus", Iterators.transform(entries.iterator(), FileStatusJson::fromEntry));
+  private static Map<String, Object> wrapStatuses(Iterator<FileStatusJson> statuses) {
+    return Map.of("FileStatus", statuses);
   }
 }

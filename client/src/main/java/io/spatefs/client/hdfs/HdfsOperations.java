@@ -14,9 +14,11 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +51,12 @@ public final class HdfsOperations {
   }
 
   /** Lists a directory, or a file as one entry with an empty name. */
-  public Iterable<DirectoryEntry> list(SpatePath path) throws SpateException {
+  public <T> Iterator<T> list(SpatePath path, Function<DirectoryEntry, T> converter)
+      throws SpateException {
     try {
-      return client.list(path.toString());
+      return new ConvertedListing<>(client, path.toString(), converter);
     } catch (OperationFailedException e) {
-      return List.of(getFileEntry(path, e));
+      return List.of(converter.apply(getFileEntry(path, e))).iterator();
     }
   }
 
