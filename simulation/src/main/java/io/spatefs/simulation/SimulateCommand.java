@@ -42,6 +42,8 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--count, --threads and --max-failures must be at least 1");
     }
+    // Simulated coordinators would log every election.
+    System.setProperty("org.slf4j.simpleLogger.log.io.spatefs", "error");
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (int index = 0; index < (trace ? 1 : threadCount); index++) {
         executor.execute(this::runSeeds);

@@ -1,0 +1,109 @@
+# Can the checks fail?
+
+## Problem
+
+A simulator that finds no violation may be unable to find one. So each invariant was removed in turn, by a temporary
+patch in a scratch clone, and `spate simulate` ran from seed 1 until it failed. No switch remains in the code.
+
+## Caught by random seeds
+
+At commit f97470d, on 2 threads of a heavily loaded 32-core machine; the seconds include the JVM's start. 37 of these 52 fail
+within the 300 seeds of the test suite, so a protocol change needs a run of 10,000.
+
+| Rule | Mutation | Failed check | First seed | Seconds |
+|---|---|---|---:|---:|
+| S1 | A mutation is acknowledged before its commit | reused id | 2 | 4 |
+| S1 | Reads omit the last commit's sequence | history | 4 | 5 |
+| S2 | The store applies a commit of an old epoch | history | 29 | 8 |
+| S2 | A repeated claim of one epoch counts as granted | orphaned row | 504 | 39 |
+| L1 | No lease check | history | 42 | 11 |
+| L1 | Caches and ownership outlive their generation | history | 5 | 4 |
+| L1 | A lease counts from the grant's arrival | history | 1 | 4 |
+| L2 | An expulsion does not wait for grants to expire | history | 1 | 3 |
+| L2 | Relayed drops are ignored | history | 1 | 3 |
+| L2 | One coordinator's answer completes a query | history | 614 | 32 |
+| L2 | One coordinator's grant is a lease | history | 785 | 35 |
+| L3 | A restarted coordinator answers at once | history | 635 | 30 |
+| L4 | A generation resumes with coordinators that forgot it | history | 18 | 4 |
+| L5 | Only the monotonic clock is checked | history | 495 | 32 |
+| L5 | Only the wall clock is checked | history | 504 | 32 |
+| L5 | Strict mode does not confirm | history | 1,338 | 58 |
+| C1 | A write does not wait for ACKs | history | 38 | 11 |
+| C1 | The ACK precedes the drop by 1 ms | history | 85 | 7 |
+| C1 | Only the first sharer is invalidated | history | 1 | 2 |
+| C1 | A locked entry is shared | history | 22 | 5 |
+| C1 | A page with a locked entry is shared | history | 1,231 | 59 |
+| C1 | Listings are not invalidated | history | 18 | 12 |
+| C2 | A reply reveals an entry before it is durable | history | 13 | 9 |
+| C2 | The same for a listing | history | 40 | 14 |
+| C2 | Another partition resolves through it | history | 85 | 17 |
+| C2 | A failed commit is reported as success | history | 103 | 8 |
+| C3 | An invalidation does not void a fetch | history | 34 | 9 |
+| C3 | A key is shared during its invalidation | history | 38 | 11 |
+| C3 | A sharer record is evicted without an invalidation | history | 21 | 8 |
+| C3 | A store read overwrites a cached write | directory at two paths | 6 | 2 |
+| C3 | A write is evicted before it is durable | history | 10 | 7 |
+| C5 | A takeover does not expel the owner | history | 1 | 7 |
+| C5 | A takeover does not broadcast | history | 1 | 6 |
+| C6 | A handoff omits the sharers | history | 25 | 14 |
+| C6 | A handoff hides an unfinished takeover | history | 4,930 | 160 |
+| C6 | A handoff does not drain | history | 41 | 13 |
+| E1 | Stored outcomes are ignored | history | 1 | 2 |
+| E2 | A retry's error is not stored | history | 11 | 2 |
+| E2 | The client accepts an earlier attempt's reply | history | 19 | 3 |
+| E3 | A first attempt always skips the lookup | history | 1 | 1 |
+| E3 | An expired request runs again | history | 56 | 5 |
+| Delete | Paths resolve through a directory that is being removed | history | 275 | 33 |
+| Delete | Reclamation forgets subdirectories | orphaned row | 7 | 3 |
+| Rename | Paths resolve through a directory that is being replaced | history | 386 | 29 |
+| Rename | Readers ignore an intent | history | 74 | 10 |
+| Rename | A query answers "aborted" and the driver goes on | history | 708 | 28 |
+| Rename | A query reveals a decision before it is durable | directory at two paths | 541 | 24 |
+| Rename | A decision is dropped before the intent is durably resolved | history | 18 | 6 |
+| Rename | Any intent of the rename is taken for the decided one | history | 876 | 30 |
+| Rename | The destination is not compared again at the decision | history | 450 | 18 |
+| Locks | No wound-wait | no progress | 574 | 20 |
+| Cache | A written directory is still assumed empty | history | 1 | 2 |
+
+## Caught by scripted tests
+
+| Rule | Mutation | Failed test | Seconds |
+|---|---|---|---:|
+| S3 | A restarted replica trusts its disk | `StoreFaultTest.oldDiskDoesNotFormAQuorumWithALaggingReplica` | 9.5 |
+| C4 | No ping before the lock | `FrozenInstanceScenarioTest.frozenSharerDelaysWriteButNotReadsBelowIt` | 0.2 |
+| L2 | The ACK timeout is 20 s | `FrozenInstanceScenarioTest.lostOwnerStallsItsPartitionsBriefly`, and the run with 1,000 instances | 2.4 |
+| Timestamps | Each namenode uses its own wall clock | `TimestampScenarioTest.laterFileIsNotOlderWithServerClocksHoursApart` | 0.2 |
+| Rename | The destination's error counts although the paths changed meanwhile | `RenameScenarioTest` | 0.1 |
+
+## The faults read in λFS's code
+
+These come from reading that code, not from running it.
+
+| Fault | Mutation above |
+|---|---|
+| The ACK is sent before the entry is dropped | C1, the ACK precedes the drop |
+| A value read before an invalidation is cached after it | C3, a fetch is not voided |
+| Only one of the deployments that cache an ancestor is invalidated | C1, only the first sharer |
+| An instance that joins during a write is not awaited | C3, a key is shared during its invalidation |
+| Cached objects are edited before the commit | C2, an entry is revealed before it is durable |
+| A cache hit checks no lease | L1, no lease check |
+| The ACK timeout is 20 s | L2, scripted |
+| A subtree lock is not fenced | Spate has no such lock. The nearest: S2, an old epoch commits; Rename, the driver goes on |
+| Every retry runs again | E1 |
+| A failed commit is reported as success | C2 |
+
+## Survivors, and what they changed
+
+The first pass ran 2,000 seeds per mutation. Five were not caught for their own reason. Three of those "failed" only with stalls, at about the rate
+of the unmutated code of that time, so the kind of failure has to be read, not just counted.
+
+| Survivor | Why | Change |
+|---|---|---|
+| L3 | Needs a cut-off namenode, a fast restart of a majority and a takeover within one lease | One compound fault; restarts from 10 µs |
+| One coordinator completes a query | Needs a coordinator that has just forgotten a valid lease | The same fault |
+| Lease counted from arrival | A delayed grant was always followed at once by one with the drop | A fault that delivers old grants and withholds newer ones |
+| Intent id unchecked | Needs a duplicated request and a late decision | Duplication of up to 20% of messages |
+| Stale destination error | Needs four specific operations inside one rename; it also survived 6,000 seeds | A scripted scenario |
+
+Later, freezes were made to stop only the monotonic clock in some seeds: until then no seed depended on the wall clock check.
+The 5% drift margin has no mutation.
