@@ -42,6 +42,8 @@ Reading the path memo for that fix showed that a task could memoize a path throu
 - The first zombie scenario used the production client. That closes its link to an instance that leaves the routing
   table, so the zombie never saw the request. The scenario now has its own connection.
 - The model lacked the permission check of `mtime_now`, and reported 13 false violations in 750 seeds.
+- When the reply with a child change time gained the directory's attributes, the model ignored them. A client then knew an id
+  that the model did not: one false violation in 69,000 seeds. The model now checks them.
 
 ## Spin
 

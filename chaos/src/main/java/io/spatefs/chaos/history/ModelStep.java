@@ -89,7 +89,10 @@ final class ModelStep {
       case RENAME -> renameEntry(path, splitPath(request.getDestination()));
       case DELETE -> deleteEntry(path);
       case SET_ATTRIBUTES -> setAttributes(path);
-      case GET_CHILD_CHANGE_TIME -> require(resolveNode(path).isDirectory(), Status.NOT_DIRECTORY);
+      case GET_CHILD_CHANGE_TIME -> {
+        require(resolveNode(path).isDirectory(), Status.NOT_DIRECTORY);
+        putNode(path, matchReply(resolveNode(path)));
+      }
       default -> throw new IllegalArgumentException("the model has no " + request.getType());
     }
   }
