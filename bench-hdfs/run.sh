@@ -12,5 +12,6 @@ if [ ! -f "$target/classpath" ]; then
 fi
 
 exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
-  --sun-misc-unsafe-memory-access=allow -XX:+UseZGC -Dorg.slf4j.simpleLogger.log.org.apache=error \
+  --sun-misc-unsafe-memory-access=allow -XX:+UseZGC -XX:ZCollectionIntervalMinor=2 \
+  -Dorg.slf4j.simpleLogger.log.org.apache=error \
   -cp "$target/classes:$(cat "$target/classpath")" io.spatefs.bench.hdfs.HdfsBenchCommand "$@"
