@@ -173,11 +173,13 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   @Override
   public void onResume() {
+    instance.meter.recordLeaseLapse();
     driver.onLeaseValid();
   }
 
   @Override
   public void onGenerationEnd() {
+    instance.meter.recordLeaseLapse();
     instance.setGeneration(null);
     for (int partition = 0; partition < instance.options.partitionCount(); partition++) {
       ownership.abandon(partition);

@@ -17,6 +17,7 @@ final class FleetMetrics {
     metrics.addCounter("writes", "Executed mutations.", totals.getWriteCount());
     metrics.addCounter(
         "relayed_requests", "Requests relayed to an owner.", totals.getRelayedCount());
+    metrics.addCounter("lease_lapses", "Expirations of leases.", totals.getLeaseLapseCount());
     metrics.addCounter("refused_requests", "Retryable refusals.", totals.getRefusedCount());
     metrics.addCounter(
         "cache_misses", "Operations that waited for a fetch.", totals.getCacheMissCount());

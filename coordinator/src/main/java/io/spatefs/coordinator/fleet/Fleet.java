@@ -65,6 +65,8 @@ public final class Fleet {
         .setWriteCount(totals.getWriteCount() + after.getWriteCount() - before.getWriteCount())
         .setRelayedCount(
             totals.getRelayedCount() + after.getRelayedCount() - before.getRelayedCount())
+        .setLeaseLapseCount(
+            totals.getLeaseLapseCount() + after.getLeaseLapseCount() - before.getLeaseLapseCount())
         .setRefusedCount(
             totals.getRefusedCount() + after.getRefusedCount() - before.getRefusedCount())
         .setStoreReadCount(

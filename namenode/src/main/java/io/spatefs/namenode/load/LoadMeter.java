@@ -65,6 +65,10 @@ public final class LoadMeter {
     totals.setRefusedCount(totals.getRefusedCount() + 1);
   }
 
+  public void recordLeaseLapse() {
+    totals.setLeaseLapseCount(totals.getLeaseLapseCount() + 1);
+  }
+
   public void recordCacheMiss() {
     totals.setCacheMissCount(totals.getCacheMissCount() + 1);
   }
