@@ -42,6 +42,24 @@ class TimestampScenarioTest {
   }
 
   @Test
+  void writesSucceedAfterRestartWithoutAClockThatWasHoursAhead() {
+    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
+    runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
+
+    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    List.copyOf(scenario.cluster.getCoordinators()).forEach(SimulatedProcess::crash);
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+
+    for (var client : List.of(scenario.first, scenario.second)) {
+      runSuccessfully(client, Requests.stat(SpatePath.ROOT));
+      runSuccessfully(client, createFile(SpatePath.parse("/after")));
+      runSuccessfully(client, Requests.delete(SpatePath.parse("/after"), false));
+    }
+  }
+
+  @Test
   void untouchedFileKeepsItsTimesInWarmAndColdCaches() {
     SpatePath file = SpatePath.parse("/f");
     Attributes created = runSuccessfully(scenario.first, createFile(file));

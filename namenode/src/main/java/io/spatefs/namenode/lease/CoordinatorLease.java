@@ -82,6 +82,11 @@ public final class CoordinatorLease implements Lease {
   }
 
   @Override
+  public void advanceFleetTime(long micros) {
+    fleetClock.advanceTo(micros);
+  }
+
+  @Override
   public void expel(Holder target, int partition, Runnable callback) {
     queries.expel(target, partition, callback);
   }

@@ -27,6 +27,9 @@ public interface Lease {
    */
   long getFleetTimeMicros();
 
+  /** Advances fleet time to at least {@code micros}. Renewals spread it to the other servers. */
+  void advanceFleetTime(long micros);
+
   /**
    * Runs {@code callback} once {@code target} is proven gone, or has returned from a call of {@link
    * Listener#onDropPartition} that began after this call, or is suspended and will make such a call
