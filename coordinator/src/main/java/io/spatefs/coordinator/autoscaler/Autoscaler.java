@@ -37,6 +37,12 @@ public final class Autoscaler {
   /** Only more than this many unanswered operations per instance are a queue. */
   private static final int MAX_PENDING_COUNT = 2_000;
 
+  /**
+   * The growth per sample beyond half the core count. Compiling and connecting cost a new instance
+   * several seconds of CPU, which busy machines take from the running ones.
+   */
+  private static final int MAX_GROWTH_PER_SAMPLE = 6;
+
   private static final double QUEUE_GROWTH_FACTOR = 1.25;
 
   /** Smaller decreases are noise, and not worth their handoffs. */
@@ -150,6 +156,8 @@ public final class Autoscaler {
       actionMicros = clockMicros.getAsLong();
       demand = new Demand(desiredCount, reason);
     }
+    int growthLimit = Math.max(coreCount / 2, desiredCount + MAX_GROWTH_PER_SAMPLE);
+    demand = new Demand(Math.min(demand.instanceCount, growthLimit), demand.cause);
     recentDemands.addFirst(demand);
     if (clampToLimits(demand.instanceCount) > desiredCount) {
       resizeFleet(clampToLimits(demand.instanceCount), demand.cause);

@@ -60,7 +60,9 @@ class AutoscalerTest {
   @Test
   void starvedFleetShrinksToTheCoreCount() {
     FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0);
-    addSamples(20, sample);
+    addSamples(2, sample);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 2 + 6);
+    addSamples(50, sample);
     assertThat(autoscaler.getDesiredCount()).isEqualTo(300);
 
     starved = true;
