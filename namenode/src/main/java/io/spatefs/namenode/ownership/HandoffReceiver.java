@@ -81,7 +81,7 @@ final class HandoffReceiver {
             onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
           } else {
             // Fails the requests that were forwarded meanwhile, which would wait for their timeout.
-            instance.rpc.disconnect(owner.getAddress());
+            instance.rpc.failCalls(owner.getAddress());
             queues.remove(owner);
             queue.removeIf(Acquisition::isCancelled);
             requested.values().forEach(Acquisition::takeOver);

@@ -93,7 +93,7 @@ public final class Instance {
     previous.forEach(
         (instanceId, listedAddress) -> {
           if (!isListed(instanceId)) {
-            rpc.disconnect(listedAddress);
+            rpc.failCalls(listedAddress);
           }
         });
     replicatedPartitions.clear();

@@ -14,6 +14,11 @@ public final class RpcClient {
   /** Timeouts are checked at this interval, which is cheaper than a timer per call. */
   private static final Duration TIMEOUT_RESOLUTION = Duration.ofMillis(10);
 
+  /**
+   * A connection that is silent for this long is reopened, to escape TCP's retransmission backoff.
+   */
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofMillis(1500);
+
   private final EventLoop loop;
   private final Network network;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -27,7 +32,7 @@ public final class RpcClient {
     void onReply(@Nullable Envelope reply);
   }
 
-  private record Call(long id, long deadlineNanos, Callback callback) {}
+  private record Call(long id, Duration timeout, long deadlineNanos, Callback callback) {}
 
   public RpcClient(EventLoop loop, Network network) {
     this.loop = loop;
@@ -36,7 +41,8 @@ public final class RpcClient {
 
   public void call(String address, Envelope.Builder request, Duration timeout, Callback callback) {
     Link link = getLink(address);
-    Call call = new Call(++lastCallId, loop.getMonotonicNanos() + timeout.toNanos(), callback);
+    Call call =
+        new Call(++lastCallId, timeout, loop.getMonotonicNanos() + timeout.toNanos(), callback);
     if (link.calls.isEmpty() || call.deadlineNanos - link.nextDeadlineNanos < 0) {
       link.nextDeadlineNanos = call.deadlineNanos;
     }
@@ -55,6 +61,14 @@ public final class RpcClient {
     Link link = links.remove(address);
     if (link != null) {
       link.connection.close();
+    }
+  }
+
+  /** Fails the calls to {@code address} and keeps the connection, which is costly to reopen. */
+  public void failCalls(String address) {
+    Link link = links.get(address);
+    if (link != null) {
+      loop.execute(link::failCalls);
     }
   }
 
@@ -92,6 +106,9 @@ public final class RpcClient {
     /** No call expires earlier. */
     private long nextDeadlineNanos;
 
+    /** The last call that had been made when a message arrived. */
+    private long lastAnsweredCallId;
+
     Link(String address) {
       this.address = address;
       this.connection = network.connect(address, this);
@@ -104,6 +121,9 @@ public final class RpcClient {
         if (call.deadlineNanos - nowNanos <= 0) {
           iterator.remove();
           expired.add(call);
+          if (call.id > lastAnsweredCallId && call.timeout.compareTo(RECONNECT_TIMEOUT) >= 0) {
+            connection.close();
+          }
         } else {
           minRemainingNanos = Math.min(minRemainingNanos, call.deadlineNanos - nowNanos);
         }
@@ -113,6 +133,7 @@ public final class RpcClient {
 
     @Override
     public void onMessage(Connection source, Envelope envelope) {
+      lastAnsweredCallId = lastCallId;
       Call call = calls.remove(envelope.getReplyTo());
       if (call != null) {
         call.callback.onReply(envelope);
@@ -122,6 +143,10 @@ public final class RpcClient {
     @Override
     public void onClose(Connection closed) {
       links.remove(address, this);
+      failCalls();
+    }
+
+    void failCalls() {
       List<Call> failed = List.copyOf(calls.values());
       calls.clear();
       failed.forEach(call -> call.callback.onReply(null));
