@@ -2,7 +2,6 @@ package io.spatefs.integration;
 
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
-import io.spatefs.protocol.config.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,10 +19,6 @@ public final class FreshCluster {
 
   /** As {@link #start}, but the directory is empty and nothing runs yet. */
   public static LocalCluster prepare(String name, ClusterOptions options) throws IOException {
-    // The same topology on every machine.
-    if (!options.getOverrides().containsKey(Setting.SHARD_COUNT)) {
-      options.set(Setting.SHARD_COUNT, 2);
-    }
     LocalCluster cluster =
         new LocalCluster(Path.of("target", "clusters", name), options.disableOptimizingCompiler());
     // A JVM that was killed may have left this cluster running.

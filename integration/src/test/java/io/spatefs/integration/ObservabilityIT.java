@@ -69,7 +69,7 @@ class ObservabilityIT {
             cluster.findNamenodes().stream().map(ProcessHandle::pid).toList());
     assertThat(status.get("shards").findValues("replicas_in_service"))
         .extracting(JsonNode::asInt)
-        .containsExactly(3, 3);
+        .containsExactly(3, 3, 3);
   }
 
   @Test

@@ -83,10 +83,11 @@ public final class ClusterLayout {
               .nextInt(FIRST_AUTOMATIC_INSTANCE_PORT, END_AUTOMATIC_PORT - INSTANCE_PORT_COUNT);
       values.put(Setting.INVOKER_PORT_RANGE, formatInstancePorts(firstPort));
     }
+    // One shard for each store node: more shards add commit latency and save no CPU.
+    values.put(Setting.SHARD_COUNT, Integer.toString(threeHosts.size()));
     // The store and the clients need the other half of the cores.
     int coreCount = Runtime.getRuntime().availableProcessors();
     int minInstances = Math.clamp(coreCount / 8, 2, 10);
-    values.put(Setting.SHARD_COUNT, Integer.toString(Math.clamp(coreCount / 4, 2, 6)));
     values.put(Setting.CONTENT_DIRECTORY, "content");
     values.put(Setting.DEPLOYMENT_COUNT, Integer.toString(minInstances));
     values.put(Setting.MIN_INSTANCES, Integer.toString(minInstances));
