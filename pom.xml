@@ -34,6 +34,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <skipTests>false</skipTests>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
@@ -228,6 +229,14 @@
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.5</version>
+          <configuration>
+            <runOrder>alphabetical</runOrder>
+            <argLine>${argLine} -XX:TieredStopAtLevel=1</argLine>
+            <environmentVariables>
+              <LC_ALL>C.UTF-8</LC_ALL>
+              <SPATE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</SPATE_JAVA_OPTIONS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-clean-plugin</artifactId>

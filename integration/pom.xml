@@ -52,22 +52,32 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>${argLine} -XX:TieredStopAtLevel=1</argLine>
           <systemPropertyVariables>
             <spate.root>${project.basedir}/..</spate.root>
             <spate.version>${project.version}</spate.version>
             <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
-          <environmentVariables>
-            <LC_ALL>C.UTF-8</LC_ALL>
-          </environmentVariables>
         </configuration>
         <executions>
+          <!-- Separate JVMs, because two clusters at once starve each other on few cores. -->
           <execution>
+            <id>shared-cluster</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <excludedGroups>fresh-cluster</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>fresh-cluster</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <groups>fresh-cluster</groups>
+            </configuration>
           </execution>
         </executions>
       </plugin>

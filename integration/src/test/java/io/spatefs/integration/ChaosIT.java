@@ -14,10 +14,12 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each scenario at a small size, on a cluster whose every connection uses TLS. */
+@Tag(FreshCluster.TAG)
 class ChaosIT {
   private static LocalCluster cluster;
 

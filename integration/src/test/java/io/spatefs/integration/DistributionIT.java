@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the demo from the archive, unpacked outside the checkout. */
+@Tag(FreshCluster.TAG)
 class DistributionIT {
   private static final String NAME = "spate-" + System.getProperty("spate.version");
 

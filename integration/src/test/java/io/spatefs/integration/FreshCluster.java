@@ -8,6 +8,9 @@ import java.nio.file.Path;
 
 /** Starts a cluster for one test alone, under target/clusters, where its logs stay. */
 public final class FreshCluster {
+  /** Tags a class that starts a cluster. It runs while the {@link SharedCluster} does not. */
+  public static final String TAG = "fresh-cluster";
+
   private FreshCluster() {}
 
   /** The caller closes the cluster. If the JVM is interrupted first, a hook does. */

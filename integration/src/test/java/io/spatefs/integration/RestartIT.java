@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Restarts under load: no operation fails, and each takes effect exactly once. */
+@Tag(FreshCluster.TAG)
 class RestartIT {
   private final Map<String, Long> acknowledgedIds = new ConcurrentHashMap<>();
 

@@ -48,6 +48,8 @@ public final class TestCluster {
         "up",
         "--dir=" + directory.resolve("cluster"),
         "--instances=2",
+        "--set=local.jvm.options=-XX:TieredStopAtLevel=1",
+        "--set=instance.jvm.options=-XX:TieredStopAtLevel=1",
         "--set=partition.count=64");
   }
 

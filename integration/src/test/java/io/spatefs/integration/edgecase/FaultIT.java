@@ -37,9 +37,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Edge cases in which processes are killed or frozen, on a cluster of their own. */
+@Tag(FreshCluster.TAG)
 class FaultIT extends NamespaceFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
