@@ -1,0 +1,27 @@
+# Checking every operation of a long run
+
+**Problem.** A linearizability search is exponential in concurrency, and 50 million operations do not fit in memory.
+
+| Option | Result |
+|---|---|
+| The checker for a few racing groups, and hand-written rules (counters, ledgers) for the bulk | Not built: a second, weaker model of the file system. |
+| Small disjoint subtrees, checked in short rounds that end with a listing | Chosen. A sequential round is linear. At about 10,000 operations/s a controller used 0.9 to 1.6 cores, and a 2 GiB heap lasted 30 minutes. |
+
+**Can it fail?** A namenode that acknowledged but skipped 5% of its invalidations was caught after 3.4 s at 1,000 operations/s: a listing returned the
+directory that had been renamed away. The 10 s run had 33 violations, and fsck found 2 problems.
+
+**What it found.** No wrong answer. One stall of seconds after a frozen owner, described in client-retries.md.
+
+**The 30-minute run missed its rate.** It offered 32,000 to 35,000 operations/s to namenodes on 28 cores and completed 25,000 on average.
+
+| Minutes | Faults | Total rate |
+|---|---|---|
+| 0 to 8 | One every 2.4 s, with resizing between 10 and 20 or more instances | about 24,000/s |
+| 9 to 11 | Machines only | about 44,000/s |
+| 11 to 19 | One every 4.4 s, machines too; resizing reached more than 40 instances | 15,000/s towards the end |
+| 19 to 30 | One kill or freeze every 5 s | about 25,000/s |
+
+The fault schedule was made lighter twice during the run, to reach the operation count; the controller of minutes 11 to 19 was interrupted and its
+operations are not counted. Garbage collection was the first guess, and wrong: sampled pauses were at most 20 ms. Event loops waited for a core about as long as they ran, since every replacement
+instance compiles its code anew. In the first ten minutes leases lapsed 771 times for 145 injected kills and freezes, and each lapse causes a takeover. So a
+saturated fleet stays correct but amplifies faults. The scenario now resizes the fleet by at most a third. The run predates the JIT tuning and the pacing of sends.
