@@ -57,6 +57,11 @@ public final class LoadMeter {
     }
   }
 
+  /** Adds a peer's fetch to a partition's load, so that a hot ancestor is not moved as if idle. */
+  public void recordShare(int partition) {
+    readCounts[partition]++;
+  }
+
   public void recordRelay() {
     totals.setRelayedCount(totals.getRelayedCount() + 1);
   }

@@ -84,6 +84,7 @@ abstract class PeerTask extends Task<PartitionReply.Builder> {
     // This instance's own fetch was voided when it became the owner.
     if (sharer.getInstanceId() != instance.id) {
       getPartition().getSharers().register(key, sharer);
+      instance.meter.recordShare(partitionIndex);
     }
   }
 
