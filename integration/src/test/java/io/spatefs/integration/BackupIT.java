@@ -1,16 +1,24 @@
 package io.spatefs.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.platform.local.Role;
+import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.store.RestoreMarker;
+import io.spatefs.store.StoreAdmin;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,6 +81,82 @@ class BackupIT {
       }
       assertThat(Cli.runInProcess(target, "fsck").requireOutput()).contains("fsck: clean");
     }
+  }
+
+  @Test
+  void interruptedRestoreIsRefusedUntilRepeated(@TempDir Path backup, @TempDir Path secondBackup)
+      throws Exception {
+    ClusterOptions options = createOptions().setStoreOnly(true);
+    try (LocalCluster source = FreshCluster.start("interrupted-source", options)) {
+      Cli.runInProcess(source, "import", "--bulk", "--synthetic=files=500", "/data")
+          .requireOutput();
+      Cli.runInProcess(source, "backup", backup.toString()).requireOutput();
+    }
+    try (LocalCluster target = FreshCluster.start("interrupted-target", options)) {
+      interruptRestore(target, backup);
+      String expectedError = RestoreMarker.ERROR_MESSAGE;
+      options.setStoreOnly(false);
+      assertThatThrownBy(target::start).hasMessage(expectedError);
+      Cli.runInProcess(target, "backup", secondBackup.toString()).assertError(expectedError);
+      Cli.runInProcess(target, "import", "--bulk", "--synthetic=files=1", "/other")
+          .assertError(expectedError);
+      assertThat(Cli.runInProcess(target, "fsck").output()).contains(expectedError);
+
+      // A deployment starts its roles without that check, and then the namenodes refuse.
+      for (Role role : List.of(Role.COORDINATOR, Role.INVOKER)) {
+        for (RoleProcess process : target.listProcesses(role)) {
+          process.start();
+        }
+      }
+      while (!hasNamenodeLogged(target, expectedError)) {
+        Thread.sleep(100);
+      }
+      target.close();
+      assertThatThrownBy(target::start).hasMessage(expectedError);
+
+      options.setStoreOnly(true);
+      target.start();
+      Cli.runInProcess(target, "restore", backup.toString()).requireOutput();
+      options.setStoreOnly(false);
+      target.start();
+      try (SpateClient client = SpateClient.connect(target.loadSettings())) {
+        var namespace = SyntheticNamespace.parse("files=500");
+        assertThat(client.stat("/data" + namespace.getPath(400)).getSize())
+            .isEqualTo(namespace.getAttributes(400).getSize());
+      }
+      assertThat(Cli.runInProcess(target, "fsck").requireOutput()).contains("fsck: clean");
+    }
+  }
+
+  /** Makes a restore fail midway, by claiming the last partition once it has claimed the first. */
+  private static void interruptRestore(LocalCluster cluster, Path backup)
+      throws InterruptedException {
+    try (StoreAdmin store = new StoreAdmin(cluster.loadSettings())) {
+      var restore =
+          CompletableFuture.supplyAsync(
+              () -> Cli.runInProcess(cluster, "restore", "--threads=1", backup.toString()));
+      while (store.readState(0).getEpoch() == 0 && !restore.isDone()) {
+        Thread.sleep(1);
+      }
+      store.openLoader(store.getPartitionCount() - 1).close();
+      assertThat(restore.join().errors()).contains("another process claimed partition");
+    }
+  }
+
+  private static boolean hasNamenodeLogged(LocalCluster cluster, String message)
+      throws IOException {
+    Path directory = cluster.getDirectory().resolve("invoker-0");
+    if (!Files.exists(directory)) {
+      return false;
+    }
+    try (var logs = Files.newDirectoryStream(directory, "*.log")) {
+      for (Path log : logs) {
+        if (Files.readString(log).contains(message)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static ClusterOptions createOptions() {

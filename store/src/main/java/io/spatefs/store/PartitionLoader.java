@@ -60,9 +60,14 @@ public final class PartitionLoader implements AutoCloseable {
     header = claimedState.getHeader();
   }
 
-  /** Returns the header at the time of the claim, or of the last {@link #commitHeader}. */
+  /** Returns the header at the time of the claim, or the last one that was set. */
   public ByteString getHeader() {
     return header;
+  }
+
+  /** Sets the header that is written atomically with each later batch of rows. */
+  public void setHeader(ByteString newHeader) {
+    header = newHeader;
   }
 
   public void addRow(Table table, ByteString key, ByteString value) {

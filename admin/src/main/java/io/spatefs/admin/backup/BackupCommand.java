@@ -4,6 +4,7 @@ import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.disk.DurableFiles;
@@ -45,6 +46,7 @@ public final class BackupCommand implements Callable<Integer> {
     try (StoreAdmin store = new StoreAdmin(config.loadSettings());
         StoreCut cut = store.openCut();
         var progress = new ProgressMeter("rows copied", command.commandLine().getErr())) {
+      RestoreMarker.requireAbsent(cut);
       createPrivateDirectory();
       int partitionCount = cut.getLayout().partitionCount();
       String[] checksums = new String[Math.ceilDiv(partitionCount, PARTITIONS_PER_SEGMENT)];

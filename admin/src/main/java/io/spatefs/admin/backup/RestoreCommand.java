@@ -7,6 +7,7 @@ import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
@@ -14,6 +15,7 @@ import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
+import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
@@ -37,6 +39,9 @@ import picocli.CommandLine.Spec;
       "Verifies the whole backup first. Repeat an interrupted command to complete it."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  /** These threads only wait for the store. */
+  private static final int MARKER_THREAD_COUNT = 64;
+
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
@@ -83,21 +88,41 @@ public final class RestoreCommand implements Callable<Integer> {
               progress.addCount(1);
             });
       }
-      try (ProgressMeter progress = createProgressMeter("rows restored")) {
-        readBackup(
-            manifest,
-            (partition, header, rows) -> {
-              try (PartitionLoader loader = store.claimPartition(partition)) {
-                while (rows.hasNext()) {
-                  Mutation row = rows.next();
-                  loader.addRow(row.getTable(), row.getKey(), row.getValue());
-                  progress.addCount(1);
-                }
-                loader.commitHeader(header);
+      // Every path resolves through the root's partition. The markers of the other partitions stop
+      // their background work, such as aborting a rename whose decision is not restored yet.
+      commitMarker(store, Partitioning.ROOT_PARTITION, true);
+      loadPartitions(manifest, store);
+      TaskForker.runRange(
+          MARKER_THREAD_COUNT,
+          Partitioning.ROOT_PARTITION + 1,
+          partitionCount,
+          partition -> commitMarker(store, partition, false));
+      commitMarker(store, Partitioning.ROOT_PARTITION, false);
+    }
+  }
+
+  private void loadPartitions(Manifest manifest, OfflineStore store) {
+    try (ProgressMeter progress = createProgressMeter("rows restored")) {
+      readBackup(
+          manifest,
+          (partition, header, rows) -> {
+            try (PartitionLoader loader = store.claimPartition(partition)) {
+              loader.setHeader(RestoreMarker.setMarker(header, true));
+              while (rows.hasNext()) {
+                Mutation row = rows.next();
+                loader.addRow(row.getTable(), row.getKey(), row.getValue());
+                progress.addCount(1);
               }
-            });
-        command.commandLine().getOut().println(progress.formatProgress());
-      }
+              loader.commitHeader(loader.getHeader());
+            }
+          });
+      command.commandLine().getOut().println(progress.formatProgress());
+    }
+  }
+
+  private static void commitMarker(OfflineStore store, int partition, boolean incomplete) {
+    try (PartitionLoader loader = store.claimPartition(partition)) {
+      loader.commitHeader(RestoreMarker.setMarker(loader.getHeader(), incomplete));
     }
   }
 

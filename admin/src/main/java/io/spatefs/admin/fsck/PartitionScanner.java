@@ -21,6 +21,7 @@ import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
+import io.spatefs.store.RestoreMarker;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -55,6 +56,9 @@ final class PartitionScanner {
       problems.addProblem(
           ProblemKind.HEADER_MISMATCH,
           () -> "partition " + partition + " has a malformed header: " + e.getMessage());
+    }
+    if (partition == Partitioning.ROOT_PARTITION && header.getRestoreIncomplete()) {
+      problems.addProblem(ProblemKind.INCOMPLETE_RESTORE, () -> RestoreMarker.ERROR_MESSAGE);
     }
     // Intents sort after the entries that they may replace, but must be known first.
     rows.scanRows(

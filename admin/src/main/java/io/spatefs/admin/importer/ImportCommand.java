@@ -15,6 +15,7 @@ import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
+import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -128,6 +129,7 @@ public final class ImportCommand implements Callable<Integer> {
     if (bulk) {
       try (StoreAdmin store = new StoreAdmin(settings)) {
         var offlineStore = new OfflineStore(store, settings, share, threads.getThreadCount());
+        RestoreMarker.requireAbsent(store);
         return new BulkImport(offlineStore, source, destination, progress)
             .importShare(threads.getThreadCount());
       }

@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Read;
+import io.spatefs.store.RestoreMarker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,8 @@ final class Acquisition {
               if (firstAttempt
                   && state.getEpoch() == epoch
                   && state.getOwner().equals(generation)) {
+                // Fail-stop. Unlike a read, the result of a claim is never stale.
+                RestoreMarker.requireAbsent(state.getHeader());
                 loadRecords(state, handoff, RecordKeys.PENDING_START, new ArrayList<>());
               } else {
                 recorded = state;

@@ -6,6 +6,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreStatus;
 import java.io.IOException;
@@ -232,6 +233,12 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startServers() throws IOException {
     Settings settings = loadSettings();
+    if (!options.isStoreOnly() && !findRunning(Role.STORE).isEmpty()) {
+      // A restore may be running, and a namenode's claim would interrupt it.
+      try (StoreAdmin store = new StoreAdmin(settings)) {
+        requireCompleteRestore(store, store.getStatus());
+      }
+    }
     List<RoleProcess> processes =
         Role.SERVERS.stream()
             .filter(role -> role == Role.STORE || !options.isStoreOnly())
@@ -248,7 +255,9 @@ public final class LocalCluster implements AutoCloseable {
     try (ControlClient control = new ControlClient(settings);
         StoreAdmin store = new StoreAdmin(settings)) {
       while (true) {
-        String obstacle = findObstacle(control, store.getStatus());
+        StoreStatus storeStatus = store.getStatus();
+        requireCompleteRestore(store, storeStatus);
+        String obstacle = findObstacle(control, storeStatus);
         for (RoleProcess process : processes) {
           if (process.findProcess().isEmpty()) {
             throw new IOException(
@@ -274,6 +283,12 @@ public final class LocalCluster implements AutoCloseable {
         }
         Processes.pauseBetweenPolls();
       }
+    }
+  }
+
+  private void requireCompleteRestore(StoreAdmin store, StoreStatus status) {
+    if (!options.isStoreOnly() && status.isAvailable()) {
+      RestoreMarker.requireAbsent(store);
     }
   }
 

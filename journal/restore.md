@@ -1,0 +1,16 @@
+# Interrupted restores
+
+**Problem.** Namenodes that started after an interrupted restore served the partial namespace. Only the manual warned of it.
+
+| Option | Verdict |
+|---|---|
+| A file in each data directory | Changes their format, and does not cover PostgreSQL |
+| A check in `cluster up` alone | Other deployments start their roles directly |
+| A namenode reads a flag when it starts | A lagging replica may answer that read |
+| A flag in the partition header, checked in the result of each claim | Chosen. A claim is never stale and already returns the header. Existing headers lack the field, which means complete |
+
+The root's partition is flagged first and cleared last, and every path resolves through it. That alone would leave background work
+running elsewhere: a restored rename intent would be aborted if its decision is not restored yet. So each partition is also flagged
+atomically with its first rows. Clearing the flags costs one more claim and commit per partition.
+
+`backup` refuses a flagged store, because restoring that backup would clear the flags of a partial namespace.
