@@ -52,3 +52,20 @@ rows were stored. The committed test uses a file size limit instead, which needs
   ("Invalid conf entry"). Now the leader names the joining node in its status, that node creates the
   replica, and it catches up inside JRaft's own change of voters. The cost: a joining node that is
   silent for one election timeout starts its snapshot download again.
+
+## Interrupted snapshot downloads
+
+JRaft cancels a download when either side misses heartbeats for one election timeout, and deletes what it has received.
+`SnapshotDownloadTest` loads 24 table files of 2 MiB, and pauses a joining node for 1.5 s after every six files that it downloads.
+It had not finished after 12 pauses. Longer timeouts were rejected: JRaft uses the election timeout for both checks, and a reconnect
+cancels the download too.
+
+Now complete table files are kept, and the same download finished after 4 pauses. That took three changes:
+
+- JRaft's `filterBeforeCopyRemote` reuses files by checksum. Hashing gigabytes per snapshot is too slow, so the checksum is a random id of the
+  open database and the file's size. The name alone is unsafe: a restart rebuilds the database and reuses file numbers.
+- JRaft deletes a failed download even with that option, so the writer keeps it. JRaft also records every failed file after the
+  first as downloaded, which would install truncated files. They are recognized by their size.
+- A request for a snapshot that the leader has released cancels the download. JRaft would retry each remaining file for 2 s.
+
+Shards of several gigabytes were not measured.

@@ -17,11 +17,13 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import io.spatefs.protocol.wire.RaftMessage;
@@ -107,6 +109,12 @@ public final class RaftNode implements AutoCloseable {
           public SegmentLogStorage createLogStorage(String uri, RaftOptions raftOptions) {
             return logStorage;
           }
+
+          @Override
+          public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+            return new ResumableSnapshotStorage(
+                nodeOptions.getSnapshotUri(), nodeOptions.getRaftOptions());
+          }
         });
     options.setFsm(stateMachine);
     options.setInitialConf(
@@ -114,6 +122,7 @@ public final class RaftNode implements AutoCloseable {
     options.setRaftMetaUri(directory.resolve("vote").toString());
     options.setSnapshotUri(directory.resolve("snapshot").toString());
     options.setSnapshotIntervalSecs(0);
+    options.setFilterBeforeCopyRemote(true);
     options.setCatchupMargin(100);
     options.setElectionTimeoutMs((int) context.tuning().electionTimeout().toMillis());
     options.setRpcInstallSnapshotTimeout((int) Duration.ofHours(6).toMillis());
@@ -226,9 +235,18 @@ public final class RaftNode implements AutoCloseable {
           node.handleTimeoutNowRequest(transfer, done);
       case InstallSnapshotRequest install when install.getPeerId().equals(self) ->
           node.handleInstallSnapshot(install, done);
-      case GetFileRequest download -> FileService.getInstance().handleGetFile(download, done);
+      case GetFileRequest download -> readSnapshotChunk(download, done);
       default -> RaftCodec.createRefusal("the request is not for peer " + self);
     };
+  }
+
+  /** Cancels the download of a released snapshot, which JRaft would retry for 2 s per file. */
+  private static Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure done) {
+    Message response = FileService.getInstance().handleGetFile(request, done);
+    return response instanceof ErrorResponse error
+            && error.getErrorCode() == RaftError.ENOENT.getNumber()
+        ? error.toBuilder().setErrorCode(RaftError.ECANCELED.getNumber()).build()
+        : response;
   }
 
   public RecoveryGate getGate() {

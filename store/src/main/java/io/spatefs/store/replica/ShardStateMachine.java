@@ -17,6 +17,7 @@ import io.spatefs.store.ShardLayout;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.disk.RowDatabase;
 import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.ResumableSnapshotStorage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -53,6 +55,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   private volatile Leadership leadership = new Leadership(0, "", false);
   private volatile @Nullable String failure;
   private volatile long snapshotIndex;
+  private volatile UUID databaseId = UUID.randomUUID();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
   ShardStateMachine(NodeContext context, int shard) {
@@ -77,7 +80,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   private void openState(StoreSnapshot snapshot, List<Path> checkpointFiles)
       throws IOException, RocksDBException {
     close();
-
+    databaseId = UUID.randomUUID();
     state =
         new ShardState(
             new RowDatabase(
@@ -138,7 +141,8 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
       snapshot.build().writeTo(output);
     }
     DurableFiles.replaceFile(directory.resolve(STATES_FILE), compressed.toByteArray());
-    MoreFiles.listFiles(directory).forEach(file -> writer.addFile(file.getFileName().toString()));
+    MoreFiles.listFiles(directory)
+        .forEach(file -> ResumableSnapshotStorage.addFile(writer, file, databaseId));
   }
 
   @Override
