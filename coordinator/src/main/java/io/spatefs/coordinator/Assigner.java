@@ -91,6 +91,9 @@ final class Assigner {
         (listRunningInstances().size() + controller.countStartingInstances())
             * ((clock.getNanos() - lastSampleNanos) / 1e9);
     lastSampleNanos = clock.getNanos();
+    if (controller.demoteIsolatedInstances()) {
+      partitions.reassignFailedPartitions();
+    }
     partitions.sampleLoad();
     Set<Long> ownerIds = partitions.computePlacements().keySet();
     if (!ownerIds.isEmpty()) {

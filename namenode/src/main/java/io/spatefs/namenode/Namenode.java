@@ -10,6 +10,8 @@ import io.spatefs.namenode.operation.Driver;
 import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.ownership.PeerMonitor;
+import io.spatefs.namenode.ownership.StoreMonitor;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
@@ -38,6 +40,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final HandoffSender handoffs;
   private final Admission admission;
   private final ClientConnections clients;
+  private final PeerMonitor peerMonitor;
+  private final StoreMonitor storeMonitor;
 
   public Namenode(
       EventLoop loop,
@@ -61,6 +65,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     this.handoffs = new HandoffSender(instance, ownership);
     this.admission = new Admission(instance, driver);
     this.clients = new ClientConnections(instance);
+    this.peerMonitor = new PeerMonitor(instance);
+    this.storeMonitor = new StoreMonitor(instance);
   }
 
   public void start() {
@@ -119,6 +125,12 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     } else if (message.hasInvalidation()) {
       dropSharedCopies(message.getInvalidation());
       responder.accept(reply.setAcknowledgedBy(instance.id));
+    } else if (message.hasPing()) {
+      responder.accept(reply.setAcknowledgedBy(instance.id));
+    } else if (message.hasProbePartition()) {
+      storeMonitor.handleProbeRequest(
+          message.getProbePartition(),
+          () -> responder.accept(reply.setAcknowledgedBy(instance.id)));
     } else if (message.hasHandoffRequest()
         && message.getHandoffRequest().getOwnerInstanceId() == instance.id) {
       handoffs.handle(
@@ -203,6 +215,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     return instance
         .meter
         .collectReport()
+        .setShardUnreachable(storeMonitor.detectUnreachableShard())
+        .addAllUnreachablePeerIds(peerMonitor.pingPeers())
         .setConnectionCount(clients.getCount())
         .setPendingOperationCount(driver.getPendingCount() + admission.getQueuedCount())
         .setOwnedPartitionCount(ownership.getOwnedCount())

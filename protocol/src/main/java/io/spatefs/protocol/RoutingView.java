@@ -4,11 +4,14 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RoutingTable} decoded for lookup by partition. Immutable. */
 public final class RoutingView {
+  public static final int MONITORED_PEER_COUNT = 3;
+
   private final RoutingTable table;
 
   /** Per partition, 1 + the index of its owner in the table's instances, or 0. */
@@ -28,6 +31,16 @@ public final class RoutingView {
 
   public RoutingTable getTable() {
     return table;
+  }
+
+  /** Returns the listed instances that follow {@code instanceId} in the ring of instance ids. */
+  public List<RoutedInstance> listMonitoredPeers(long instanceId) {
+    return getTable().getInstancesList().stream()
+        .filter(peer -> peer.getInstanceId() != instanceId)
+        .sorted(
+            Comparator.comparing(peer -> peer.getInstanceId() - instanceId, Long::compareUnsigned))
+        .limit(MONITORED_PEER_COUNT)
+        .toList();
   }
 
   public long getVersion() {

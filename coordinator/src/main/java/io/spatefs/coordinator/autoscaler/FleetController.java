@@ -3,6 +3,7 @@ package io.spatefs.coordinator.autoscaler;
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.fleet.Isolation;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
@@ -27,6 +28,7 @@ import java.util.function.LongPredicate;
  * <pre>
  * SILENT            -> ACTIVE    it renews, for the first time or again
  * SILENT            -> PROBATION it renews after a repeated lapse
+ * ACTIVE            -> PROBATION it is cut off from a shard or its peers, and stays while it is
  * PROBATION         -> ACTIVE    it has not lapsed for a time that doubles with each lapse
  * PROBATION         -> STOPPING  the same, but it has been replaced
  * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
@@ -134,11 +136,26 @@ public final class FleetController {
     return changed;
   }
 
+  /** Puts isolated instances on probation (L6), and returns whether there was one. */
+  public boolean demoteIsolatedInstances() {
+    boolean changed = false;
+    for (Instance instance : Isolation.listIsolatedInstances(fleet)) {
+      if (allowsAnotherProbation()) {
+        fleet.changeState(instance, InstanceState.PROBATION);
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
   private boolean needsProbation(Instance instance) {
-    // When most instances lapse, the others are no better and could not take the load.
-    return instance.getRecentLapseCount() > 1
-        && 2 * (fleet.listInstances(InstanceState.PROBATION).size() + 1)
-            <= fleet.listInstances(InstanceState.ACTIVE).size();
+    return instance.getRecentLapseCount() > 1 && allowsAnotherProbation();
+  }
+
+  private boolean allowsAnotherProbation() {
+    // When most instances fail, the others are no better and could not take the load.
+    return 2 * (fleet.listInstances(InstanceState.PROBATION).size() + 1)
+        <= fleet.listInstances(InstanceState.ACTIVE).size();
   }
 
   private void endProbations(int desiredCount) {
@@ -146,10 +163,11 @@ public final class FleetController {
       if (!hasCompletedProbation(instance)) {
         continue;
       }
-      boolean replaced = fleet.listInstances(InstanceState.ACTIVE).size() >= desiredCount;
+      int activeCount = fleet.listInstances(InstanceState.ACTIVE).size();
+      boolean replaced = activeCount >= desiredCount;
       if (replaced && instance.getReport().getOwnedPartitionCount() == 0) {
         stopInstance(instance);
-      } else {
+      } else if (activeCount == 0 || !Isolation.reportsOwnIsolation(instance, activeCount)) {
         fleet.changeState(instance, InstanceState.ACTIVE);
       }
     }

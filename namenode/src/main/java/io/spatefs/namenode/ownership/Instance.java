@@ -7,6 +7,7 @@ import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.namenode.load.MonitoredStore;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Instance {
   public final EventLoop loop;
   public final RpcClient rpc;
-  public final MetadataStore store;
+  public final MonitoredStore store;
   public final Lease lease;
   public final NamenodeOptions options;
   public final long id;
@@ -50,7 +51,7 @@ public final class Instance {
       String address) {
     this.loop = loop;
     this.rpc = new RpcClient(loop, network);
-    this.store = store;
+    this.store = new MonitoredStore(store);
     this.lease = lease;
     this.options = options;
     this.id = id;

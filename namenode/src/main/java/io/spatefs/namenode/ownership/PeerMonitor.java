@@ -1,0 +1,52 @@
+package io.spatefs.namenode.ownership;
+
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.RoutedInstance;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Pings a few peers, so that the assigner learns of an instance that its peers cannot reach (L6).
+ */
+public final class PeerMonitor {
+  private static final int MAX_UNANSWERED_PING_COUNT = 4;
+
+  /** Covers all of those pings: a slow peer is not unreachable. */
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Instance instance;
+
+  /** The number of pings since the last reply, by instance id. */
+  private final Map<Long, Integer> unansweredCounts = new LinkedHashMap<>();
+
+  public PeerMonitor(Instance instance) {
+    this.instance = instance;
+  }
+
+  /** Called for each load report. Returns the ids of the monitored peers that do not answer. */
+  public List<Long> pingPeers() {
+    List<RoutedInstance> peers = instance.getRouting().listMonitoredPeers(instance.id);
+    List<Long> peerIds = peers.stream().map(RoutedInstance::getInstanceId).toList();
+    unansweredCounts.keySet().retainAll(peerIds);
+    peers.forEach(this::sendPing);
+    return peerIds.stream()
+        .filter(peerId -> unansweredCounts.getOrDefault(peerId, 0) > MAX_UNANSWERED_PING_COUNT)
+        .toList();
+  }
+
+  private void sendPing(RoutedInstance peer) {
+    unansweredCounts.merge(peer.getInstanceId(), 1, Integer::sum);
+    instance.rpc.call(
+        peer.getAddress(),
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setPing(true)),
+        PING_TIMEOUT,
+        reply -> {
+          if (reply != null) {
+            unansweredCounts.remove(peer.getInstanceId());
+          }
+        });
+  }
+}

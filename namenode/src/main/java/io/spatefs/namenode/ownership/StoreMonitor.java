@@ -1,0 +1,91 @@
+package io.spatefs.namenode.ownership;
+
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.RoutedInstance;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distinguishes a shard that only this instance cannot reach from one that is down or overloaded
+ * (L6). While a store call is stalled, this instance and its peers send the shard the same probe.
+ */
+public final class StoreMonitor {
+  /** At one probe per load report, this is longer than the store client needs to reconnect. */
+  private static final int MIN_PEER_SUCCESS_COUNT = 3;
+
+  private static final Duration PEER_PROBE_TIMEOUT = Duration.ofMillis(500);
+
+  /** A store call cannot be cancelled, so probes for peers accumulate during an outage. */
+  private static final int MAX_REQUESTED_PROBE_COUNT = 64;
+
+  private final Instance instance;
+  private @Nullable LocalProbe pendingProbe;
+  private int requestedProbeCount;
+
+  private static final class LocalProbe {
+    final int partition;
+
+    /** The number of peers' probes that began after this one and have completed. */
+    int peerSuccessCount;
+
+    LocalProbe(int partition) {
+      this.partition = partition;
+    }
+  }
+
+  public StoreMonitor(Instance instance) {
+    this.instance = instance;
+  }
+
+  /** Called for each load report. Returns whether a shard answers peers but not this instance. */
+  public boolean detectUnreachableShard() {
+    LocalProbe probe = pendingProbe;
+    if (probe == null) {
+      instance
+          .store
+          .sampleStalledPartition()
+          .ifPresent(partition -> requestPeerProbe(partition, () -> startLocalProbe(partition)));
+      return false;
+    }
+    requestPeerProbe(probe.partition, () -> probe.peerSuccessCount++);
+    return probe.peerSuccessCount >= MIN_PEER_SUCCESS_COUNT;
+  }
+
+  /** Probes for a peer. Past the bound on pending probes, the peer's call times out. */
+  public void handleProbeRequest(int partition, Runnable onSuccess) {
+    if (requestedProbeCount < MAX_REQUESTED_PROBE_COUNT) {
+      requestedProbeCount++;
+      instance.store.probeShard(
+          partition,
+          () -> {
+            requestedProbeCount--;
+            onSuccess.run();
+          });
+    }
+  }
+
+  private void startLocalProbe(int partition) {
+    if (pendingProbe == null) {
+      pendingProbe = new LocalProbe(partition);
+      instance.store.probeShard(partition, () -> pendingProbe = null);
+    }
+  }
+
+  private void requestPeerProbe(int partition, Runnable onSuccess) {
+    List<RoutedInstance> peers = instance.getRouting().listMonitoredPeers(instance.id);
+    if (peers.isEmpty()) {
+      return;
+    }
+    instance.rpc.call(
+        peers.get(instance.loop.getRandom().nextInt(peers.size())).getAddress(),
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setProbePartition(partition)),
+        PEER_PROBE_TIMEOUT,
+        reply -> {
+          if (reply != null && reply.getPeer().hasAcknowledgedBy()) {
+            onSuccess.run();
+          }
+        });
+  }
+}

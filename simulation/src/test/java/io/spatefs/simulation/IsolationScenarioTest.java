@@ -1,0 +1,170 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.LinkFaults;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** L6: an isolated instance loses its partitions, and a failure that all share moves none. */
+class IsolationScenarioTest {
+  private static final int PARTITION_COUNT = 16;
+  private static final long FAULT_NANOS = 20 * Scheduler.SECOND;
+  private static final long INITIAL_BALANCING_NANOS = 10 * Scheduler.SECOND;
+  private static final Duration MAX_STALL = Duration.ofSeconds(7);
+  private static final SpatePath TOP = SpatePath.parse("/a");
+
+  @ParameterizedTest(name = "instanceCount={0}, allShards={1}")
+  @CsvSource({"2,true", "4,true", "4,false", "8,false"})
+  void ownerCutOffFromStoreLosesItsPartitions(int instanceCount, boolean allShards) {
+    Scenario scenario = createScenario(instanceCount);
+    SimulatedProcess isolated = scenario.getOwner(SpatePath.ROOT);
+    scenario
+        .cluster
+        .getStore()
+        .startOutage(
+            partition -> allShards || partition == Partitioning.ROOT_PARTITION,
+            isolated::equals,
+            FAULT_NANOS);
+
+    assertRootMoves(scenario, TOP);
+  }
+
+  @ParameterizedTest(name = "instanceCount={0}, bothDirections={1}")
+  @CsvSource({"3,true", "4,true", "4,false", "8,true"})
+  void ownerCutOffFromPeersLosesItsPartitions(int instanceCount, boolean bothDirections) {
+    Scenario scenario = createScenario(instanceCount);
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    SimulatedProcess isolated = scenario.getOwner(SpatePath.ROOT);
+    Predicate<SimulatedProcess> namenodes =
+        process -> scenario.cluster.getNamenodes().contains(process);
+    scenario.cluster.getNetwork().cutLinks(namenodes, isolated::equals, FAULT_NANOS, true);
+    if (bothDirections) {
+      scenario.cluster.getNetwork().cutLinks(isolated::equals, namenodes, FAULT_NANOS, true);
+    }
+
+    assertRootMoves(scenario, directory.resolve("f"));
+  }
+
+  @ParameterizedTest(name = "allShards={0}")
+  @ValueSource(booleans = {false, true})
+  void storeOutageMovesNothing(boolean allShards) {
+    Scenario scenario = createScenario(4);
+    assertNothingMoves(
+        scenario,
+        () ->
+            scenario
+                .cluster
+                .getStore()
+                .startOutage(
+                    partition -> allShards || partition < PARTITION_COUNT / 4,
+                    _ -> true,
+                    FAULT_NANOS));
+  }
+
+  @ParameterizedTest(name = "latencyMillis={0}")
+  @ValueSource(ints = {250, 2_000})
+  void slowStoreMovesNothing(int latencyMillis) {
+    Scenario scenario = createScenario(4);
+    assertNothingMoves(
+        scenario,
+        () -> {
+          scenario
+              .cluster
+              .getStore()
+              .setFaults(LinkFaults.createReliable(latencyMillis * Scheduler.MILLISECOND));
+          scenario.scheduler.schedule(
+              FAULT_NANOS,
+              () ->
+                  scenario
+                      .cluster
+                      .getStore()
+                      .setFaults(LinkFaults.createReliable(Scheduler.MILLISECOND)));
+        });
+  }
+
+  @Test
+  void cutBetweenTwoPeersMovesNothing() {
+    Scenario scenario = createScenario(3);
+    List<SimulatedProcess> pair = scenario.cluster.getNamenodes().subList(0, 2);
+    assertNothingMoves(
+        scenario,
+        () ->
+            scenario
+                .cluster
+                .getNetwork()
+                .cutLinks(pair::contains, pair::contains, FAULT_NANOS, true));
+  }
+
+  @Test
+  void cutBetweenAllPeersMovesNothing() {
+    Scenario scenario = createScenario(4);
+    List<SimulatedProcess> all = scenario.cluster.getNamenodes();
+    assertNothingMoves(
+        scenario,
+        () ->
+            scenario
+                .cluster
+                .getNetwork()
+                .cutLinks(all::contains, all::contains, FAULT_NANOS, true));
+  }
+
+  private static Scenario createScenario(int instanceCount) {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(instanceCount, PARTITION_COUNT));
+    scenario.scheduler.runFor(INITIAL_BALANCING_NANOS);
+    return scenario;
+  }
+
+  /** Creating {@code file} needs the root's partition, whose owner has just been isolated. */
+  private static void assertRootMoves(Scenario scenario, SpatePath file) {
+    SimulatedProcess isolated = scenario.getOwner(SpatePath.ROOT);
+    long endNanos = scenario.scheduler.getNanos() + FAULT_NANOS;
+    Duration stall =
+        scenario.measureDuration(() -> runSuccessfully(scenario.first, createFile(file)));
+    assertThat(stall).isLessThan(MAX_STALL);
+    while (scenario.scheduler.getNanos() < endNanos) {
+      assertThat(scenario.getOwner(SpatePath.ROOT)).isNotEqualTo(isolated);
+      scenario.scheduler.runFor(Scheduler.SECOND / 2);
+    }
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  private static void assertNothingMoves(Scenario scenario, Runnable startFault) {
+    List<SpatePath> directories =
+        IntStream.range(0, 2 * PARTITION_COUNT)
+            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
+            .toList();
+    List<Long> expectedEpochs = listEpochs(scenario);
+    startFault.run();
+
+    assertThat(
+            scenario.runConcurrently(
+                directories.stream().map(directory -> createFile(directory.resolve("f"))).toList()))
+        .containsOnly(Status.OK);
+    scenario.scheduler.runFor(FAULT_NANOS);
+    assertThat(listEpochs(scenario)).isEqualTo(expectedEpochs);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  private static List<Long> listEpochs(Scenario scenario) {
+    return IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(
+            partition -> scenario.cluster.getStore().getContents().getState(partition).getEpoch())
+        .toList();
+  }
+}
