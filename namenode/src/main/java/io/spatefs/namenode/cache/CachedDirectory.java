@@ -15,7 +15,7 @@ public final class CachedDirectory {
   public static final long UNKNOWN_TIME = -1;
 
   /** Heap bytes besides names and attributes, with compact object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 66;
+  private static final int ENTRY_OVERHEAD_BYTES = 76;
 
   /** Includes the parsed attributes of the directory's own entry. */
   private static final int DIRECTORY_OVERHEAD_BYTES = 640;

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of an entry, or the knowledge that a name is absent. */
-public final class CachedEntry {
+public final class CachedEntry implements NameOrderedList.Named {
   static final CachedEntry ABSENT = createDurable(Name.MIN, ByteString.EMPTY);
 
   /** The name, then the encoded attributes: replies and commits need no other form. */
@@ -25,8 +25,9 @@ public final class CachedEntry {
   private boolean traversable;
 
   private CachedEntry(Name name, ByteString encoded, long sequence) {
-    this.bytes = name.encode().concat(encoded).toByteArray();
     this.nameLength = (short) name.bytes().length;
+    this.bytes = Arrays.copyOf(name.bytes(), nameLength + encoded.size());
+    encoded.copyTo(bytes, nameLength);
     this.sequence = sequence;
   }
 
@@ -45,11 +46,13 @@ public final class CachedEntry {
     return new CachedEntry(name, encoded, -sequence);
   }
 
+  @Override
   public Name getName() {
     return new Name(Arrays.copyOf(bytes, nameLength));
   }
 
-  int compareName(Name other) {
+  @Override
+  public int compareName(Name other) {
     return Arrays.compareUnsigned(bytes, 0, nameLength, other.bytes(), 0, other.bytes().length);
   }
 

@@ -1,8 +1,7 @@
 package io.spatefs.namenode.cache;
 
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +11,26 @@ import org.jspecify.annotations.Nullable;
 final class EntryIndex implements Iterable<CachedEntry> {
   private static final int MAX_LEAF_SIZE = 256;
 
-  /** Never empty, and a leaf is empty only if it is the only one. */
-  private final List<List<CachedEntry>> leaves = new ArrayList<>(1);
+  /** Leaf 0, the only one that may be empty. */
+  private NameOrderedList<CachedEntry> firstLeaf = new NameOrderedList<>();
+
+  /** Null until the first split, which most directories never have. */
+  private @Nullable NameOrderedList<Leaf> laterLeaves;
 
   private int size;
 
-  EntryIndex() {
-    clear();
+  /** The entries from {@code start} up to the next leaf's start. */
+  private record Leaf(Name start, NameOrderedList<CachedEntry> entries)
+      implements NameOrderedList.Named {
+    @Override
+    public Name getName() {
+      return start;
+    }
+
+    @Override
+    public int compareName(Name other) {
+      return start.compareTo(other);
+    }
   }
 
   int size() {
@@ -26,43 +38,46 @@ final class EntryIndex implements Iterable<CachedEntry> {
   }
 
   void clear() {
-    leaves.clear();
-    leaves.add(new ArrayList<>(0));
+    firstLeaf = new NameOrderedList<>();
+    laterLeaves = null;
     size = 0;
   }
 
   @Nullable CachedEntry get(Name name) {
-    List<CachedEntry> leaf = leaves.get(findLeaf(name));
-    int index = search(leaf, name);
+    NameOrderedList<CachedEntry> leaf = getLeaf(findLeaf(name));
+    int index = leaf.search(name);
     return index < 0 ? null : leaf.get(index);
   }
 
   /** Adds {@code entry}, which has {@code name}, and returns the one that it replaces. */
   @Nullable CachedEntry put(Name name, CachedEntry entry) {
     int leafIndex = findLeaf(name);
-    List<CachedEntry> leaf = leaves.get(leafIndex);
-    int index = search(leaf, name);
+    NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
+    int index = leaf.search(name);
     if (index >= 0) {
       return leaf.set(index, entry);
     }
-    leaf.add(~index, entry);
+    leaf.add(~index, name, entry);
     size++;
     if (leaf.size() > MAX_LEAF_SIZE) {
-      leaves.set(leafIndex, new ArrayList<>(leaf.subList(0, MAX_LEAF_SIZE / 2)));
-      leaves.add(leafIndex + 1, new ArrayList<>(leaf.subList(MAX_LEAF_SIZE / 2, leaf.size())));
+      NameOrderedList<CachedEntry> upper = leaf.splitUpperHalf();
+      Name start = upper.get(0).getName();
+      laterLeaves = Objects.requireNonNullElseGet(laterLeaves, NameOrderedList::new);
+      laterLeaves.add(leafIndex, start, new Leaf(start, upper));
     }
     return null;
   }
 
   @Nullable CachedEntry remove(Name name) {
     int leafIndex = findLeaf(name);
-    List<CachedEntry> leaf = leaves.get(leafIndex);
-    int index = search(leaf, name);
+    NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
+    int index = leaf.search(name);
     if (index < 0) {
       return null;
     }
-    if (--size > 0 && leaf.size() == 1) {
-      leaves.remove(leafIndex);
+    size--;
+    if (leafIndex > 0 && leaf.size() == 1) {
+      Objects.requireNonNull(laterLeaves).remove(leafIndex - 1);
     }
     return leaf.remove(index);
   }
@@ -74,59 +89,38 @@ final class EntryIndex implements Iterable<CachedEntry> {
 
   /** The index must not change during the iteration. */
   Iterator<CachedEntry> iterateFrom(Name start) {
-    int firstLeaf = findLeaf(start);
-    int found = search(leaves.get(firstLeaf), start);
+    int startLeafIndex = findLeaf(start);
+    int found = getLeaf(startLeafIndex).search(start);
     return new Iterator<>() {
-      private int leafIndex = firstLeaf;
+      private int leafIndex = startLeafIndex;
+      private NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
       private int index = found < 0 ? ~found : found;
 
       @Override
       public boolean hasNext() {
-        return index < leaves.get(leafIndex).size() || leafIndex + 1 < leaves.size();
+        return index < leaf.size() || (laterLeaves != null && leafIndex < laterLeaves.size());
       }
 
       @Override
       public CachedEntry next() {
-        if (index == leaves.get(leafIndex).size()) {
-          leafIndex++;
+        if (index == leaf.size()) {
+          leaf = getLeaf(++leafIndex);
           index = 0;
         }
-        return leaves.get(leafIndex).get(index++);
+        return leaf.get(index++);
       }
     };
   }
 
-  /** Returns the last leaf whose first name is at most {@code name}, or else the first leaf. */
-  private int findLeaf(Name name) {
-    int low = 0;
-    int high = leaves.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (leaves.get(middle).getFirst().compareName(name) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
+  private NameOrderedList<CachedEntry> getLeaf(int leafIndex) {
+    return leafIndex == 0
+        ? firstLeaf
+        : Objects.requireNonNull(laterLeaves).get(leafIndex - 1).entries;
   }
 
-  /** Returns the index of {@code name}, or the complement of its insertion point. */
-  private static int search(List<CachedEntry> leaf, Name name) {
-    int low = 0;
-    int high = leaf.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int order = leaf.get(middle).compareName(name);
-      if (order == 0) {
-        return middle;
-      }
-      if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return ~low;
+  /** Returns the index of the last leaf whose start is at most {@code name}. */
+  private int findLeaf(Name name) {
+    int found = laterLeaves == null ? ~0 : laterLeaves.search(name);
+    return found < 0 ? ~found : found + 1;
   }
 }

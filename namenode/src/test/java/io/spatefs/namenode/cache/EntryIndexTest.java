@@ -18,7 +18,12 @@ class EntryIndexTest {
     EntryIndex index = new EntryIndex();
     NavigableMap<Name, CachedEntry> expected = new TreeMap<>();
     for (int step = 0; step < 20_000; step++) {
-      Name name = Name.decode(ByteString.copyFromUtf8("é" + random.nextInt(1000)));
+      // Long runs of one character give distinct names equal abbreviated keys.
+      String digits = Integer.toString(random.nextInt(1000), 4);
+      Name name =
+          Name.decode(
+              ByteString.copyFromUtf8(
+                  "é" + digits.replace("1", "1".repeat(9)).replace("3", "é").replace('0', '\0')));
       if (step % 12_000 < 3000) {
         CachedEntry entry = CachedEntry.createDurable(name, ByteString.EMPTY);
         assertThat(index.put(name, entry)).isSameAs(expected.put(name, entry));
