@@ -32,6 +32,9 @@ public final class ClientCore {
   final Discovery discovery;
   final PartitionHints hints = new PartitionHints();
 
+  /** How many ancestors the latest {@link RecursiveMkdir} created. */
+  int createdAncestorCount;
+
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();

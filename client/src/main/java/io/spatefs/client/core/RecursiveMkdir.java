@@ -9,7 +9,11 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 
-/** {@code mkdir -p}: tries the leaf first, ascends to an existing ancestor, then descends. */
+/**
+ * {@code mkdir -p}: ascends to an existing ancestor, then descends. It first assumes that as many
+ * ancestors are missing as in the previous call, because a probe below a missing ancestor is
+ * costly: it makes a namenode a sharer of the absent name, which the next step must invalidate.
+ */
 final class RecursiveMkdir {
   /** As in POSIX, the owner can always create the next directory in an ancestor. */
   private static final int ANCESTOR_MODE_BITS = 0300;
@@ -17,20 +21,32 @@ final class RecursiveMkdir {
   /** Bounds the retries if another client keeps deleting the ancestors. */
   private static final int MAX_CONFLICT_COUNT = 16;
 
+  private final ClientCore core;
   private final Session session;
   private final SpatePath path;
   private final int mode;
   private final Consumer<ClientReply> callback;
   private int notFoundCount;
+  private int createdAncestorCount;
 
-  RecursiveMkdir(Session session, SpatePath path, int mode, Consumer<ClientReply> callback) {
+  RecursiveMkdir(
+      ClientCore core, Session session, SpatePath path, int mode, Consumer<ClientReply> callback) {
+    this.core = core;
     this.session = session;
     this.path = path;
     this.mode = mode;
-    this.callback = callback;
+    this.callback =
+        reply -> {
+          core.createdAncestorCount = createdAncestorCount;
+          callback.accept(reply);
+        };
   }
 
-  void createDirectory(int depth) {
+  void start() {
+    createDirectory(path.isRoot() ? 0 : Math.max(1, path.getDepth() - core.createdAncestorCount));
+  }
+
+  private void createDirectory(int depth) {
     if (depth == 0) {
       statDirectory(depth);
       return;
@@ -41,6 +57,7 @@ final class RecursiveMkdir {
         reply -> {
           boolean exists = reply.getStatus() == Status.ALREADY_EXISTS;
           if (!leaf && (exists || reply.getStatus() == Status.OK)) {
+            createdAncestorCount += exists ? 0 : 1;
             createDirectory(depth + 1);
           } else if (exists) {
             statDirectory(depth);

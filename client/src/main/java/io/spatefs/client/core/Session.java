@@ -51,7 +51,7 @@ public final class Session {
 
   /** Creates {@code path} and its missing ancestors. An {@code OK} reply has its attributes. */
   public void mkdirs(SpatePath path, int mode, Consumer<ClientReply> callback) {
-    new RecursiveMkdir(this, path, mode, callback).createDirectory(path.getDepth());
+    new RecursiveMkdir(core, this, path, mode, callback).start();
   }
 
   /** Closes the connections of a light session. Call it after the last operation has ended. */
