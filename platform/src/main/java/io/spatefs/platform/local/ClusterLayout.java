@@ -88,6 +88,8 @@ public final class ClusterLayout {
     // The store and the clients need the other half of the cores.
     int coreCount = Runtime.getRuntime().availableProcessors();
     int minInstances = Math.clamp(coreCount / 8, 2, 10);
+    // All replicas share one disk, and a log entry costs three fsyncs whatever its size.
+    values.put(Setting.STORE_BATCH_INTERVAL, "4ms");
     values.put(Setting.CONTENT_DIRECTORY, "content");
     values.put(Setting.DEPLOYMENT_COUNT, Integer.toString(minInstances));
     values.put(Setting.MIN_INSTANCES, Integer.toString(minInstances));

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 public final class RoleProcess {
   private static final String MAIN_CLASS = "io.spatefs.cli.SpateCommand";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Path TRANSPARENT_HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
   private final ClusterFiles files;
   private final Role role;
@@ -135,6 +136,9 @@ public final class RoleProcess {
         role == Role.STORE
             ? List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
             : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    if (role == Role.STORE && Files.isDirectory(TRANSPARENT_HUGE_PAGES)) {
+      command.add("-XX:+UseTransparentHugePages");
+    }
     Settings settings = Settings.load(files.getServerConfig());
     if (settings.isSet(Setting.LOCAL_JVM_OPTIONS)) {
       Collections.addAll(command, settings.getString(Setting.LOCAL_JVM_OPTIONS).split("\\s+"));
