@@ -149,11 +149,9 @@ final class Assigner {
         members.stream().mapToInt(member -> member.getReport().getOwnedPartitionCount()).sum();
     return status
         .setStartingInstanceCount(controller.countStartingInstances())
-        .setPlatformCapacity(platform.getCapacity())
         .setOperationsPerSecond(
             members.stream().mapToDouble(member -> member.getLoad().operationRate()).sum())
         .setTableVersion(publisher.getView().getVersion())
-        .setReplicatedPartitionCount(publisher.getView().getTable().getReadReplicasCount())
         .setReady(
             members.size() + fleet.listInstances(InstanceState.PROBATION).size()
                     >= autoscaler.getLimits().getMinInstances()

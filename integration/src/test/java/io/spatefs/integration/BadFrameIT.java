@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +38,7 @@ class BadFrameIT {
       try (Socket socket =
           new Socket(InetAddress.getLoopbackAddress(), URI.create("//" + address).getPort())) {
         socket.setSoTimeout(60_000);
-        socket.getOutputStream().write(java.util.HexFormat.of().parseHex(hexadecimalFrame));
+        socket.getOutputStream().write(HexFormat.of().parseHex(hexadecimalFrame));
         assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
             .as(address)
             .contains(expectedMessage);

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.security.auth.module.UnixSystem;
 import io.spatefs.client.SpateClient;
 import io.spatefs.observability.CoordinatorEndpoint;
 import io.spatefs.platform.local.LocalCluster;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
@@ -204,7 +206,7 @@ class ObservabilityIT {
                 "--disable-dev-shm-usage",
                 "--no-proxy-server",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    if (new com.sun.security.auth.module.UnixSystem().getUid() == 0) {
+    if (new UnixSystem().getUid() == 0) {
       options.addArguments("--no-sandbox");
     }
     return new ChromeDriver(
@@ -221,7 +223,7 @@ class ObservabilityIT {
             .flatMap(directory -> Stream.of(names).map(name -> new File(directory, name)))
             .filter(File::canExecute)
             .findFirst();
-    org.junit.jupiter.api.Assumptions.assumeTrue(
+    Assumptions.assumeTrue(
         program.isPresent() || System.getenv("CI") != null, names[0] + " is not installed");
     return program.orElseThrow();
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A validated absolute path in canonical form: {@code /}, or {@code /name} repeated. */
@@ -154,7 +155,7 @@ public final class SpatePath {
 
   /** Returns the CRC-32C of the canonical form, which is part of the wire protocol. */
   int computeChecksum() {
-    var checksum = new java.util.zip.CRC32C();
+    var checksum = new CRC32C();
     checksum.update(bytes, 0, getByteCount());
     return (int) checksum.getValue();
   }

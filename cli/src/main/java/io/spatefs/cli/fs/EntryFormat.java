@@ -5,6 +5,7 @@ import io.spatefs.protocol.wire.EntryType;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -31,7 +32,7 @@ final class EntryFormat {
   }
 
   static String formatTime(long micros) {
-    return TIME.format(Instant.EPOCH.plus(micros, java.time.temporal.ChronoUnit.MICROS));
+    return TIME.format(Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
   }
 
   private static Object getField(String letter, String name, Attributes attributes) {

@@ -41,11 +41,6 @@ public final class HdfsOperations {
     this.client = contents.getClient();
   }
 
-  /** Returns whether HDFS reports {@code failure} of a read as a missing file. */
-  public static boolean isMissing(SpateException failure) {
-    return failure.getStatus() == Status.NOT_FOUND || failure.getStatus() == Status.NOT_DIRECTORY;
-  }
-
   public static long getMtimeMillis(Attributes attributes) {
     return Math.floorDiv(attributes.getMtimeMicros(), 1000);
   }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -35,7 +36,7 @@ public final class Invalidator {
   private final LongPredicate listedInstances;
 
   /** Sharers that were expelled before they replied. The next expulsion starts at once. */
-  private final java.util.SequencedSet<Holder> suspects = new LinkedHashSet<>();
+  private final SequencedSet<Holder> suspects = new LinkedHashSet<>();
 
   private Map<Holder, Batch> unsent = new LinkedHashMap<>();
 

@@ -257,7 +257,7 @@ public final class LocalCluster implements AutoCloseable {
       while (true) {
         StoreStatus storeStatus = store.getStatus();
         requireCompleteRestore(store, storeStatus);
-        String obstacle = findObstacle(control, storeStatus);
+        String problem = findReadinessProblem(control, storeStatus);
         for (RoleProcess process : processes) {
           if (process.findProcess().isEmpty()) {
             throw new IOException(
@@ -269,7 +269,7 @@ public final class LocalCluster implements AutoCloseable {
                     + ")");
           }
         }
-        if (obstacle == null) {
+        if (problem == null) {
           return;
         }
         if (System.nanoTime() - startNanos > timeout.toNanos()) {
@@ -277,7 +277,7 @@ public final class LocalCluster implements AutoCloseable {
               "the cluster is not ready after "
                   + timeout.toSeconds()
                   + " s: "
-                  + obstacle
+                  + problem
                   + "; see the logs in "
                   + files.directory());
         }
@@ -293,7 +293,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Returns why the cluster is not ready, or null if it is. */
-  private @Nullable String findObstacle(ControlClient control, StoreStatus store) {
+  private @Nullable String findReadinessProblem(ControlClient control, StoreStatus store) {
     if (!store.isHealthy()) {
       return "the store is not healthy: " + String.join("; ", store.describeProblems());
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** Signals processes that Spate started, and waits for their exit. */
 public final class Processes {
@@ -55,7 +56,7 @@ public final class Processes {
   }
 
   static void pauseBetweenPolls() {
-    java.util.concurrent.locks.LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    LockSupport.parkNanos(POLL_INTERVAL.toNanos());
   }
 
   private static boolean waitForExit(List<ProcessHandle> processes) {

@@ -1,6 +1,7 @@
 package io.spatefs.protocol.config;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ public final class Settings {
   public static Settings load(Path file) {
     Properties properties = new Properties();
     try {
-      properties.load(new java.io.StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
     } catch (IOException | IllegalArgumentException e) {
       throw new ConfigurationException("cannot read configuration file " + file + ": " + e);
     }
