@@ -3,11 +3,19 @@ package io.spatefs.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +84,49 @@ class MembershipTest {
     assertThat(cluster.waitUntilHealthy().shards())
         .noneMatch(shard -> shard.getMembers().contains(oldIdentity));
     load.verifyReplicas();
+  }
+
+  @Test
+  void corruptReplicaStaysFailedUntilItIsReplaced() throws Exception {
+    cluster = new TestCluster(directory, 3, "partition.count=1", "store.shard.count=1");
+    cluster.startInProcess(0, 1, 2);
+    cluster.waitUntilHealthy();
+    byte[] value = new byte[200_000];
+    new Random(1).nextBytes(value);
+    try (PartitionLoader loader = cluster.getAdmin().openLoader(0)) {
+      // Ingestion caches the first and the last block, so the test damages the one between them.
+      for (String key : List.of("a", "b", "c")) {
+        loader.addRow(Table.NAMESPACE, BlockingStore.toBytes(key), ByteString.copyFrom(value));
+      }
+      loader.commitHeader(ByteString.EMPTY);
+    }
+    String address = cluster.getAddress(2);
+    var readState = StoreOperation.newBuilder().setReadState(true);
+    TestCluster.pollUntil(
+        "the row is applied",
+        () -> cluster.executeOnNode(address, readState).getState().getSequence() == 1);
+    Path shardDirectory = cluster.getDataDirectory(2).resolve("shard-0");
+    try (var tableFiles = Files.newDirectoryStream(shardDirectory.resolve("rows"), "*.sst");
+        var file = new RandomAccessFile(tableFiles.iterator().next().toFile(), "rw")) {
+      file.seek(file.length() / 2);
+      file.writeLong(0);
+    }
+
+    var read = StoreOperation.newBuilder().setRead(BlockingStore.createScan(0, 1, 1));
+    assertThat(cluster.executeOnNode(address, read).hasRows()).isFalse();
+    // Twice the delay after which any other failure is retried.
+    Thread.sleep(Duration.ofSeconds(4));
+    assertThat(cluster.waitUntil(status -> status.nodes().containsKey(address)).describeProblems())
+        .anyMatch(problem -> problem.contains(".sst"));
+
+    cluster.stopNodes(2);
+    DurableFiles.deleteDirectory(shardDirectory);
+    cluster.startInProcess(2);
+    TestCluster.pollUntil(
+        "the replica has caught up", () -> cluster.executeOnNode(address, read).hasRows());
+    assertThat(cluster.executeOnNode(address, read).getRows().getValuesList())
+        .hasSize(3)
+        .containsOnly(ByteString.copyFrom(value));
   }
 
   private boolean hasFirstLogSegment(int node) {

@@ -23,7 +23,12 @@ public final class ReplicaSet implements AutoCloseable {
   private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MIN_FREE_BYTES = 16 << 20;
 
-  private record Failure(String reason, long timeNanos) {}
+  private record Failure(String reason, long timeNanos, boolean corrupt) {
+    /** A corrupt replica would open, and appear healthy until the same block is read again. */
+    boolean isReopenDue() {
+      return !corrupt && System.nanoTime() - timeNanos > REOPEN_DELAY_NANOS;
+    }
+  }
 
   private final NodeContext context;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
@@ -69,14 +74,14 @@ public final class ReplicaSet implements AutoCloseable {
     boolean member = view.getMembers().contains(context.getMember());
     if (replica == null) {
       Failure failure = failures.get(shard);
-      if (failure == null ? member : System.nanoTime() - failure.timeNanos > REOPEN_DELAY_NANOS) {
+      if (failure == null ? member : failure.isReopenDue()) {
         openReplica(shard);
       }
       return;
     }
     String failureReason = replica.getFailure();
     if (failureReason != null) {
-      recordFailure(shard, failureReason);
+      failures.put(shard, new Failure(failureReason, System.nanoTime(), replica.isCorrupt()));
       replicas.remove(shard);
       replica.close();
     } else if (!member
@@ -108,7 +113,7 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private void recordFailure(int shard, String reason) {
-    failures.put(shard, new Failure(reason, System.nanoTime()));
+    failures.put(shard, new Failure(reason, System.nanoTime(), false));
   }
 
   @Override

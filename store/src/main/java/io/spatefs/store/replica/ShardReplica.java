@@ -119,7 +119,7 @@ public final class ShardReplica implements AutoCloseable {
               operation.getIngest().getTableFile(), stateMachine.getRowsDirectory());
       return error == null ? StoreResult.newBuilder() : StoreResult.newBuilder().setError(error);
     } catch (IOException e) {
-      stateMachine.recordFailure("cannot write a table file: " + e.getMessage());
+      stateMachine.recordFailure("cannot write a table file", e);
       return null;
     }
   }
@@ -132,8 +132,7 @@ public final class ShardReplica implements AutoCloseable {
           ? null
           : result;
     } catch (RocksDBException e) {
-      stateMachine.recordFailure(
-          "cannot read partition " + operation.getPartition() + ": " + e.getMessage());
+      stateMachine.recordFailure("cannot read partition " + operation.getPartition(), e);
       return null;
     }
   }
@@ -218,6 +217,10 @@ public final class ShardReplica implements AutoCloseable {
   /** Returns the storage error that stopped this replica, if any. */
   public @Nullable String getFailure() {
     return stateMachine.getFailure();
+  }
+
+  boolean isCorrupt() {
+    return stateMachine.isCorrupt();
   }
 
   public ReplicaStatus getStatus() {

@@ -54,6 +54,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   private volatile @Nullable ShardState state;
   private volatile Leadership leadership = new Leadership(0, "", false);
   private volatile @Nullable String failure;
+  private volatile boolean corrupt;
   private volatile long snapshotIndex;
   private volatile UUID databaseId = UUID.randomUUID();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
@@ -107,7 +108,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
         }
       }
     } catch (IOException | RocksDBException e) {
-      recordFailure("cannot apply log entry " + entries.getIndex() + ": " + e.getMessage());
+      recordFailure("cannot apply log entry " + entries.getIndex(), e);
       entries.setErrorAndRollback(1, new Status(RaftError.EIO, "%s", e));
     }
   }
@@ -126,7 +127,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
                 writeSnapshot(snapshot, writer);
                 done.run(Status.OK());
               } catch (IOException | RocksDBException e) {
-                recordFailure("cannot save a snapshot: " + e.getMessage());
+                recordFailure("cannot save a snapshot", e);
                 done.run(new Status(RaftError.EIO, "%s", e));
               }
             });
@@ -159,7 +160,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
       LOG.info("Shard {}: loaded the snapshot at log index {}", shard, snapshotIndex);
       return true;
     } catch (IOException | RocksDBException e) {
-      recordFailure("cannot load snapshot " + directory + ": " + e.getMessage());
+      recordFailure("cannot load snapshot " + directory, e);
       return false;
     }
   }
@@ -199,6 +200,19 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
     if (failure == null) {
       failure = reason;
     }
+  }
+
+  void recordFailure(String description, Exception cause) {
+    if (cause instanceof RocksDBException error
+        && error.getStatus() != null
+        && error.getStatus().getCode() == org.rocksdb.Status.Code.Corruption) {
+      corrupt = true;
+    }
+    recordFailure(description + ": " + cause.getMessage());
+  }
+
+  boolean isCorrupt() {
+    return corrupt;
   }
 
   @Nullable String getFailure() {
