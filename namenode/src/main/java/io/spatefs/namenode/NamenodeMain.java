@@ -4,13 +4,17 @@ import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.operation.AuditLog;
 import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.warmup.WarmUp;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
 import io.spatefs.store.RemoteStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The entry point that the invoker starts. It avoids the command line parser to start sooner. */
 public final class NamenodeMain {
@@ -38,14 +42,20 @@ public final class NamenodeMain {
         settings.isSet(Setting.AUDIT_DIRECTORY)
             ? new AuditFile(runtime, settings.getPath(Setting.AUDIT_DIRECTORY), instanceId)
             : AuditLog.DISABLED;
-    runtime.runAndWait(
-        () -> {
-          MetadataStore store = new RemoteStore(runtime, runtime, settings);
-          Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
-          Instance instance =
-              new Instance(runtime, runtime, store, lease, options, instanceId, address);
-          new Namenode(instance, runtime, auditLog).start();
-        });
+    try (NettyRuntime warmUpLoop = NettyRuntime.createServer(settings)) {
+      var warmUp = new CompletableFuture<List<Status>>();
+      WarmUp.start(warmUpLoop, warmUp::complete);
+      runtime.runAndWait(
+          () -> {
+            MetadataStore store = new RemoteStore(runtime, runtime, settings);
+            Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
+            Instance instance =
+                new Instance(runtime, runtime, store, lease, options, instanceId, address);
+            new Namenode(instance, runtime, auditLog).start();
+            // Blocking the loop holds back the first renewal, and with it any partition.
+            warmUp.join();
+          });
+    }
     return runtime;
   }
 }

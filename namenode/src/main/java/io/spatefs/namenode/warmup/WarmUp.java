@@ -1,0 +1,137 @@
+package io.spatefs.namenode.warmup;
+
+import io.spatefs.namenode.Namenode;
+import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.InMemoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs every operation and a handoff on two private namenodes over an in-memory store. The first
+ * run of each code path loads and links its classes, which would otherwise stall real requests and
+ * could outlast the lease.
+ */
+public final class WarmUp {
+  private static final int PARTITION_COUNT = 8;
+  private static final int ROUND_COUNT = 4;
+
+  private final RpcClient rpc;
+  private final EventLoop loop;
+  private final Consumer<List<Status>> onComplete;
+  private final List<Namenode> namenodes = new ArrayList<>();
+  private final RoutingTable.Builder table = RoutingTable.newBuilder();
+  private final List<Status> statuses = new ArrayList<>();
+
+  private WarmUp(EventLoop loop, Consumer<List<Status>> onComplete) {
+    this.loop = loop;
+    this.onComplete = onComplete;
+    Network network =
+        new LoopbackNetwork(loop, new Principal("user", List.of("user"), false, false));
+    this.rpc = new RpcClient(loop, network);
+    InMemoryStore store = new InMemoryStore();
+    var options =
+        NamenodeOptions.from(Settings.DEFAULTS.with(Setting.PARTITION_COUNT, PARTITION_COUNT));
+    for (String address : List.of("first", "second")) {
+      long id = namenodes.size() + 1L;
+      Lease lease =
+          new PermanentLease(
+              loop, Holder.newBuilder().setInstanceId(id).setAddress(address).build());
+      namenodes.add(
+          new Namenode(loop, network, store.createView(loop), lease, options, id, address));
+      table
+          .addInstances(RoutedInstance.newBuilder().setInstanceId(id).setAddress(address))
+          .addRunLengths(PARTITION_COUNT / 2);
+    }
+    namenodes.forEach(Namenode::start);
+  }
+
+  /**
+   * Starts on {@code loop}, which the caller closes afterwards. {@code onComplete} receives the
+   * status of each operation.
+   */
+  public static void start(EventLoop loop, Consumer<List<Status>> onComplete) {
+    loop.execute(() -> new WarmUp(loop, onComplete).runRound(0));
+  }
+
+  private void runRound(int round) {
+    if (round == ROUND_COUNT) {
+      onComplete.accept(statuses);
+      return;
+    }
+    // The namenodes swap their partitions every second round.
+    int firstOwner = 1 + round / 2 % 2;
+    table
+        .setVersion(round + 1L)
+        .clearRunOwners()
+        .addRunOwners(firstOwner)
+        .addRunOwners(3 - firstOwner);
+    for (Namenode namenode : namenodes) {
+      namenode.onRoutingTable(table.build());
+      namenode.collectLoadReport();
+    }
+    SpatePath directory = SpatePath.ROOT.resolve(Integer.toString(round));
+    SpatePath output = directory.resolve("output");
+    SpatePath file = directory.resolve("file");
+    sendNext(
+        round,
+        List.of(
+                createRequest(OperationType.MKDIR, directory),
+                createRequest(OperationType.MKDIR, output),
+                createRequest(OperationType.CREATE, file),
+                createRequest(OperationType.STAT, file),
+                createRequest(OperationType.SET_ATTRIBUTES, file).setMode(0600),
+                createRequest(OperationType.LIST, directory),
+                createRequest(OperationType.RENAME, file)
+                    .setDestination(output.resolve("file").encode()),
+                createRequest(OperationType.DELETE, directory).setRecursive(true))
+            .iterator());
+  }
+
+  private void sendNext(int round, Iterator<ClientRequest.Builder> requests) {
+    if (!requests.hasNext()) {
+      runRound(round + 1);
+      return;
+    }
+    ClientRequest.Builder request =
+        requests
+            .next()
+            .setSequence(statuses.size())
+            .setTimestampMicros(loop.getWallClockMicros())
+            .setAttempt(1 + round % 2);
+    rpc.call(
+        "first",
+        Envelope.newBuilder().setClientRequest(request),
+        Duration.ofSeconds(10),
+        reply -> {
+          statuses.add(reply == null ? Status.UNAVAILABLE : reply.getClientReply().getStatus());
+          sendNext(round, requests);
+        });
+  }
+
+  private static ClientRequest.Builder createRequest(OperationType type, SpatePath path) {
+    SpatePath directory = type == OperationType.LIST ? path : path.getParent();
+    return ClientRequest.newBuilder()
+        .setType(type)
+        .setPath(path.encode())
+        .setPartition(Partitioning.hashDirectory(directory, PARTITION_COUNT));
+  }
+}
