@@ -9,6 +9,7 @@ import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Holder;
@@ -26,6 +27,7 @@ final class CacheLoader {
   /** The fetch of a directory's child change time. */
   static final Fetch.Key CHILD_CHANGE_TIME = new Fetch.Key(Name.LISTING, 0);
 
+  private static final Duration WOUND_INTERVAL = Duration.ofMillis(30);
   private static final Duration PEER_RETRY_DELAY = Duration.ofMillis(10);
 
   /** Most directories are smaller, so one scan answers all their later lookups. */
@@ -133,7 +135,8 @@ final class CacheLoader {
 
   private void loadFromOwner(
       Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key) {
-    Fetch fetch = cached.joinFetch(key, task.createWaiter());
+    Waiter waiter = task.createWaiter();
+    Fetch fetch = cached.joinFetch(key, waiter);
     if (fetch != null) {
       Holder self = Objects.requireNonNull(instance.getGeneration());
       PartitionRequest.Builder request =
@@ -150,6 +153,8 @@ final class CacheLoader {
               .setPriority(task.getWaitPriority())
               .setWound(true),
           _ -> {});
+      // The loser may lock again before the fetch is served, so the task reruns and wounds again.
+      instance.loop.schedule(WOUND_INTERVAL, waiter::wake);
     }
   }
 
