@@ -24,4 +24,4 @@ directory that had been renamed away. The 10 s run had 33 violations, and fsck f
 The fault schedule was made lighter twice during the run, to reach the operation count; the controller of minutes 11 to 19 was interrupted and its
 operations are not counted. Garbage collection was the first guess, and wrong: sampled pauses were at most 20 ms. Event loops waited for a core about as long as they ran, since every replacement
 instance compiles its code anew. In the first ten minutes leases lapsed 771 times for 145 injected kills and freezes, and each lapse causes a takeover. So a
-saturated fleet stays correct but amplifies faults. The scenario now resizes the fleet by at most a third. The run predates the JIT tuning and the pacing of sends.
+saturated fleet stays correct but amplifies faults. The scenario was then limited to resizing by a third. The independent audit found that less strict, and doubling is back. The run predates the JIT tuning and the pacing of sends.

@@ -158,12 +158,12 @@ public final class RandomScenario implements Scenario {
     }
   }
 
-  /** Stays near the initial size, so that the instances do not outnumber the cores. */
+  /** Chooses a size from two thirds of the initial one to twice that one. */
   private synchronized void resizeFleet(ScenarioRun run, RandomGenerator random)
       throws IOException {
-    int maxChange = Math.max(1, initialInstanceCount / 3);
+    int maxDecrease = Math.max(1, initialInstanceCount / 3);
     int instanceCount =
-        Math.max(2, initialInstanceCount + random.nextInt(-maxChange, maxChange + 1));
+        Math.max(2, initialInstanceCount + random.nextInt(-maxDecrease, initialInstanceCount + 1));
     if (sizeOverride == null) {
       sizeOverride = run.fleet().fixSize(instanceCount);
     } else {
