@@ -1,0 +1,31 @@
+# Bottlenecks on the way to 250,000 operations per second
+
+All runs: 4-core virtual machines whose traffic passes through a user-space tunnel, 10 to 35% CPU steal on
+many of them, 20 µs for the first touch of a page, TLS on. Single runs, so only large differences mean anything.
+Where a step lists several changes, they were measured together: a run took three minutes on 100 machines.
+
+| Step | Symptom | Cause | Change | Result |
+|---|---|---|---|---|
+| 1 | 60,000 ops/s needed 22 instances at 321 µs each | A packet costs more than the operation in it, and the C2 compiler took 42% of an instance's CPU | Paced sends; less inlining | At 11,000 ops/s per instance, pacing alone took the loop from 69% to 54% of a core. Less inlining alone took compilation from 20 s to 11 s. |
+| 2 | Ten instances saturated at 165,000 ops/s | Memory latency: walking a path was 19% of CPU | A memo of the entries that a path resolved through; two objects per entry instead of five | Path resolution 14.6% → 9.3% of samples. The entry layout was not measured by itself. |
+| 3 | With autoscaling, the burst collapsed at 170,000 ops/s | A new instance took a full share within 6 s. It ran 256 requests per iteration at interpreter speed, missed renewals, lost its partitions, got them back and lost them again | Admission by time instead of by count, for peers' requests too; load given over 10 s; TLS classes in the AOT training | 250,000 ops/s on 31 instances; worst-window p99 1.2 s, 60 ms in steady state |
+| 4 | With 10% cold reads, throughput fell from 130,000 to 60,000 while the fleet grew to 106 | Short timeouts fed the overload: fetches were resent after 120 ms, sharers expelled after 40 ms, handoffs became takeovers after 300 ms | Calls fail when the routing table drops their peer, and otherwise wait 1.5 s; no scale-out while leases lapse | Ceiling 215,000 on 44 machines; 250,000 on 51 |
+| 5 | At 384 instances no lease was granted again | Every unanswered expulsion was repeated at every renewal, into an unbounded queue: the assigner's heap filled | A window of 24 queries, repeated only as fast as they are answered; a bounded queue that drops queries before renewals | No recurrence |
+| 6 | A step from 378 to 600 instances on 44 machines stopped the service | Five JVMs started on each machine at once; each lapse closed connections, which cost new TLS handshakes | At most 12 starts per second beyond half the core count; calls fail without closing the connection; 91 machines | 600 instances at 60,000 ops/s, with 6 lapses in the run |
+| 7 | p99 rose to about 1 s whenever instances joined, even at 40 ops/s each | Class loading and lambda linking on the first requests: about 0.6 s of the loop's first 5 s. JDK 25 cannot archive linked lambdas under ZGC | Each namenode runs every operation on private in-memory namenodes before it takes a lease | In the next burst (`write-heavy`), 29 instances joined and no second without an injected fault had a read p99 above 106 ms during the ramp |
+
+## Wrong guesses
+
+- Transparent huge pages would hide the memory latency. They changed nothing under ZGC.
+- The serial collector would pause briefly with a 16 MiB young generation. It paused 22 ms.
+- More instances would lower each one's CPU. Below about 8,000 ops/s per instance, utilization is per-packet cost, and it
+  stays near 60% as the fleet grows.
+- Short peer timeouts were needed to find a frozen owner's successor. The routing table already says when to look.
+- Counting peers' fetches as partition load would remove the stalls of step 7. It is right, but the stampede's p99 stayed at 0.9 s.
+
+## What is left
+
+- **A lost owner of a hot ancestor** stalls everything below it for a lease period and the takeover. That sets the worst window.
+- **A cold path is resolved one name at a time**: about five store reads and as many peer round trips. Ids do not follow from
+  paths, so the reads cannot be parallel. Passing the request along the owners would halve the round trips.
+- **Peer links grow with the square of the fleet**, and nothing batches on them at 600 instances. A takeover's broadcast opens them all.
