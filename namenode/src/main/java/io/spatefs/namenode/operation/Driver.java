@@ -31,6 +31,9 @@ import java.util.function.Consumer;
 public final class Driver implements Ownership.Listener {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
 
+  /** One event can wake every suspended task, and running them all would outlast the lease. */
+  private static final long MAX_DRAIN_NANOS = Duration.ofMillis(5).toNanos();
+
   /** A replica that keeps missing is racing with writes, so the owner answers instead. */
   private static final int MAX_REPLICA_SUSPENSIONS = 3;
 
@@ -51,6 +54,7 @@ public final class Driver implements Ownership.Listener {
   private final WaitList leaseWaiters = new WaitList();
   private int awaitingCommitCount;
   private boolean drainScheduled;
+  private boolean backlogged;
   private boolean partitionStopped;
 
   public Driver(Instance instance, AuditLog auditLog) {
@@ -77,6 +81,11 @@ public final class Driver implements Ownership.Listener {
   /** Returns the number of tasks that are suspended or wait for a commit. */
   public int getPendingCount() {
     return suspended.size() + awaitingCommitCount;
+  }
+
+  /** Returns whether woken tasks are waiting for the next loop iteration. */
+  public boolean isBacklogged() {
+    return backlogged;
   }
 
   /** Executes or relays one attempt of a client's operation. */
@@ -125,9 +134,22 @@ public final class Driver implements Ownership.Listener {
 
   /** Runs the woken tasks. Called before new work, which could take away what they waited for. */
   public void drain() {
-    while (partitionStopped || !ready.isEmpty()) {
+    if (!partitionStopped && ready.isEmpty()) {
+      return;
+    }
+    long endNanos = instance.loop.getMonotonicNanos() + MAX_DRAIN_NANOS;
+    while (partitionStopped || (!backlogged && !ready.isEmpty())) {
       if (partitionStopped) {
         restartStoppedTasks();
+      } else if (instance.loop.getMonotonicNanos() - endNanos > 0) {
+        backlogged = true;
+        // A timer, unlike a task, lets the loop read its sockets first.
+        instance.loop.schedule(
+            Duration.ofNanos(1),
+            () -> {
+              backlogged = false;
+              drain();
+            });
       } else {
         Task<?> task = ready.removeFirst();
         task.queued = false;

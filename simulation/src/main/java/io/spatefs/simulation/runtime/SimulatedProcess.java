@@ -34,6 +34,7 @@ public final class SimulatedProcess implements EventLoop {
   private long wallOriginMicros = START_MICROS;
   private long stoppedClockNanos;
   private long wakeNanos;
+  private long clockReadNanos;
   private boolean iterationPending;
   private boolean alive = true;
   private int clockReadsUntilInterrupt;
@@ -156,6 +157,11 @@ public final class SimulatedProcess implements EventLoop {
         };
   }
 
+  /** Models CPU time: each read of a clock takes {@code durationNanos}. For one process only. */
+  public void setClockReadNanos(long durationNanos) {
+    clockReadNanos = durationNanos;
+  }
+
   public void stepWallClock(long deltaMicros) {
     wallOriginMicros += deltaMicros;
   }
@@ -178,6 +184,9 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   private long readClock() {
+    if (clockReadNanos > 0) {
+      scheduler.runFor(clockReadNanos);
+    }
     long beforeNanos = getLocalNanos();
     if (clockReadsUntilInterrupt > 0 && --clockReadsUntilInterrupt == 0) {
       interrupt.run();

@@ -1,0 +1,64 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OverloadScenarioTest {
+  private static final int OPERATION_COUNT = 4_000;
+
+  @Test
+  void renewalsContinueWhileManyWokenOperationsRun() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < OPERATION_COUNT; index++) {
+      scenario.first.startOperation(
+          createFile(directory.resolve("f" + index)), reply -> statuses.add(reply.getStatus()));
+    }
+    var fetch =
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasShareEntryWith());
+    scenario.scheduler.runFor(Scheduler.SECOND / 20);
+    assertThat(statuses).isEmpty();
+    List<Long> renewalGapsNanos = recordRenewalGaps(scenario);
+
+    scenario.getOwner(directory).setClockReadNanos(20_000);
+    fetch.deliverMessage();
+    scenario.waitUntil(() -> statuses.size() == OPERATION_COUNT);
+
+    assertThat(statuses).containsOnly(Status.OK);
+    assertThat(Collections.max(renewalGapsNanos)).isLessThan(Scheduler.SECOND / 5);
+  }
+
+  /** Returns a list that receives the intervals between each instance's renewals. */
+  private static List<Long> recordRenewalGaps(Scenario scenario) {
+    long startNanos = scenario.scheduler.getNanos();
+    Map<Long, Long> lastRenewalNanos = new HashMap<>();
+    List<Long> gapsNanos = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              if (envelope.getCoordinator().hasRenewal()) {
+                long instanceId =
+                    envelope.getCoordinator().getRenewal().getHolder().getInstanceId();
+                long nowNanos = scenario.scheduler.getNanos();
+                gapsNanos.add(nowNanos - lastRenewalNanos.getOrDefault(instanceId, startNanos));
+                lastRenewalNanos.put(instanceId, nowNanos);
+              }
+              return false;
+            });
+    return gapsNanos;
+  }
+}
