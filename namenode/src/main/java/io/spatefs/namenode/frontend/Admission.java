@@ -24,7 +24,10 @@ public final class Admission {
   /** A time and not a count, because a new instance is fifty times slower until it is compiled. */
   private static final long ITERATION_NANOS = Duration.ofMillis(3).toNanos();
 
-  private static final int RETRY_DELAY_MILLIS = 100;
+  private static final int MIN_RETRY_DELAY_MILLIS = 100;
+
+  /** Below the timeout of a client without retry budget, which ignores any later reply (E2). */
+  private static final int MAX_QUEUE_DELAY_MILLIS = 1000;
 
   private final Instance instance;
   private final Driver driver;
@@ -32,6 +35,9 @@ public final class Admission {
   private final Deque<Runnable> peerQueue = new ArrayDeque<>();
   private boolean iterationStarted;
   private long iterationEndNanos;
+
+  /** The delay of the last dequeued client request, or 0 if the queues are empty. */
+  private long queueDelayMillis;
 
   public Admission(Instance instance, Driver driver) {
     this.instance = instance;
@@ -64,7 +70,14 @@ public final class Admission {
     } else if (!queue.offer(
         connection,
         request.getSessionId(),
-        () -> driver.submit(request, principal, responder),
+        () -> {
+          queueDelayMillis = (instance.loop.getMonotonicNanos() - startNanos) / 1_000_000;
+          if (queueDelayMillis < MAX_QUEUE_DELAY_MILLIS) {
+            driver.submit(request, principal, responder);
+          } else {
+            responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
+          }
+        },
         instance.options.maxPendingOperations())) {
       responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
     }
@@ -95,7 +108,7 @@ public final class Admission {
       iterationEndNanos = nowNanos + ITERATION_NANOS;
       instance.loop.execute(this::endIteration);
     }
-    return nowNanos - iterationEndNanos < 0 && getQueuedCount() == 0;
+    return nowNanos - iterationEndNanos < 0 && getQueuedCount() == 0 && !driver.isBacklogged();
   }
 
   private ClientReply.Builder completeReply(ClientReply.Builder reply) {
@@ -103,7 +116,8 @@ public final class Admission {
       case OVERLOADED -> {
         instance.meter.recordRefusal();
         reply
-            .setRetryDelayMillis(RETRY_DELAY_MILLIS)
+            .setRetryDelayMillis(
+                Math.clamp(queueDelayMillis, MIN_RETRY_DELAY_MILLIS, MAX_QUEUE_DELAY_MILLIS))
             .setRoutingVersion(instance.getRouting().getVersion());
       }
       case NOT_OWNER, UNAVAILABLE -> reply.setRoutingVersion(instance.getRouting().getVersion());
@@ -115,6 +129,7 @@ public final class Admission {
   private void endIteration() {
     if (getQueuedCount() == 0) {
       iterationStarted = false;
+      queueDelayMillis = 0;
     } else {
       // A timer, unlike a task, lets the loop read its sockets first.
       instance.loop.schedule(Duration.ofNanos(1), this::serveQueue);
@@ -123,13 +138,13 @@ public final class Admission {
 
   private void serveQueue() {
     long nowNanos = instance.loop.getMonotonicNanos();
-    // Requests get twice the time that the sockets took, or reading alone could fill the loop.
+    // Requests get as much time as the sockets took, or reading alone could fill the loop.
     iterationEndNanos =
-        nowNanos
-            + Math.clamp(2 * (nowNanos - iterationEndNanos), ITERATION_NANOS, 8 * ITERATION_NANOS);
+        nowNanos + Math.clamp(nowNanos - iterationEndNanos, ITERATION_NANOS, 8 * ITERATION_NANOS);
     do {
       (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
-    } while (getQueuedCount() > 0 && instance.loop.getMonotonicNanos() - iterationEndNanos < 0);
+    } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !driver.isBacklogged()))
+        && instance.loop.getMonotonicNanos() - iterationEndNanos < 0);
     endIteration();
   }
 }

@@ -13,6 +13,12 @@ final class FairQueue<T> {
   private static final class Flow<T> {
     final SequencedMap<Long, Deque<T>> sessions = new LinkedHashMap<>();
     int size;
+
+    /** Returns whether one more item gives the session at least the average of this flow. */
+    boolean reachesShare(long sessionId) {
+      Deque<T> items = sessions.get(sessionId);
+      return (items == null ? 0 : items.size()) + 1 >= size / sessions.size();
+    }
   }
 
   int size() {
@@ -20,13 +26,13 @@ final class FairQueue<T> {
   }
 
   /**
-   * Adds {@code item} unless the queue has {@code capacity} items. A connection below its equal
-   * share may add one item per session up to twice that, so heavy senders are refused first.
+   * Adds {@code item} unless the queue has {@code capacity} items. A connection or session below
+   * its equal share may add items up to twice that, so heavy senders are refused first.
    */
   boolean offer(Object connection, long sessionId, T item, int capacity) {
     Flow<T> flow = flows.get(connection);
     boolean heavy =
-        flow != null && (flow.size >= size / flows.size() || flow.sessions.containsKey(sessionId));
+        flow != null && flow.size >= size / flows.size() && flow.reachesShare(sessionId);
     if (size >= (heavy ? capacity : 2 * capacity)) {
       return false;
     }

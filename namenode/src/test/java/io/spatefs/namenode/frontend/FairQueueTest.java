@@ -21,6 +21,18 @@ class FairQueueTest {
   }
 
   @Test
+  void fullQueueAcceptsConcurrentItemsOfLightSenders() {
+    for (int index = 0; index < 20; index++) {
+      queue.offer("relay", 1, "", 20);
+    }
+    for (int index = 0; index < 3; index++) {
+      assertThat(queue.offer("own", 2, "", 20)).isTrue();
+      assertThat(queue.offer("relay", 3, "", 20)).isTrue();
+      assertThat(queue.offer("relay", 1, "", 20)).isFalse();
+    }
+  }
+
+  @Test
   void refusesHeavySendersFirstAndStaysBounded() {
     assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
     assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
