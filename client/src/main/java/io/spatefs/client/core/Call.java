@@ -52,6 +52,7 @@ public final class Call {
   private long attemptStartNanos;
   private long resendNanos;
   private boolean timeoutExtended;
+  private boolean overloaded;
   private int redirectCount;
 
   /** An attempt under the current id, other than the one in flight, may have executed. */
@@ -153,7 +154,10 @@ public final class Call {
     attemptStartNanos = nowNanos;
     resendNanos = nowNanos;
     timeoutExtended = false;
-    request.setAttempt(request.getAttempt() + 1).setObservedMicros(core.clock.getObservedMicros());
+    // If no attempt has executed or still can, this one needs no outcome lookup (E3).
+    request
+        .setAttempt(overloaded && !inDoubt ? 1 : request.getAttempt() + 1)
+        .setObservedMicros(core.clock.getObservedMicros());
     link.startCall(Envelope.newBuilder().setCallId(callId).setClientRequest(request).build());
   }
 
@@ -166,6 +170,7 @@ public final class Call {
     endAttempt(status == Status.UNAVAILABLE);
     if (isRetryable(status)) {
       lastFailure = (status + " " + reply.getMessage()).strip();
+      overloaded = status == Status.OVERLOADED;
       scheduleResend(nowNanos, reply.getRetryDelayMillis());
     } else if (status == Status.REDIRECT) {
       followRedirect(reply.getRedirectPartition(), nowNanos);

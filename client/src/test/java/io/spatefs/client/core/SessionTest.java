@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,13 +48,17 @@ class SessionTest {
   }
 
   private void assertAttemptsShareOneId() {
+    assertAttemptsShareOneId(index -> index + 1);
+  }
+
+  private void assertAttemptsShareOneId(IntUnaryOperator expectedAttempt) {
     ClientRequest first = cluster.attempts.get(0).request();
     for (int index = 0; index < cluster.attempts.size(); index++) {
       ClientRequest request = cluster.attempts.get(index).request();
       assertThat(request)
           .isEqualTo(
               first.toBuilder()
-                  .setAttempt(index + 1)
+                  .setAttempt(expectedAttempt.applyAsInt(index))
                   .setObservedMicros(request.getObservedMicros())
                   .build());
     }
@@ -123,6 +128,20 @@ class SessionTest {
     core.openSession(ClientMode.LIGHT).resume(call.getRequest(), this::recordOutcome);
     cluster.advanceMillis(100);
     assertThat(outcomes).containsExactly(expected, Status.OK);
+    int resumedIndex = cluster.attempts.size() - 1;
+    assertAttemptsShareOneId(
+        index -> refusal != Status.OVERLOADED ? index + 1 : index < resumedIndex ? 1 : 2);
+  }
+
+  @Test
+  void refusalAfterAnAttemptInDoubtKeepsCountingAttempts() {
+    cluster.script =
+        attempt ->
+            attempt.reply(
+                attempt.request().getAttempt() == 1 ? Status.UNAVAILABLE : Status.OVERLOADED);
+    createFile(core.openSession(ClientMode.DIRECT));
+    cluster.advanceMillis(2_000);
+    assertThat(cluster.attempts).hasSizeGreaterThan(3);
     assertAttemptsShareOneId();
   }
 
