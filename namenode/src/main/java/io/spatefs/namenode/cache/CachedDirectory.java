@@ -20,6 +20,11 @@ public final class CachedDirectory {
   /** Includes the parsed attributes of the directory's own entry. */
   private static final int DIRECTORY_OVERHEAD_BYTES = 640;
 
+  /** Links of the {@link DirectoryRing}. */
+  CachedDirectory nextInRing = this;
+
+  CachedDirectory previousInRing = this;
+
   private final PartitionCache partition;
   private final long id;
   private final EntryIndex entries = new EntryIndex();

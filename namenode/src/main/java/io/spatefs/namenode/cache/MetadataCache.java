@@ -4,7 +4,6 @@ import io.spatefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public final class MetadataCache {
   private final EventLoop loop;
   private final long maxBytes;
   private final @Nullable PartitionCache[] partitions;
-  private final SequencedSet<CachedDirectory> clock = new LinkedHashSet<>();
+  private final DirectoryRing clock = new DirectoryRing();
 
   /** Directories above three quarters of the bound: one long listing must not evict all others. */
   private final Set<CachedDirectory> oversized = new LinkedHashSet<>();
@@ -117,8 +116,7 @@ public final class MetadataCache {
     for (int visit = 0;
         visit < maxVisitCount && byteCount > maxBytes && work++ < MAX_WORK_PER_PASS;
         visit++) {
-      CachedDirectory directory = clock.getFirst();
-      clock.addLast(directory);
+      CachedDirectory directory = clock.advanceCursor();
       if (!directory.clearReferenced() && directory.isEvictable()) {
         directory.drop();
       } else if (isLarge(directory)) {
