@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryCheck {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
-  private static final int MAX_CALL_COUNT = 64;
+  private static final int MAX_CALL_COUNT = 16;
 
   private final Task<?> task;
   private @Nullable Traversal traversal;

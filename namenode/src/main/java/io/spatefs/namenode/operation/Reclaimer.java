@@ -14,7 +14,8 @@ import java.util.Deque;
 
 /** Drives and paces the removal of the children of deleted directories. */
 final class Reclaimer {
-  private static final int MAX_CALL_COUNT = 1024;
+  private static final int MIN_CALL_LIMIT = 8;
+  private static final int MAX_CALL_LIMIT = 1024;
   private static final int PAGE_LIMIT = 128;
   private static final int ENTRIES_PER_SECOND = 10_000;
 
@@ -26,6 +27,9 @@ final class Reclaimer {
   private final TokenBucket entryBudget;
   private final Deque<Item> backlog = new ArrayDeque<>();
   private int callCount;
+
+  /** A congestion window: refused calls cost the owners CPU time and remove nothing. */
+  private int callLimit = MIN_CALL_LIMIT;
 
   private record Item(OwnedPartition partition, PendingRecord record) {}
 
@@ -53,7 +57,7 @@ final class Reclaimer {
   }
 
   private void sendCalls() {
-    while (callCount < MAX_CALL_COUNT && !backlog.isEmpty()) {
+    while (callCount < callLimit && !backlog.isEmpty()) {
       Item item = backlog.removeFirst();
       if (item.partition.isServing()) {
         Reclamation reclamation = item.record.getReclamation();
@@ -71,6 +75,11 @@ final class Reclaimer {
   }
 
   private void onReply(Item item, PartitionReply.Builder reply) {
+    if (reply.getStatus() == Status.OVERLOADED) {
+      callLimit = Math.max(MIN_CALL_LIMIT, callLimit / 2);
+    } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
+      callLimit = Math.min(MAX_CALL_LIMIT, callLimit + 1);
+    }
     if (reply.getStatus() != Status.OK) {
       loop.schedule(PendingRecords.RETRY_DELAY, () -> endCall(item, false));
     } else {
