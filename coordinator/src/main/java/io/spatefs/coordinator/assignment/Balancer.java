@@ -26,7 +26,8 @@ final class Balancer {
 
   /**
    * A successor of a failed instance takes this fraction of its own target. Each successor
-   * broadcasts to the fleet, so few are better than many.
+   * broadcasts to the fleet, so few are better than many. An idle instance takes no more: a whole
+   * instance's retries and cache misses at once would make it lapse too.
    */
   private static final double TAKEOVER_SHARE = 0.3;
 
@@ -94,12 +95,14 @@ final class Balancer {
   void assignUnowned() {
     Iterator<Integer> receivers = listReceivers().iterator();
     int receiver = UNASSIGNED;
+    double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
+    double share = Math.max(TAKEOVER_SHARE, unownedShare);
     double quota = 0;
     for (int partition = 0; partition < owners.length; partition++) {
       if (owners[partition] == UNASSIGNED) {
         if (quota <= weights[partition] / 2 && receivers.hasNext()) {
           receiver = receivers.next();
-          quota += Math.max(-surpluses[receiver], TAKEOVER_SHARE * targets[receiver]);
+          quota += share * targets[receiver];
         }
         quota -= weights[partition];
         movePartition(partition, receiver);

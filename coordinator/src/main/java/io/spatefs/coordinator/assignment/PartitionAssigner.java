@@ -159,7 +159,9 @@ public final class PartitionAssigner {
   private double computeCapacity(Instance instance, boolean gradual) {
     boolean active = instance.getState() == InstanceState.ACTIVE;
     long elapsedNanos =
-        active ? instance.getUptime().toNanos() : clock.getNanos() - instance.getStateChangeNanos();
+        active
+            ? instance.getWarmUpNanos(clock.getNanos())
+            : clock.getNanos() - instance.getStateChangeNanos();
     long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;

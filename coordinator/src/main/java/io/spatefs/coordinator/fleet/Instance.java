@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator knows of one namenode. Times are those of the {@code RunningClock}. */
@@ -23,6 +24,7 @@ public final class Instance {
   private long stateChangeNanos;
   private int recentLapseCount;
   private long lastLapseNanos;
+  private OptionalLong rejoinNanos = OptionalLong.empty();
 
   Instance(Holder holder) {
     route =
@@ -62,6 +64,11 @@ public final class Instance {
     return Duration.ofNanos(reportingRenewal.getUptimeMicros() * 1_000);
   }
 
+  /** Returns the time since it started, or since it returned after losing its partitions. */
+  public long getWarmUpNanos(long nowNanos) {
+    return rejoinNanos.isPresent() ? nowNanos - rejoinNanos.getAsLong() : getUptime().toNanos();
+  }
+
   public long getLastRenewalNanos() {
     return lastRenewalNanos;
   }
@@ -89,6 +96,12 @@ public final class Instance {
       recentLapseCount =
           nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount + 1 : 1;
       lastLapseNanos = nowNanos;
+    }
+    if (newState == InstanceState.ACTIVE
+        && (state == InstanceState.SILENT || state == InstanceState.PROBATION)
+        && recentLapseCount > 0
+        && nowNanos - lastLapseNanos > Fleet.BRIEF_SILENCE.toNanos()) {
+      rejoinNanos = OptionalLong.of(nowNanos);
     }
     state = newState;
     stateChangeNanos = nowNanos;
