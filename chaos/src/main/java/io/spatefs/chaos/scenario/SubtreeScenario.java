@@ -119,11 +119,11 @@ public final class SubtreeScenario implements Scenario {
     Tasks.runAll(getLeafCount(), FAN_OUT, leafIndex -> verifyLeaf(run, leafIndex));
 
     Tasks.sleepUntil(run.beginPhase("baseline", PHASE_COUNT));
-    long endNanos = run.beginPhase("delete", PHASE_COUNT);
+    run.phases().beginPhase("delete");
     int number = renames.getLowerBound();
     Operation deletion = run.expectStatus(Status.OK, Requests.delete(getRoot(number), true));
     run.expectStatus(Status.NOT_FOUND, Requests.list(getLeaf(number, 0), 1));
-    Tasks.sleepUntil(endNanos);
+    Tasks.sleepUntil(run.beginPhase("reclamation", PHASE_COUNT));
     return Map.of(
         "subtree_file_count", fileCount.get(),
         "rename_latencies_ms", renameMillis,
