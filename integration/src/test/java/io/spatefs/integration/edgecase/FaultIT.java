@@ -24,14 +24,18 @@ import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -48,11 +52,13 @@ class FaultIT extends NamespaceFixture {
   private LocalCluster cluster;
   private ControlClient control;
   private RawClient raw;
+  private StoreAdmin store;
 
   @BeforeAll
   void startCluster() throws IOException {
     cluster = FreshCluster.start("faults", new ClusterOptions().setInstanceCount(3));
     control = new ControlClient(cluster.loadSettings());
+    store = new StoreAdmin(cluster.loadSettings());
     raw = new RawClient(cluster.loadSettings());
   }
 
@@ -74,6 +80,7 @@ class FaultIT extends NamespaceFixture {
   void runFsck() throws IOException {
     try (LocalCluster _ = cluster;
         ControlClient _ = control;
+        StoreAdmin _ = store;
         RawClient _ = raw) {
       super.runFsck();
     }
@@ -221,10 +228,10 @@ class FaultIT extends NamespaceFixture {
     CompletableFuture<Attributes> stat = client.stat(root + "/d/" + names.getFirst());
     CompletableFuture<Attributes> create = client.create(root + "/new", 0644, false);
     Thread.sleep(Duration.ofSeconds(3));
-    boolean answeredInOutage = CompletableFuture.anyOf(page, stat, create).isDone();
+    List<Future.State> statesInOutage = List.of(page.state(), stat.state(), create.state());
     signalStoreNodes(InstanceSignal.CONT);
 
-    assertThat(answeredInOutage).isFalse();
+    assertThat(statesInOutage).containsOnly(Future.State.RUNNING);
     assertThat(page.join().getNamesList()).extracting(ByteString::toStringUtf8).isEqualTo(names);
     assertThat(stat.join()).isEqualTo(DirectoryEntry.decode(page.join(), 0).attributes());
     assertThat(create.join()).isEqualTo(first.stat(root + "/new"));
@@ -236,19 +243,31 @@ class FaultIT extends NamespaceFixture {
     }
   }
 
-  /** Returns the namenode that owns the children of {@code directory}. */
+  /**
+   * Returns the namenode that owns the children of {@code directory}. The routing table names a
+   * successor while the previous owner still serves, so this waits until the store agrees with it.
+   */
   private ProcessHandle findOwner(String directory) throws IOException {
-    long instanceId = raw.findOwner(first.stat(directory).getChildPartition()).getInstanceId();
-    long pid =
-        control.getStatus().getInstancesList().stream()
-            .filter(instance -> instance.getInstanceId() == instanceId)
-            .findAny()
-            .orElseThrow()
-            .getPid();
-    return cluster.findNamenodes().stream()
-        .filter(process -> process.pid() == pid)
-        .findAny()
+    int partition = first.stat(directory).getChildPartition();
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> findClaimant(partition), Optional::isPresent)
         .orElseThrow();
+  }
+
+  private Optional<ProcessHandle> findClaimant(int partition) throws IOException {
+    FleetStatus fleet = control.getStatus();
+    List<ProcessHandle> namenodes = cluster.findNamenodes();
+    long instanceId = store.readState(partition).getOwner().getInstanceId();
+    if (raw.findOwner(partition).getInstanceId() != instanceId) {
+      return Optional.empty();
+    }
+    return fleet.getInstancesList().stream()
+        .filter(instance -> instance.getInstanceId() == instanceId)
+        .flatMap(
+            instance -> namenodes.stream().filter(process -> process.pid() == instance.getPid()))
+        .findAny();
   }
 
   private static void killNamenode(ProcessHandle namenode) {
