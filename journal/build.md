@@ -18,7 +18,21 @@ of our own that prefers the installed Maven.
 command line has one short class path entry, and a jar left from an earlier build is never loaded, as it would
 be with `lib/*`. A shaded jar was not tried: the archive is 106 MiB, and each build would rewrite it.
 
+**Time on two cores.** Single runs on a busy 32-core AMD EPYC machine, the tests pinned to two cores.
+
+| Change | Before | After |
+|---|---|---|
+| Maven without the optimizing compiler, and with the serial collector: compiling and checking, unpinned | 343 CPU seconds in 128 s | 198 CPU seconds in 146 s |
+| Tests with their own cluster run after the shared cluster has ended, and commands without the optimizing compiler: `ClusterCommandIT` | 142 s | 71 s |
+| The same: `FaultIT` | 135 s | 56 s |
+
+`.ci/run` then took 17 minutes. A cluster's start costs about 26 CPU seconds, and the suite starts more than a dozen.
+A class data archive for the roles was not tried.
+
 **What went wrong.**
+- `FaultIT` once got an answer during a store outage, after killing a directory's owner. It had taken the owner from the routing
+  table, which named a successor that was half a second old. With that timing forced, the real owner survived and answered
+  the reads from its cache, correctly, in 14 of 14 runs. The test now waits until the store records the same owner.
 - The ignore rule `target/` hid the source package `bench.target`, and main did not compile.
 - Maven does not recompile when only compiler options change. After `-Dquick`, the checkers see a module only
   once a source changes, or after `clean`.
