@@ -14,3 +14,7 @@ running elsewhere: a restored rename intent would be aborted if its decision is 
 atomically with its first rows. Clearing the flags costs one more claim and commit per partition.
 
 `backup` refuses a flagged store, because restoring that backup would clear the flags of a partial namespace.
+
+**A stale epoch.** Repeating a restore just after the store had restarted failed with "another process claimed partition 0", in two
+of three runs of `BackupIT` on 32 cores and never on two. The epochs came from a replica that had not yet applied its log. They now
+come from a claim that cannot succeed, which passes through the log.

@@ -126,7 +126,7 @@ class BulkImportTest {
     Settings settings = store.loadSettings();
     try (StoreAdmin admin = new StoreAdmin(settings);
         var progress = new ProgressMeter("entries", new PrintWriter(new StringWriter()))) {
-      var offlineStore = new OfflineStore(admin, settings, WorkShare.WHOLE, 1);
+      var offlineStore = new OfflineStore(admin, settings, WorkShare.WHOLE);
       // The claim of a namenode that started after the import.
       admin.openLoader(TestStore.PARTITION_COUNT / 2).close();
       var bulkImport =

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The operator's blocking, thread-safe store client. It authenticates by the cluster secret. */
 public final class StoreAdmin implements AutoCloseable {
@@ -91,7 +92,7 @@ public final class StoreAdmin implements AutoCloseable {
 
   /** Claims {@code partition}, which fences its current owner, and returns a loader for it. */
   public PartitionLoader openLoader(int partition) {
-    return openLoader(partition, readState(partition).getEpoch());
+    return openLoader(partition, readCurrentEpochs(partition, partition + 1)[0]);
   }
 
   /** Like {@link #openLoader(int)}, but fails unless the partition has {@code expectedEpoch}. */
@@ -103,6 +104,21 @@ public final class StoreAdmin implements AutoCloseable {
   public PartitionState readState(int partition) {
     return executeOperation(StoreOperation.newBuilder().setPartition(partition).setReadState(true))
         .getState();
+  }
+
+  /** Returns the epochs of {@code [firstPartition, endPartition)}. They are never stale. */
+  public long[] readCurrentEpochs(int firstPartition, int endPartition) {
+    // A claim from an impossible epoch changes nothing, but its result comes through the log.
+    var claim = StoreOperation.Claim.newBuilder().setExpectedEpoch(Long.MAX_VALUE).build();
+    List<CompletableFuture<StoreResult>> results =
+        IntStream.range(firstPartition, endPartition)
+            .mapToObj(
+                partition -> StoreOperation.newBuilder().setPartition(partition).setClaim(claim))
+            .map(this::submitOperation)
+            .toList();
+    return results.stream()
+        .mapToLong(result -> awaitSuccess(result).getState().getEpoch())
+        .toArray();
   }
 
   public int getPartitionCount() {

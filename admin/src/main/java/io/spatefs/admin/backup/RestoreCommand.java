@@ -78,7 +78,7 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(partitionCount, manifest.partitionCount()));
     }
     try (StoreAdmin admin = new StoreAdmin(settings)) {
-      var store = new OfflineStore(admin, settings, WorkShare.WHOLE, threads.getThreadCount());
+      var store = new OfflineStore(admin, settings, WorkShare.WHOLE);
       try (StoreCut cut = store.openCut();
           ProgressMeter progress = createProgressMeter("partitions verified")) {
         readBackup(

@@ -128,7 +128,7 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     if (bulk) {
       try (StoreAdmin store = new StoreAdmin(settings)) {
-        var offlineStore = new OfflineStore(store, settings, share, threads.getThreadCount());
+        var offlineStore = new OfflineStore(store, settings, share);
         RestoreMarker.requireAbsent(store);
         return new BulkImport(offlineStore, source, destination, progress)
             .importShare(threads.getThreadCount());

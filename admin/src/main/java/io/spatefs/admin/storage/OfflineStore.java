@@ -2,7 +2,6 @@ package io.spatefs.admin.storage;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
@@ -33,18 +32,13 @@ public final class OfflineStore {
   private final long[] epochs;
 
   /** Throws {@link IllegalStateException} unless the coordinators are stopped. */
-  public OfflineStore(StoreAdmin store, Settings settings, WorkShare share, int threadCount) {
+  public OfflineStore(StoreAdmin store, Settings settings, WorkShare share) {
     this.store = store;
     int partitionCount = store.getPartitionCount();
     rows = new LiveRows(store);
     firstPartition = share.getFirstPartition(partitionCount);
-    epochs = new long[share.getEndPartition(partitionCount) - firstPartition];
     store.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
-    TaskForker.runRange(
-        threadCount,
-        0,
-        epochs.length,
-        index -> epochs[index] = store.readState(firstPartition + index).getEpoch());
+    epochs = store.readCurrentEpochs(firstPartition, share.getEndPartition(partitionCount));
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES).forEach(OfflineStore::requireStopped);
     Uninterruptibles.sleepUninterruptibly(settings.getDuration(Setting.LEASE_DURATION));
   }
