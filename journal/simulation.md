@@ -57,3 +57,10 @@ The takeover model passes with 4 epochs and 3 writes too (5.6 million states).
 Real store faults, handoff snapshots and sharer tables past their size limits, the admission queue past 256 requests per
 iteration, and blob garbage records. Progress is checked after the load stops, so starvation under endless load is not.
 A one-off run without faults, of 1.36 million operations, had none slower than 100 ms plus 150 message and store delays, so timeouts hide no lost wake-up there.
+
+## Two routing tables with one version
+
+A second long run, on later code, failed at seed 15,628 with no progress. An assigner published a table, crashed, restarted
+without having seen that table, and published a different one under the same version. A namenode applied the next deltas to the
+wrong base, and two namenodes forwarded one partition to each other for good. No answer was wrong. A version now includes an offset that is
+specific to the coordinator process. The offset comes from the clock and not from the seeded generator, so the seed replays the same faults, and it passes.

@@ -34,6 +34,7 @@ public final class TablePublisher {
 
   private static final Duration TABLE_REQUEST_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_ADDRESS_COUNT = 16;
+  private static final long OFFSETS_PER_COORDINATOR = 65_521;
 
   /** An instance has reported {@code version}, an old one, since {@code sinceNanos}. */
   private record Lag(long version, long sinceNanos) {}
@@ -43,8 +44,17 @@ public final class TablePublisher {
   private final FleetClock fleetClock;
   private final Fleet fleet;
   private final int partitionCount;
-  private final int coordinatorIndex;
-  private final int coordinatorCount;
+
+  /** A version is a sequence number times this stride, plus the publishing process's offset. */
+  private final long versionStride;
+
+  /**
+   * Differs between coordinators, and almost surely between two processes of one. A restarted
+   * assigner may not have seen its predecessor's last table, and a delta applied to another table
+   * of the same version gives routes that never converge.
+   */
+  private final long versionOffset;
+
   private final Map<Connection, Lag> lags = new HashMap<>();
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
   private List<String> ownerAddresses = new ArrayList<>();
@@ -62,8 +72,11 @@ public final class TablePublisher {
     this.clock = clock;
     this.fleetClock = fleetClock;
     this.fleet = fleet;
-    this.coordinatorIndex = coordinatorIndex;
-    coordinatorCount = settings.getAddresses(Setting.COORDINATOR_ADDRESSES).size();
+    versionStride =
+        OFFSETS_PER_COORDINATOR * settings.getAddresses(Setting.COORDINATOR_ADDRESSES).size();
+    versionOffset =
+        OFFSETS_PER_COORDINATOR * coordinatorIndex
+            + loop.getWallClockMicros() % OFFSETS_PER_COORDINATOR;
     partitionCount = settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
   }
 
@@ -98,10 +111,9 @@ public final class TablePublisher {
   }
 
   void publishDelta(RoutingDelta.Builder delta) {
-    // The clock orders versions across restarts, and the index keeps two assigners' versions apart.
-    long sequence =
-        Math.max(view.getVersion() / coordinatorCount + 1, fleetClock.getMicros() / 1_000);
-    delta.setVersion(sequence * coordinatorCount + coordinatorIndex);
+    // The clock orders versions across restarts.
+    long sequence = Math.max(view.getVersion() / versionStride + 1, fleetClock.getMicros() / 1_000);
+    delta.setVersion(sequence * versionStride + versionOffset);
     adoptTable(RoutingTables.applyDelta(view.getTable(), delta.build()));
     Envelope envelope =
         Envelope.newBuilder()
