@@ -12,7 +12,9 @@ directory that had been renamed away. The 10 s run had 33 violations, and fsck f
 
 **What it found.** No wrong answer. One stall of seconds after a frozen owner, described in client-retries.md.
 
-**The 30-minute run missed its rate.** It offered 32,000 to 35,000 operations/s to namenodes on 28 cores and completed 25,000 on average.
+**The first 30-minute run missed its rate.** It offered 32,000 to 35,000 operations/s to namenodes on 28 cores and completed 25,000 on average.
+Four controllers, three of them with `--rate 10000 --duration 30m`, reached 44.6 million operations of the intended 50 million, with 529 faults of instances and
+clients and 23 of machines and the network. No answer was wrong, every operation finished and fsck was clean, but single operations took up to 53 s.
 
 | Minutes | Faults | Total rate |
 |---|---|---|
@@ -25,3 +27,7 @@ The fault schedule was made lighter twice during the run, to reach the operation
 operations are not counted. Garbage collection was the first guess, and wrong: sampled pauses were at most 20 ms. Event loops waited for a core about as long as they ran, since every replacement
 instance compiles its code anew. In the first ten minutes leases lapsed 771 times for 145 injected kills and freezes, and each lapse causes a takeover. So a
 saturated fleet stays correct but amplifies faults. The scenario was then limited to resizing by a third. The independent audit found that less strict, and doubling is back. The run predates the JIT tuning and the pacing of sends.
+
+**The second 30-minute run held its rate.** Its figures are in [the manual](../docs/chaos.md). It followed a 60 s trial on the same cluster, and its fault schedule was fixed
+beforehand. It had newer code, 52 cores for namenodes and resizing limited to a third, so it does not show which of these mattered. It had no network partition or power loss.
+Several times the p99 of a second rose above 2 s, once to 5 s, and fell again unaided. The cause was not isolated.
