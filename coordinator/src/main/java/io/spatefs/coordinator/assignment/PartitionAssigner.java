@@ -24,6 +24,9 @@ public final class PartitionAssigner {
   /** An instance serves this many operations per second even before the JIT compiler has run. */
   private static final double IDLE_INSTANCE_RATE = 500;
 
+  /** Below this load per instance, a read replica saves no queueing. */
+  private static final double BUSY_INSTANCE_RATE = 4_000;
+
   /** The share of the load that is assumed to be uniform, because new directories hash anywhere. */
   private static final double UNIFORM_SHARE = 0.25;
 
@@ -86,8 +89,12 @@ public final class PartitionAssigner {
         assignment -> {
           createBalancer(assignment).assignUnowned();
           List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
+          double instanceRate =
+              Math.max(
+                  rates.computeTotalRate() / active.size(),
+                  Math.min(targetRate, BUSY_INSTANCE_RATE));
+          ReplicaPlanner.updateReplicas(assignment, rates, active, instanceRate);
           createBalancer(assignment).rebalance(deploymentCount);
-          ReplicaPlanner.updateReplicas(assignment, active, deploymentCount);
         });
   }
 

@@ -6,10 +6,7 @@ import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Holder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 
 /** Creates the sharer tables of one instance and bounds their total size. */
@@ -29,7 +26,6 @@ public final class SharerRegistry {
   private final long maxBytes;
   private final Interner<Holder> holders = Interners.newWeakInterner();
   private final SequencedSet<SharerTable> tables = new LinkedHashSet<>();
-  private final Map<Long, Holder> latestHolders = new HashMap<>();
   private long byteCount;
   private boolean evictionScheduled;
 
@@ -60,13 +56,7 @@ public final class SharerRegistry {
     return loop.getMonotonicNanos();
   }
 
-  /** Returns the generation with which {@code instanceId} last registered as a sharer. */
-  public Optional<Holder> findHolder(long instanceId) {
-    return Optional.ofNullable(latestHolders.get(instanceId));
-  }
-
   Holder intern(Holder holder) {
-    latestHolders.put(holder.getInstanceId(), holder);
     return holders.intern(holder);
   }
 

@@ -50,16 +50,6 @@ final class NamespaceWriter {
       throw task.suspendOn(lock);
     }
     task.awaitIfPresent(sharers.ping(key));
-    if (!task.announcedKeys.contains(key) && sharers.findFetchQueue(key) == null) {
-      // An owner in λFS does not know which instances of its deployment have the entry.
-      task.announcedKeys.add(key);
-      for (var replica : instance.getRouting().getReadReplicas(task.partitionIndex)) {
-        instance
-            .sharers
-            .findHolder(replica.getInstanceId())
-            .ifPresent(holder -> sharers.register(key, holder));
-      }
-    }
     WaitList entryInvalidation = sharers.invalidate(key);
     WaitList listingInvalidation =
         sharers.invalidate(new EntryKey(key.directoryId(), Name.LISTING));

@@ -38,9 +38,6 @@ abstract class Task<R> implements LockHolder {
   /** The commit of the bound partition that must be durable before the result is sent (C2). */
   long requiredSequence;
 
-  /** The keys whose invalidation this task has sent to the whole deployment. */
-  final List<EntryKey> announcedKeys = new ArrayList<>();
-
   long deadlineNanos;
   int suspensionCount;
   boolean leaseConfirmed;
