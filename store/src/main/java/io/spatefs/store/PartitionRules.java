@@ -63,10 +63,6 @@ public final class PartitionRules {
   }
 
   public static ReadAction checkRead(PartitionState state, Read read) {
-    if (read.getEpoch() == 0) {
-      // The reader does not own the partition.
-      return ReadAction.SERVE;
-    }
     if (state.getEpoch() > read.getEpoch()) {
       return ReadAction.FENCE;
     }

@@ -13,7 +13,6 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.RelayedRequest;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** A client's operation on a path. */
 abstract class ClientTask extends Task<ClientReply.Builder> {
@@ -24,7 +23,6 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
   ClientRequest request;
   private int redirectPartition;
   private boolean executed;
-  private @Nullable PathReads pathReads;
 
   /** Throws {@link OperationException} if the request is malformed. */
   ClientTask(ClientCall call) {
@@ -124,10 +122,6 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
       instance.meter.recordOperation(
           partitionIndex, this instanceof MutationTask, path, Math.max(0, depth));
     }
-    if (pathReads == null) {
-      pathReads = new PathReads(this, directory);
-    }
-    pathReads.awaitRows();
     return directory;
   }
 

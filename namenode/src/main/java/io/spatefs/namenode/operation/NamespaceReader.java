@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads entries, paths and pages from cache for a task, and suspends it for what is not valid. */
 final class NamespaceReader {
-  static final Attributes ROOT_PARENT =
+  private static final Attributes ROOT_PARENT =
       Attributes.newBuilder()
           .setId(RecordKeys.ROOT_PARENT_ID)
           .setChildPartition(Partitioning.ROOT_PARTITION)
