@@ -80,7 +80,9 @@ Busy, three instances, one run of 5 s each. Server CPU per operation:
 - **A store node** spent 39% of its CPU time inserting into RocksDB's skip list, 18% flushing, 11% on the log and 8% on the network. It now buffers mutations per partition.
 - **A namenode** spent 18% in G1, 9% in the compiler, 9% finding each path component's directory and 7% comparing names in tree maps. It now memoizes paths and runs on ZGC.
 
-## What is left
+## What was left at f7e16f8
+
+[speed.md](speed.md) continues from here.
 
 1. `pipeline` is 6 to 8 times its floor.
 2. Renames across partitions are 4% of `pipeline`'s operations, and at 234 µs each about a seventh of its CPU time.
