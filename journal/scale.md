@@ -26,6 +26,6 @@ Where a step lists several changes, they were measured together: a run took thre
 ## What is left
 
 - **A lost owner of a hot ancestor** stalls everything below it for a lease period and the takeover. That sets the worst window.
-- **A cold path is resolved one name at a time**: about five store reads and as many peer round trips. Ids do not follow from
+- **A cold path is resolved one name at a time**: four or five store reads and as many peer round trips. Ids do not follow from
   paths, so the reads cannot be parallel. Passing the request along the owners would halve the round trips.
 - **Peer links grow with the square of the fleet**, and nothing batches on them at 600 instances. A takeover's broadcast opens them all.
