@@ -29,3 +29,10 @@ in 11 kills and 0.65–0.80 s in 5 freezes.
 - A test that replaces all three configured nodes failed once under load. The last of them deleted its
   replica before the operator's client polled again, and then named no other node. A status now
   includes every peer that the node knows.
+
+## A client that missed replaced followers
+
+`MembershipTest` timed out on an idle machine after all three nodes had been replaced and the leader stopped. By the code, a client learned
+replicas only from redirects and from the probes that follow a slow call. A leader that stays causes neither, so the client knew no live node. A client
+that is sending now asks for each shard's route every 200 ms, in the message that carries its operations. A client that is idle
+while every node that it knows is replaced still needs a new `store.addresses`.

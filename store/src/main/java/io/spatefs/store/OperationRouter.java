@@ -136,6 +136,7 @@ final class OperationRouter {
     private final Map<Long, Integer> probes = new LinkedHashMap<>();
 
     private final List<StoreOperation> unsentOperations = new ArrayList<>();
+    private final Map<Route, Long> routeRefreshNanos = new HashMap<>();
     private int unsentBytes;
     private long unansweredBytes;
 
@@ -163,6 +164,15 @@ final class OperationRouter {
       calls.put(operation.getId(), call);
       unansweredBytes += call.sentBytes;
       enqueueOperation(operation);
+      // A leader that stays never redirects, so its followers could all be replaced unnoticed.
+      Route route = getRoute(call);
+      Long refreshedNanos = routeRefreshNanos.putIfAbsent(route, call.sentNanos);
+      if (refreshedNanos != null
+          && call.sentNanos - refreshedNanos >= PROBE_AFTER_NANOS
+          && call.attemptCount == 1) {
+        routeRefreshNanos.put(route, call.sentNanos);
+        sendProbe(operation.getPartition());
+      }
       scheduleCheck();
     }
 
