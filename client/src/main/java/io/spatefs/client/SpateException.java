@@ -1,6 +1,6 @@
 package io.spatefs.client;
 
-import io.spatefs.client.core.Call;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
@@ -31,7 +31,7 @@ public abstract sealed class SpateException extends IOException
     if (status == Status.OUTCOME_UNKNOWN) {
       return new OutcomeUnknownException(message, request);
     }
-    return Call.isRetryable(status)
+    return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
         : new OperationFailedException(status, message);
   }

@@ -5,8 +5,8 @@ import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
-import io.spatefs.client.core.Call;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Attributes;
@@ -160,7 +160,7 @@ public final class ZombieScenario implements Scenario {
       for (Probe probe : probes) {
         Status status = probe.reply.join().map(ClientReply::getStatus).orElse(null);
         statuses.add(status == null ? "NO_REPLY" : status.name());
-        if (status != null && status != probe.expected && !Call.isRetryable(status)) {
+        if (status != null && status != probe.expected && !Statuses.isRetryable(status)) {
           run.results()
               .recordViolation(
                   zombie.getAddress()

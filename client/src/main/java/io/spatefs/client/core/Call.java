@@ -4,6 +4,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -88,13 +89,6 @@ public final class Call {
     resendNanos = startNanos;
   }
 
-  /** Returns whether {@code status} is a refusal that a later attempt may not get. */
-  public static boolean isRetryable(Status status) {
-    return status == Status.NOT_OWNER
-        || status == Status.OVERLOADED
-        || status == Status.UNAVAILABLE;
-  }
-
   /** Returns the latest attempt, for {@link Session#resume} after {@code OUTCOME_UNKNOWN}. */
   public ClientRequest getRequest() {
     return request.build();
@@ -168,7 +162,7 @@ public final class Call {
     router.applyAdvice(link, reply);
     Status status = reply.getStatus();
     endAttempt(status == Status.UNAVAILABLE);
-    if (isRetryable(status)) {
+    if (Statuses.isRetryable(status)) {
       lastFailure = (status + " " + reply.getMessage()).strip();
       overloaded = status == Status.OVERLOADED;
       scheduleResend(nowNanos, reply.getRetryDelayMillis());

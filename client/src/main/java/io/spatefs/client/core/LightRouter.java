@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutedInstance;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ final class LightRouter implements Router {
 
   @Override
   public void applyAdvice(Link link, ClientReply reply) {
-    failing &= Call.isRetryable(reply.getStatus());
+    failing &= Statuses.isRetryable(reply.getStatus());
     String address = reply.getReconnectAddress();
     if (address.isEmpty() || link != primary || address.equals(link.getAddress())) {
       return;

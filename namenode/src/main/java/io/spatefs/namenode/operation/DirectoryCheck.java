@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -110,7 +111,7 @@ final class DirectoryCheck {
         return;
       }
       int fullAccess = Permissions.READ | Permissions.WRITE | Permissions.EXECUTE;
-      if (PeerTask.isRetryable(reply.getStatus())) {
+      if (Statuses.isRetryable(reply.getStatus())) {
         task.instance.loop.schedule(RETRY_DELAY, () -> sendCall(range));
       } else if (reply.getStatus() != Status.OK) {
         complete(reply.getStatus());

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.operation;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ContentReply;
@@ -39,12 +40,12 @@ abstract class MutationTask extends ClientTask {
         reply.setContent(contentReply);
       }
     } catch (OperationException e) {
-      if (PeerTask.isRetryable(e.status)) {
+      if (Statuses.isRetryable(e.status)) {
         // A refusal is not an outcome, so it must not be stored.
         throw e;
       }
       reply = createError(e.status, e.detail);
-      if (PeerTask.isRetryable(e.status)) {
+      if (Statuses.isRetryable(e.status)) {
         // Not an outcome: if it were stored, every later attempt would get it too.
         return reply;
       }

@@ -57,12 +57,6 @@ abstract class PeerTask extends Task<PartitionReply.Builder> {
                 .setBirthMicros(directory.getBirthMicros()));
   }
 
-  static boolean isRetryable(Status status) {
-    return status == Status.NOT_OWNER
-        || status == Status.OVERLOADED
-        || status == Status.UNAVAILABLE;
-  }
-
   final EntryKey getKey() {
     return new EntryKey(request.getDirectory().getId(), Name.decode(request.getName()));
   }

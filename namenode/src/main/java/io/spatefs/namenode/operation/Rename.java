@@ -7,6 +7,7 @@ import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -129,7 +130,7 @@ final class Rename extends MutationTask {
           .build();
     }
     // The destination's error holds only if both paths were valid at the moment that it was found.
-    if (!PeerTask.isRetryable(reply.getStatus())
+    if (!Statuses.isRetryable(reply.getStatus())
         && current.pathEntries.equals(driver.reader.getUsedEntries())) {
       throw new OperationException(reply.getStatus());
     }
@@ -172,7 +173,7 @@ final class Rename extends MutationTask {
   /** Sent once: if it is lost, the destination queries the source. */
   private void sendAbort(Preparation aborted) {
     Status status = aborted.reply == null ? Status.OK : aborted.reply.getStatus();
-    if (status == Status.OK || PeerTask.isRetryable(status)) {
+    if (status == Status.OK || Statuses.isRetryable(status)) {
       driver.call(
           PartitionRequest.newBuilder()
               .setPartition(aborted.request.getPartition())
