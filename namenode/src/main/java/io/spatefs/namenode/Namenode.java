@@ -206,7 +206,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   @Override
   public void onRoutingTable(RoutingTable table) {
     instance.setRouting(table);
-    clients.onRoutingTable(table);
+    clients.onRoutingChange();
     ownership.reconcile();
   }
 

@@ -3,19 +3,27 @@ package io.spatefs.protocol;
 import io.netty.util.collection.IntObjectHashMap;
 import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.RoutingReply;
+import io.spatefs.protocol.wire.RoutingRequest;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RoutingTable} decoded for lookup by partition. Immutable. */
 public final class RoutingView {
   public static final int MONITORED_PEER_COUNT = 3;
+  private static final int MAX_ADDRESS_COUNT = 16;
 
   private final RoutingTable table;
 
   /** Per partition, 1 + the index of its owner in the table's instances, or 0. */
   private final char[] owners;
+
+  /** Computed on first use, because clients never need it. */
+  private @Nullable List<String> ownerAddresses;
 
   private final IntObjectHashMap<List<RoutedInstance>> readReplicas = new IntObjectHashMap<>();
 
@@ -45,6 +53,46 @@ public final class RoutingView {
 
   public long getVersion() {
     return table.getVersion();
+  }
+
+  /** Returns the addresses of the instances that have partitions assigned. */
+  public List<String> getOwnerAddresses() {
+    if (ownerAddresses == null) {
+      ownerAddresses =
+          table.getRunOwnersList().stream()
+              .filter(ownerNumber -> ownerNumber != 0)
+              .distinct()
+              .map(ownerNumber -> table.getInstances(ownerNumber - 1).getAddress())
+              .toList();
+    }
+    return ownerAddresses;
+  }
+
+  /** Returns up to {@code count} distinct addresses of owners, in random order. */
+  public List<String> sampleOwnerAddresses(int count, RandomGenerator random) {
+    List<String> addresses = getOwnerAddresses();
+    return Stream.generate(() -> random.nextInt(addresses.size()))
+        .distinct()
+        .limit(Math.min(count, addresses.size()))
+        .map(addresses::get)
+        .toList();
+  }
+
+  /** Answers a light client with addresses, and a direct client with the table if that is newer. */
+  public RoutingReply answerRequest(
+      RoutingRequest request, int partitionCount, long timestampMicros, RandomGenerator random) {
+    RoutingReply.Builder reply =
+        RoutingReply.newBuilder()
+            .setPartitionCount(partitionCount)
+            .setTimestampMicros(timestampMicros);
+    int addressCount =
+        (int) Math.min(Integer.toUnsignedLong(request.getAddressCount()), MAX_ADDRESS_COUNT);
+    if (addressCount > 0) {
+      reply.addAllAddresses(sampleOwnerAddresses(addressCount, random));
+    } else if (getVersion() > request.getKnownVersion()) {
+      reply.setTable(table);
+    }
+    return reply.build();
   }
 
   /** Returns null if {@code partition} is unassigned or outside the table. */

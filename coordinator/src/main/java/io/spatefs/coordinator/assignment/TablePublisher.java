@@ -18,12 +18,8 @@ import io.spatefs.protocol.wire.RoutingReply;
 import io.spatefs.protocol.wire.RoutingRequest;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Holds the newest routing table, and distributes it to instances and clients. */
 public final class TablePublisher {
@@ -33,7 +29,6 @@ public final class TablePublisher {
   private static final Duration RESEND_DELAY = Duration.ofMillis(300);
 
   private static final Duration TABLE_REQUEST_INTERVAL = Duration.ofMillis(100);
-  private static final int MAX_ADDRESS_COUNT = 16;
   private static final long OFFSETS_PER_COORDINATOR = 65_521;
 
   /** An instance has reported {@code version}, an old one, since {@code sinceNanos}. */
@@ -57,7 +52,6 @@ public final class TablePublisher {
 
   private final Map<Connection, Lag> lags = new HashMap<>();
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
-  private List<String> ownerAddresses = new ArrayList<>();
   private long lastTableRequestNanos;
   private boolean clientAhead;
 
@@ -93,12 +87,6 @@ public final class TablePublisher {
     if (table.getVersion() > view.getVersion()) {
       view = new RoutingView(table);
       clientAhead = false;
-      ownerAddresses =
-          table.getRunOwnersList().stream()
-              .filter(ownerNumber -> ownerNumber != 0)
-              .distinct()
-              .map(ownerNumber -> table.getInstances(ownerNumber - 1).getAddress())
-              .collect(Collectors.toCollection(ArrayList::new));
     }
   }
 
@@ -172,20 +160,6 @@ public final class TablePublisher {
 
   public RoutingReply answerRequest(RoutingRequest request) {
     clientAhead |= request.getKnownVersion() > view.getVersion();
-    RoutingReply.Builder reply =
-        RoutingReply.newBuilder()
-            .setPartitionCount(partitionCount)
-            .setTimestampMicros(fleetClock.getMicros());
-    long requestedCount =
-        Math.min(Integer.toUnsignedLong(request.getAddressCount()), MAX_ADDRESS_COUNT);
-    for (int index = 0; index < Math.min(requestedCount, ownerAddresses.size()); index++) {
-      Collections.swap(
-          ownerAddresses, index, loop.getRandom().nextInt(index, ownerAddresses.size()));
-      reply.addAddresses(ownerAddresses.get(index));
-    }
-    if (requestedCount == 0 && view.getVersion() > request.getKnownVersion()) {
-      reply.setTable(view.getTable());
-    }
-    return reply.build();
+    return view.answerRequest(request, partitionCount, fleetClock.getMicros(), loop.getRandom());
   }
 }

@@ -5,7 +5,6 @@ import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutingReply;
 import io.spatefs.protocol.wire.RoutingRequest;
-import io.spatefs.protocol.wire.RoutingTable;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -15,8 +14,6 @@ import java.util.Set;
 
 /** Caps this instance's client connections, and moves light clients as the fleet changes. */
 public final class ClientConnections {
-  private static final int MAX_ADDRESS_COUNT = 16;
-
   private final Instance instance;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<Connection, String> pendingMoves = new HashMap<>();
@@ -52,14 +49,9 @@ public final class ClientConnections {
   }
 
   /** Offers each new instance its share of the connections. */
-  public void onRoutingTable(RoutingTable table) {
+  public void onRoutingChange() {
     Set<String> previous = new HashSet<>(activeAddresses);
-    activeAddresses =
-        table.getRunOwnersList().stream()
-            .filter(owner -> owner != 0)
-            .distinct()
-            .map(owner -> table.getInstances(owner - 1).getAddress())
-            .toList();
+    activeAddresses = instance.getRouting().getOwnerAddresses();
     retired = !activeAddresses.isEmpty() && !activeAddresses.contains(instance.address);
     List<String> added =
         activeAddresses.stream()
@@ -79,7 +71,7 @@ public final class ClientConnections {
   public void addReconnectAddress(Connection connection, ClientReply.Builder reply) {
     String address =
         retired
-            ? pickAddresses(1).getFirst()
+            ? instance.getRouting().sampleOwnerAddresses(1, instance.loop.getRandom()).getFirst()
             : pendingMoves.isEmpty() ? null : pendingMoves.remove(connection);
     if (address != null) {
       reply.setReconnectAddress(address);
@@ -87,30 +79,12 @@ public final class ClientConnections {
   }
 
   public RoutingReply answer(RoutingRequest request) {
-    var reply =
-        RoutingReply.newBuilder()
-            .setPartitionCount(instance.options.partitionCount())
-            .setTimestampMicros(instance.clock.readMicros());
-    if (request.getAddressCount() != 0) {
-      reply.addAllAddresses(
-          pickAddresses(Math.clamp(request.getAddressCount(), 1, MAX_ADDRESS_COUNT)));
-    } else if (instance.getRouting().getVersion() > request.getKnownVersion()) {
-      reply.setTable(instance.getRouting().getTable());
-    }
-    return reply.build();
-  }
-
-  private List<String> pickAddresses(int count) {
-    if (activeAddresses.isEmpty()) {
-      return List.of();
-    }
     return instance
-        .loop
-        .getRandom()
-        .ints(0, activeAddresses.size())
-        .distinct()
-        .limit(Math.min(count, activeAddresses.size()))
-        .mapToObj(activeAddresses::get)
-        .toList();
+        .getRouting()
+        .answerRequest(
+            request,
+            instance.options.partitionCount(),
+            instance.clock.readMicros(),
+            instance.loop.getRandom());
   }
 }
