@@ -58,7 +58,7 @@ public final class StoreNode implements AutoCloseable {
   private void openResources(Settings settings, String address, Path dataDirectory)
       throws IOException {
     if (settings.isSet(Setting.POSTGRES_URLS)) {
-      resources.register(PostgresStoreNode.start(settings, address, dataDirectory)::close);
+      PostgresStoreNode.start(settings, address, dataDirectory, resources);
       return;
     }
     List<String> addresses = settings.getAddresses(Setting.STORE_ADDRESSES);

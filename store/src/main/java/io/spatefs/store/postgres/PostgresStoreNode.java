@@ -11,7 +11,6 @@ import io.spatefs.store.StoreException;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.server.StoreServer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -25,29 +24,29 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A running store node that keeps its shards in PostgreSQL, and has no data of its own. */
-public final class PostgresStoreNode implements AutoCloseable {
+public final class PostgresStoreNode {
   /** Records that this node has seen the schemas, so that it never creates them again. */
   private static final String MARKER_NAME = "postgres-formatted";
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  private final Closer resources = Closer.create();
+  private final Closer resources;
 
-  private PostgresStoreNode() {}
+  private PostgresStoreNode(Closer resources) {
+    this.resources = resources;
+  }
 
-  /** Returns once the node listens. Every server must be reachable. */
-  public static PostgresStoreNode start(Settings settings, String address, Path dataDirectory) {
-    PostgresStoreNode node = new PostgresStoreNode();
+  /**
+   * Returns once the node listens. Every server must be reachable. The caller closes {@code
+   * resources} to stop the node, also after a failed start.
+   */
+  public static void start(
+      Settings settings, String address, Path dataDirectory, Closer resources) {
     try {
-      node.openResources(settings, address, dataDirectory);
-      return node;
+      new PostgresStoreNode(resources).openResources(settings, address, dataDirectory);
     } catch (IOException | SQLException e) {
-      node.close();
       throw new StoreException("cannot open the PostgreSQL store", e);
-    } catch (RuntimeException e) {
-      node.close();
-      throw e;
     }
   }
 
@@ -110,14 +109,5 @@ public final class PostgresStoreNode implements AutoCloseable {
             Thread.ofPlatform().name("postgres-poll").daemon().factory());
     resources.register(timer::close);
     var _ = timer.scheduleWithFixedDelay(task, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public void close() {
-    try {
-      resources.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }
