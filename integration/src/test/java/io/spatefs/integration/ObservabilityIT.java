@@ -108,7 +108,8 @@ class ObservabilityIT {
                     .singleElement()
                     .asString()
                     .contains("spate_assigner 1.0", "spate_instances{state=\"active\"} 3.0")
-                    .containsPattern("\nspate_reads_total [1-9]"));
+                    .containsPattern("\nspate_reads_total [1-9]")
+                    .containsPattern("\nspate_cache_entries [1-9]"));
   }
 
   @Test

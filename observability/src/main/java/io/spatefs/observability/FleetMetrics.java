@@ -58,6 +58,10 @@ final class FleetMetrics {
         sumReports(fleet, LoadReport::getPendingOperationCount));
     metrics.addGauge(
         "cache_bytes", "Size of all caches.", sumReports(fleet, LoadReport::getCacheBytes));
+    metrics.addGauge(
+        "cache_entries",
+        "Entries in all caches.",
+        sumReports(fleet, LoadReport::getCacheEntryCount));
     // Instances are short-lived, so a label for each would create series without bound.
     for (ClusterStatus.Deployment deployment : status.deployments()) {
       String[] labels = {"deployment", Integer.toString(deployment.index())};
