@@ -149,6 +149,7 @@ final class Assigner {
         members.stream().mapToInt(member -> member.getReport().getOwnedPartitionCount()).sum();
     return status
         .setStartingInstanceCount(controller.countStartingInstances())
+        .addAllUnavailableInvokerAddresses(platform.listUnavailableInvokers())
         .setOperationsPerSecond(
             members.stream().mapToDouble(member -> member.getLoad().operationRate()).sum())
         .setTableVersion(publisher.getView().getVersion())

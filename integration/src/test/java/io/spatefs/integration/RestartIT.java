@@ -1,6 +1,7 @@
 package io.spatefs.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.SpateClient;
@@ -9,6 +10,7 @@ import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +51,14 @@ class RestartIT {
           for (RoleProcess process : cluster.listProcesses(role)) {
             process.stop();
             load.waitForProgress();
+            if (Role.SERVERS.contains(role)) {
+              await()
+                  .atMost(Duration.ofMinutes(2))
+                  .untilAsserted(
+                      () ->
+                          assertThat(Cli.runInProcess(cluster, "status").output())
+                              .containsPattern("Problem: .*" + process.getAddress()));
+            }
             process.start();
             Cli.runInProcess(cluster, "status", "--wait=2m").requireOutput();
           }

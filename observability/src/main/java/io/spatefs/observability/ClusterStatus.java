@@ -1,6 +1,8 @@
 package io.spatefs.observability;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.spatefs.protocol.wire.InstanceState;
 import java.io.IOException;
 import java.util.List;
@@ -62,10 +64,9 @@ public record ClusterStatus(
       int replicasInService,
       long appliedIndex) {}
 
-  private static final com.fasterxml.jackson.databind.ObjectWriter JSON_WRITER =
+  private static final ObjectWriter JSON_WRITER =
       new ObjectMapper()
-          .setPropertyNamingStrategy(
-              com.fasterxml.jackson.databind.PropertyNamingStrategies.SNAKE_CASE)
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .writerWithDefaultPrettyPrinter();
 
   ClusterStatus withoutPaths() {

@@ -82,7 +82,12 @@ final class StatusAssembler {
       FleetStatus fleet, StoreStatus store, List<String> fleetErrors) {
     List<String> problems = new ArrayList<>(fleetErrors);
     if (fleetErrors.isEmpty() && !fleet.getReady()) {
-      problems.add("the fleet is below its minimum, or some partitions have no owner yet");
+      int runningCount = selectReporting(fleet.getInstancesList()).size();
+      int minCount = fleet.getLimits().getMinInstances();
+      problems.add(
+          runningCount < minCount
+              ? "the fleet has " + runningCount + " instances; its minimum is " + minCount
+              : "some partitions are changing their owner");
     }
     fleet.getCoordinatorsList().stream()
         .filter(coordinator -> !coordinator.getReachable())
@@ -92,6 +97,9 @@ final class StatusAssembler {
     fleet.getInstancesList().stream()
         .filter(instance -> instance.getState() == InstanceState.SILENT)
         .forEach(instance -> problems.add("instance " + instance.getAddress() + " has no lease"));
+    fleet
+        .getUnavailableInvokerAddressesList()
+        .forEach(address -> problems.add("invoker " + address + " is unavailable"));
     problems.addAll(store.describeProblems());
     if (problems.isEmpty() && !store.isHealthy()) {
       problems.add("a shard does not have all of its replicas in service");

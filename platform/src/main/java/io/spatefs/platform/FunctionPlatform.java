@@ -19,6 +19,11 @@ public interface FunctionPlatform {
     return getCapacity();
   }
 
+  /** Returns the addresses of the platform's machines that cannot start an instance now. */
+  default List<String> listUnavailableInvokers() {
+    return List.of();
+  }
+
   /** Requests an instance with {@code instanceId}. Returns false if there is no free capacity. */
   boolean startInstance(long instanceId);
 

@@ -63,6 +63,14 @@ public final class InvokerPool implements FunctionPlatform {
   }
 
   @Override
+  public List<String> listUnavailableInvokers() {
+    return invokers.stream()
+        .filter(invoker -> !invoker.available)
+        .map(invoker -> invoker.address)
+        .toList();
+  }
+
+  @Override
   public boolean startInstance(long instanceId) {
     boolean discovering =
         loop.getMonotonicNanos() - lastDiscoveryNanos < DISCOVERY_TIMEOUT.toNanos()
