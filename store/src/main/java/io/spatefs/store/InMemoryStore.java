@@ -112,7 +112,11 @@ public final class InMemoryStore {
     if (read.getLimit() == 0) {
       Optional.ofNullable(rows.get(read.getKey())).ifPresent(result::addValues);
     } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
+      ScanFilter filter = new ScanFilter(read);
       for (var row : rows.subMap(read.getKey(), read.getEndKey()).entrySet()) {
+        if (filter.skipRow(row.getValue().toByteArray())) {
+          continue;
+        }
         if (result.addKeys(row.getKey()).addValues(row.getValue()).getKeysCount()
             == read.getLimit()) {
           break;

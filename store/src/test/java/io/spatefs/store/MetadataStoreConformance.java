@@ -117,6 +117,24 @@ public abstract class MetadataStoreConformance {
   }
 
   @Test
+  void filteredScanKeepsMatchingRowsAndBoundsOmissions() {
+    claimPartition()
+        .commit(
+            partition,
+            1,
+            1,
+            createPut("a", "x"),
+            createPut("b", "-xy"),
+            createPut("c", ""),
+            createPut("d", "yx"),
+            createPut("e", "xy-"));
+    Read.Builder scan =
+        createScan(partition, 1, 1).setValuePattern(toBytes("xy")).setMaxSkippedCount(2);
+    assertThat(scanKeys(scan)).containsSubsequence("b", "d", "e");
+    assertThat(scanKeys(scan.setLimit(2))).hasSize(2).contains("b");
+  }
+
+  @Test
   void scanIsBoundedAndInUnsignedOrder() {
     claimPartition()
         .commit(

@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionRules;
+import io.spatefs.store.ScanFilter;
 import io.spatefs.store.ShardLayout;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -138,12 +139,20 @@ public final class RowDatabase implements AutoCloseable {
           result.addValues(UnsafeByteOperations.unsafeWrap(value));
         }
       } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
+        ScanFilter filter = new ScanFilter(read);
+        if (read.getMaxSkippedCount() > 0) {
+          options.setFillCache(false);
+        }
         try (Slice end = new Slice(RowKeys.encodeKey(read.getPartition(), read.getEndKey()));
             RocksIterator rows = database.newIterator(table, options.setIterateUpperBound(end))) {
           for (rows.seek(key); rows.isValid(); rows.next()) {
+            byte[] value = rows.value();
+            if (filter.skipRow(value)) {
+              continue;
+            }
             result
                 .addKeys(RowKeys.decodeKey(rows.key()))
-                .addValues(UnsafeByteOperations.unsafeWrap(rows.value()));
+                .addValues(UnsafeByteOperations.unsafeWrap(value));
             if (result.getKeysCount() == read.getLimit()) {
               break;
             }
