@@ -22,12 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryCheck {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
-  private static final int MAX_CALL_COUNT = 16;
+
+  /** Bounds the total weight of the calls in flight. */
+  private static final int MAX_WEIGHT = 16;
+
+  /** A range after a directory's first page is a long scan in the store. */
+  private static final int SCAN_WEIGHT = 4;
 
   private final Task<?> task;
   private @Nullable Traversal traversal;
 
-  private record Range(Attributes directory, Name start) {}
+  private record Range(Attributes directory, Name start) {
+    int getWeight() {
+      return start.equals(Name.MIN) ? 1 : SCAN_WEIGHT;
+    }
+  }
 
   DirectoryCheck(Task<?> task) {
     this.task = task;
@@ -74,7 +83,7 @@ final class DirectoryCheck {
     /** A stack, so that its size follows the depth of the tree and not its width. */
     private final Deque<Range> unvisited = new ArrayDeque<>();
 
-    private int callCount;
+    private int pendingWeight;
 
     Traversal(Attributes root, @Nullable Principal remover) {
       this.rootId = root.getId();
@@ -83,11 +92,11 @@ final class DirectoryCheck {
     }
 
     void sendCalls() {
-      while (callCount < MAX_CALL_COUNT && !unvisited.isEmpty()) {
-        callCount++;
+      while (pendingWeight < MAX_WEIGHT && !unvisited.isEmpty()) {
+        pendingWeight += unvisited.element().getWeight();
         sendCall(unvisited.pop());
       }
-      if (callCount == 0) {
+      if (pendingWeight == 0) {
         complete(Status.OK);
       }
     }
@@ -126,7 +135,7 @@ final class DirectoryCheck {
           unvisited.push(new Range(Messages.parse(Attributes.parser(), subdirectory), Name.MIN));
         }
         task.extendDeadline();
-        callCount--;
+        pendingWeight -= range.getWeight();
         sendCalls();
       }
     }

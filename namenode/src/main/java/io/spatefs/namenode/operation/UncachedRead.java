@@ -32,8 +32,13 @@ final class UncachedRead {
     this.task = task;
   }
 
-  /** Suspends the task until {@code read}, which must be the same in every run, has returned. */
+  /** Returns the values of {@link #awaitRows}. */
   List<ByteString> awaitValues(Read.Builder read) {
+    return awaitRows(read).getValuesList();
+  }
+
+  /** Suspends the task until {@code read}, which must be the same in every run, has returned. */
+  ReadResult awaitRows(Read.Builder read) {
     Attempt current =
         attempt != null && attempt.partition == task.getPartition()
             ? attempt
@@ -62,7 +67,7 @@ final class UncachedRead {
       task.backOff();
       throw new Suspension();
     }
-    return current.result.getValuesList();
+    return current.result;
   }
 
   void reset() {
