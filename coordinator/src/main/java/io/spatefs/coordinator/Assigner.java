@@ -78,12 +78,7 @@ final class Assigner {
 
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
-    Duration pushInterval = PUSH_INTERVAL_PER_INSTANCE.multipliedBy(fleet.getInstances().size());
-    if (clock.hasElapsed(lastFailureNanos, pushInterval)
-        && controller.updateLiveness(suspectedByPeers)) {
-      lastFailureNanos = clock.getNanos();
-      replaceLostInstances();
-    }
+    handleFailures(suspectedByPeers);
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
       return;
     }
@@ -109,6 +104,16 @@ final class Assigner {
     if (due) {
       lastRebalanceNanos = lastSampleNanos;
       partitions.rebalance();
+    }
+  }
+
+  /** Reassigns the partitions of instances that have exited or become silent. */
+  void handleFailures(LongPredicate suspectedByPeers) {
+    Duration pushInterval = PUSH_INTERVAL_PER_INSTANCE.multipliedBy(fleet.getInstances().size());
+    if (clock.hasElapsed(lastFailureNanos, pushInterval)
+        && controller.updateLiveness(suspectedByPeers)) {
+      lastFailureNanos = clock.getNanos();
+      replaceLostInstances();
     }
   }
 

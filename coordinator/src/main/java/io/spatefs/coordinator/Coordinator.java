@@ -87,6 +87,7 @@ public final class Coordinator {
   /** Must be called on the event loop. */
   public void start() {
     network.listen(addresses.get(index), new RequestHandler());
+    platform.addExitListener(instanceId -> loop.execute(() -> handleExit(instanceId)));
     // L3: a previous process at this address may have granted leases that this one does not know.
     loop.schedule(leaseDuration, () -> answering = true);
     loop.scheduleRepeating(TICK_INTERVAL, this::runTick);
@@ -105,6 +106,14 @@ public final class Coordinator {
       assigner.runTick(election::isSuspectedByPeers);
     } else if (election.isAssigner()) {
       assigner.activate();
+    }
+  }
+
+  private void handleExit(long instanceId) {
+    leases.recordExit(instanceId);
+    fleet.recordExit(instanceId);
+    if (election.isAssigner()) {
+      assigner.handleFailures(election::isSuspectedByPeers);
     }
   }
 

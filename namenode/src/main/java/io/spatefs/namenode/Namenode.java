@@ -12,6 +12,7 @@ import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.ownership.PeerMonitor;
 import io.spatefs.namenode.ownership.StoreMonitor;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
@@ -205,9 +206,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   @Override
   public void onRoutingTable(RoutingTable table) {
+    RoutingView previous = instance.getRouting();
     instance.setRouting(table);
     clients.onRoutingChange();
     ownership.reconcile();
+    ownership.queryOrphanedIntents(previous);
   }
 
   @Override

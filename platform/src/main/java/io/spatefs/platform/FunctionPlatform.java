@@ -4,6 +4,7 @@ import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceSignal;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The platform that runs namenode instances. Methods are called on the coordinator's event loop and
@@ -35,4 +36,11 @@ public interface FunctionPlatform {
 
   /** Returns the instances that had not exited when the platform last reported. */
   List<InstanceProcess> listInstances();
+
+  /**
+   * Passes {@code listener}, on any thread, the id of an instance that will certainly never run
+   * again. Its lease is then not awaited, so a false report can cause a stale read (L2). An omitted
+   * report only costs that wait.
+   */
+  default void addExitListener(LongConsumer listener) {}
 }

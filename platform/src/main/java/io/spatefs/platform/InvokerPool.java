@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.InvokerMessage;
 import io.spatefs.protocol.wire.InvokerState;
 import io.spatefs.protocol.wire.SignalRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link FunctionPlatform} that consists of the invokers in {@code invoker.addresses}. */
@@ -37,6 +39,7 @@ public final class InvokerPool implements FunctionPlatform {
   private final EventLoop loop;
   private final Network network;
   private final List<InvokerLink> invokers;
+  private final List<LongConsumer> exitListeners = new ArrayList<>();
   private long lastDiscoveryNanos;
 
   public InvokerPool(EventLoop loop, Network network, Settings settings) {
@@ -109,6 +112,11 @@ public final class InvokerPool implements FunctionPlatform {
   @Override
   public List<InstanceProcess> listInstances() {
     return invokers.stream().flatMap(invoker -> invoker.state.getInstancesList().stream()).toList();
+  }
+
+  @Override
+  public void addExitListener(LongConsumer listener) {
+    exitListeners.add(listener);
   }
 
   private final class InvokerLink implements Network.Handler {
@@ -185,6 +193,9 @@ public final class InvokerPool implements FunctionPlatform {
         state = envelope.getInvoker().getState();
         listedIds.clear();
         state.getInstancesList().forEach(instance -> listedIds.add(instance.getInstanceId()));
+      } else if (envelope.getInvoker().hasExitedInstanceId()) {
+        exitListeners.forEach(
+            listener -> listener.accept(envelope.getInvoker().getExitedInstanceId()));
       } else {
         completeCall(envelope.getReplyTo(), envelope.getInvoker().getSucceeded());
       }

@@ -43,6 +43,9 @@ public final class Simulation {
     ClusterOptions options = ClusterOptions.drawOptions(scheduler);
     scheduler.traceEvent(() -> options.getNamenodeOptions().toString());
     SimulatedCluster cluster = new SimulatedCluster(scheduler, options);
+    cluster
+        .getPlatform()
+        .setExitReportLossProbability(scheduler.drawElement(List.of(0.0, 0.5, 1.0)));
     if (scheduler.drawBoolean(0.25)) {
       // More files than one store scan returns; rarely, so many that the cache trims the directory.
       ImportedDirectory.storeFiles(

@@ -68,12 +68,24 @@ class FrozenInstanceScenarioTest {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
     scenario.makeDirectory(TOP);
     if (killed) {
+      scenario.cluster.getPlatform().setExitReportLossProbability(1);
       scenario.getOwner(SpatePath.ROOT).crash();
     } else {
       scenario.getOwner(SpatePath.ROOT).freeze(FREEZE_NANOS, StoppedClocks.NONE);
     }
 
     assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_OWNER_STALL);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void reportedExitOfAnOwnerIsNotDelayedByItsLease() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+    scenario.makeDirectory(TOP);
+
+    scenario.getOwner(SpatePath.ROOT).crash();
+
+    assertThat(measureRename(scenario)).isLessThan(Duration.ofMillis(100));
     ClusterChecker.checkCluster(scenario.cluster);
   }
 

@@ -29,7 +29,7 @@ public final class TablePublisher {
   private static final Duration RESEND_DELAY = Duration.ofMillis(300);
 
   private static final Duration TABLE_REQUEST_INTERVAL = Duration.ofMillis(100);
-  private static final long OFFSETS_PER_COORDINATOR = 65_521;
+  public static final long OFFSETS_PER_COORDINATOR = 65_521;
 
   /** An instance has reported {@code version}, an old one, since {@code sinceNanos}. */
   private record Lag(long version, long sinceNanos) {}

@@ -35,14 +35,14 @@ public final class Fleet {
   private static final int MIN_STARVED_COUNT = 3;
 
   private final RunningClock clock;
-  private final Duration leaseDuration;
+  private final Duration silenceTimeout;
   private final Duration suspicionDelay;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
   private LoadReport.Builder totals = LoadReport.newBuilder();
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
     this.clock = clock;
-    this.leaseDuration = leaseDuration;
+    silenceTimeout = leaseDuration.minus(leaseDuration.dividedBy(10));
     suspicionDelay = leaseDuration.dividedBy(2);
   }
 
@@ -96,6 +96,13 @@ public final class Fleet {
     instances.values().forEach(instance -> instance.recordClose(closed));
   }
 
+  public void recordExit(long instanceId) {
+    Instance instance = instances.get(instanceId);
+    if (instance != null) {
+      instance.recordExit();
+    }
+  }
+
   public LoadReport getTotals() {
     return totals.build();
   }
@@ -121,12 +128,12 @@ public final class Fleet {
   }
 
   /**
-   * Returns whether the last grant is unexpired. A closed connection usually means an exit, and
-   * halves the wait, so that successors are ready when the lease expires.
+   * Returns false from shortly before the last grant expires, so that successors are ready when it
+   * does. A closed connection usually means an exit, and shortens the wait.
    */
   public boolean isLive(Instance instance) {
-    Duration timeout = instance.getConnection() == null ? suspicionDelay : leaseDuration;
-    return !clock.hasElapsed(instance.getLastRenewalNanos(), timeout);
+    Duration timeout = instance.getConnection() == null ? suspicionDelay : silenceTimeout;
+    return !instance.hasExited() && !clock.hasElapsed(instance.getLastRenewalNanos(), timeout);
   }
 
   /**

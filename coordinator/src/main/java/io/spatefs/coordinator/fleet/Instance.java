@@ -20,6 +20,7 @@ public final class Instance {
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
   private InstanceLoad load = InstanceLoad.NONE;
   private long lastRenewalNanos;
+  private boolean exited;
   private InstanceState state = InstanceState.SILENT;
   private long stateChangeNanos;
   private int recentLapseCount;
@@ -117,6 +118,15 @@ public final class Instance {
       load = InstanceLoad.computeBetween(reportingRenewal, renewal);
     }
     reportingRenewal = renewal;
+  }
+
+  boolean hasExited() {
+    return exited;
+  }
+
+  void recordExit() {
+    exited = true;
+    connection = null;
   }
 
   void recordClose(Connection closed) {

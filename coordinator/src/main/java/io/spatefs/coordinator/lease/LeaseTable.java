@@ -36,6 +36,7 @@ public final class LeaseTable {
     long lastSequence;
     long acknowledgedSequence;
     long expiryNanos;
+    boolean exited;
 
     Registration(Holder holder, long id) {
       this.holder = holder;
@@ -56,10 +57,13 @@ public final class LeaseTable {
     registrationId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
   }
 
-  /** Returns null if a later generation of the same instance has renewed. */
+  /** Returns null if the instance has exited, or a later generation of it has renewed. */
   public Grant.@Nullable Builder renew(Renewal renewal) {
     Holder holder = renewal.getHolder();
     Registration registration = registrations.get(holder.getInstanceId());
+    if (registration != null && registration.exited) {
+      return null;
+    }
     if (registration == null || registration.holder.getGeneration() < holder.getGeneration()) {
       registration = new Registration(holder, registrationId);
       registrations.put(holder.getInstanceId(), registration);
@@ -94,7 +98,7 @@ public final class LeaseTable {
     if (registration == null || registration.holder.getGeneration() < target.getGeneration()) {
       return ExpelReply.newBuilder().setPosition(createPosition(registrationId, 0)).build();
     }
-    if (registration.holder.getGeneration() > target.getGeneration()) {
+    if (registration.exited || registration.holder.getGeneration() > target.getGeneration()) {
       return ExpelReply.newBuilder().setCompleted(true).build();
     }
     DropPosition position = request.getPosition();
@@ -115,10 +119,21 @@ public final class LeaseTable {
   public HolderList listHolders() {
     if (holderList == null) {
       HolderList.Builder list = HolderList.newBuilder().setRegistrationId(registrationId);
-      registrations.values().forEach(registration -> list.addHolders(registration.holder));
+      registrations.values().stream()
+          .filter(registration -> !registration.exited)
+          .forEach(registration -> list.addHolders(registration.holder));
       holderList = list.build();
     }
     return holderList;
+  }
+
+  /** An instance that has exited decides nothing more, so its grants need not expire first. */
+  public void recordExit(long instanceId) {
+    Registration registration = registrations.get(instanceId);
+    if (registration != null) {
+      registration.exited = true;
+      holderList = null;
+    }
   }
 
   /** Returns false, and keeps the registration, if its last grant has not expired. */

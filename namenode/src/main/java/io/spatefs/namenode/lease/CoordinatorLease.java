@@ -224,6 +224,8 @@ public final class CoordinatorLease implements Lease {
             : message.getTable();
     if (received.getVersion() > table.getVersion()) {
       table = received;
+      // The table may follow the report of an exit, which completes expulsions.
+      queries.repeatQueries();
       getListener().onRoutingTable(received);
     }
   }

@@ -19,10 +19,7 @@ import java.util.Map;
  */
 final class HandoffReceiver {
   private static final int MAX_PARTITIONS_PER_REQUEST = 32;
-  private static final Duration LIVE_OWNER_TIMEOUT = Duration.ofMillis(1500);
-
-  /** For an owner that the routing table omits, which has most likely lost its lease. */
-  private static final Duration UNLISTED_OWNER_TIMEOUT = Duration.ofMillis(40);
+  private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
 
@@ -34,7 +31,8 @@ final class HandoffReceiver {
   }
 
   void request(Holder owner, Acquisition acquisition) {
-    if (owner.getAddress().isEmpty() || owner.getAddress().equals(instance.address)) {
+    // An owner that the routing table omits has exited, is silent or is isolated.
+    if (!instance.isListed(owner.getInstanceId()) || owner.getAddress().equals(instance.address)) {
       acquisition.takeOver();
       return;
     }
@@ -42,18 +40,15 @@ final class HandoffReceiver {
     if (queue == null) {
       Deque<Acquisition> created = new ArrayDeque<>();
       queues.put(owner, created);
-      boolean listed = instance.isListed(owner.getInstanceId());
-      Duration timeout = listed ? LIVE_OWNER_TIMEOUT : UNLISTED_OWNER_TIMEOUT;
       // The first request names no partition: none stalls while the connection opens.
-      instance.loop.execute(() -> sendRequest(owner, created, 0, timeout));
+      instance.loop.execute(() -> sendRequest(owner, created, 0));
       queue = created;
     }
     queue.add(acquisition);
     acquisition.markQueued();
   }
 
-  private void sendRequest(
-      Holder owner, Deque<Acquisition> queue, int maxPartitionCount, Duration timeout) {
+  private void sendRequest(Holder owner, Deque<Acquisition> queue, int maxPartitionCount) {
     queue.removeIf(Acquisition::isCancelled);
     if (queue.isEmpty()) {
       queues.remove(owner);
@@ -74,7 +69,7 @@ final class HandoffReceiver {
     instance.rpc.call(
         owner.getAddress(),
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
-        timeout,
+        TIMEOUT,
         reply -> {
           requested.values().removeIf(Acquisition::isCancelled);
           if (reply != null && reply.getPeer().hasHandoffReply()) {
@@ -115,7 +110,6 @@ final class HandoffReceiver {
     int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, reply.getReleasedCount() + 1);
     int intervalCount = reply.getReleasedCount() > 0 ? 1 : 1 + instance.loop.getRandom().nextInt(8);
     instance.loop.schedule(
-        REQUEST_INTERVAL.multipliedBy(intervalCount),
-        () -> sendRequest(owner, queue, nextCount, LIVE_OWNER_TIMEOUT));
+        REQUEST_INTERVAL.multipliedBy(intervalCount), () -> sendRequest(owner, queue, nextCount));
   }
 }

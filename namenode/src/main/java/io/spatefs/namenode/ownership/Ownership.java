@@ -4,6 +4,7 @@ import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionHandoff;
@@ -127,6 +128,23 @@ public final class Ownership {
       acquireIfAssigned(partition);
     }
     List.copyOf(routeWaiters.keySet()).forEach(this::wakeRouteWaiters);
+  }
+
+  /** Asks for the outcome of each rename whose driver in {@code previous} is no longer listed. */
+  public void queryOrphanedIntents(RoutingView previous) {
+    for (OwnedPartition partition : owned) {
+      if (partition != null) {
+        partition
+            .getIntents()
+            .forEach(
+                (renameId, intent) -> {
+                  RoutedInstance driver = previous.getOwner(renameId.getSourcePartition());
+                  if (driver != null && !instance.isListed(driver.getInstanceId())) {
+                    intent.wound();
+                  }
+                });
+      }
+    }
   }
 
   /** Drops all state of {@code partition}, and acquires it again if it is still assigned. */

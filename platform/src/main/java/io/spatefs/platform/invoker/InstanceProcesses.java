@@ -95,7 +95,8 @@ final class InstanceProcesses {
     return startNanos.size();
   }
 
-  void startProcess(long instanceId) throws IOException {
+  /** {@code exitCallback} runs on another thread, after the process has been reaped. */
+  void startProcess(long instanceId, Runnable exitCallback) throws IOException {
     int port =
         ports.findFreePort(
             candidate -> entries.values().stream().anyMatch(entry -> entry.port == candidate));
@@ -113,6 +114,7 @@ final class InstanceProcesses {
       child.destroyForcibly();
       throw e;
     }
+    var _ = child.onExit().thenRun(exitCallback);
     Entry started = new Entry(instanceId, port, child.pid(), child);
     entries.put(instanceId, started);
     startNanos.put(started, System.nanoTime());

@@ -127,7 +127,7 @@ public final class Invoker implements AutoCloseable {
           () -> {
             boolean postponed = processes.countStartingProcesses() >= maxStartingCount;
             if (!postponed) {
-              processes.startProcess(instanceId);
+              processes.startProcess(instanceId, () -> loop.execute(() -> publishExit(instanceId)));
             }
             return postponed;
           },
@@ -181,6 +181,15 @@ public final class Invoker implements AutoCloseable {
       publishedState = state;
       subscribers.forEach(this::sendState);
     }
+  }
+
+  /** Only for children: the lookup of an adopted process can fail while that is running. */
+  private void publishExit(long instanceId) {
+    Envelope report =
+        Envelope.newBuilder()
+            .setInvoker(InvokerMessage.newBuilder().setExitedInstanceId(instanceId))
+            .build();
+    subscribers.forEach(subscriber -> subscriber.send(report));
   }
 
   private void sendState(Connection subscriber) {

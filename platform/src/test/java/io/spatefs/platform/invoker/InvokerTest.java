@@ -93,6 +93,20 @@ class InvokerTest {
   }
 
   @Test
+  void exitIsReportedAndFreezeIsNot() throws Exception {
+    List<Long> exitedIds = new ArrayList<>();
+    poolRuntime.runAndWait(() -> pool.addExitListener(exitedIds::add));
+    startInstance(1);
+    ProcessHandle killed = startInstance(2);
+
+    assertThat(signalInstance(1, InstanceSignal.STOP)).isTrue();
+    killed.destroyForcibly();
+
+    waitUntil(() -> !exitedIds.isEmpty());
+    assertThat(exitedIds).containsExactly(2L);
+  }
+
+  @Test
   void restartedInvokerAdoptsItsInstances() throws Exception {
     ProcessHandle instance = startInstance(1);
 

@@ -12,11 +12,13 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.store.MetadataStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs production namenodes as simulated processes. Like an invoker, it reuses addresses. */
@@ -26,6 +28,8 @@ public final class SimulatedPlatform implements FunctionPlatform {
   private final SimulatedCluster cluster;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
   private final BitSet usedPorts = new BitSet();
+  private final List<LongConsumer> exitListeners = new ArrayList<>();
+  private double exitReportLossProbability;
   private int startCount;
 
   /** A namenode process that has not exited. */
@@ -60,6 +64,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
         () -> {
           instances.remove(instanceId);
           usedPorts.clear(port);
+          reportExit(instanceId);
         });
     Network network = cluster.getNetwork().attachProcess(process);
     ClusterOptions options = cluster.getOptions();
@@ -76,6 +81,28 @@ public final class SimulatedPlatform implements FunctionPlatform {
               .start();
         });
     return true;
+  }
+
+  @Override
+  public void addExitListener(LongConsumer listener) {
+    exitListeners.add(listener);
+  }
+
+  /** Sets the probability that a coordinator is not told of an exit. */
+  public void setExitReportLossProbability(double probability) {
+    exitReportLossProbability = probability;
+  }
+
+  private void reportExit(long instanceId) {
+    Scheduler scheduler = cluster.getScheduler();
+    long latencyNanos = cluster.getOptions().latencyNanos();
+    for (LongConsumer listener : exitListeners) {
+      if (!scheduler.drawBoolean(exitReportLossProbability)) {
+        scheduler.schedule(
+            scheduler.drawNanos(latencyNanos / 4, 4 * latencyNanos),
+            () -> listener.accept(instanceId));
+      }
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.spatefs.simulation.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.coordinator.Coordinator;
+import io.spatefs.coordinator.assignment.TablePublisher;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.config.Setting;
@@ -120,7 +121,10 @@ final class ControlPlane implements FunctionPlatform {
 
   /** Returns the coordinator that published the first instance's table. */
   int getAssignerIndex() {
-    return (int) (holders.getFirst().view.getVersion() % coordinators.length);
+    return (int)
+        (holders.getFirst().view.getVersion()
+            / TablePublisher.OFFSETS_PER_COORDINATOR
+            % coordinators.length);
   }
 
   @Override
