@@ -51,6 +51,10 @@ public final class Call {
   private @Nullable RoutedInstance owner;
 
   private long attemptStartNanos;
+
+  /** The age of the latest attempt when it pinged its relay, or 0. */
+  private long pingAgeNanos;
+
   private long resendNanos;
   private boolean timeoutExtended;
   private boolean overloaded;
@@ -148,6 +152,7 @@ public final class Call {
     attemptStartNanos = nowNanos;
     resendNanos = nowNanos;
     timeoutExtended = false;
+    pingAgeNanos = 0;
     // If no attempt has executed or still can, this one needs no outcome lookup (E3).
     request
         .setAttempt(overloaded && !inDoubt ? 1 : request.getAttempt() + 1)
@@ -165,6 +170,7 @@ public final class Call {
     if (Statuses.isRetryable(status)) {
       lastFailure = (status + " " + reply.getMessage()).strip();
       overloaded = status == Status.OVERLOADED;
+      keepLiveRelay(nowNanos);
       scheduleResend(nowNanos, reply.getRetryDelayMillis());
     } else if (status == Status.REDIRECT) {
       followRedirect(reply.getRedirectPartition(), nowNanos);
@@ -229,13 +235,45 @@ public final class Call {
       endAttempt(link.getRefusal() == null);
       scheduleResend(nowNanos, 0);
     } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS) {
-      checkTimeout(link, nowNanos);
+      if (router instanceof LightRouter) {
+        checkRelay(link, nowNanos);
+      } else {
+        checkTimeout(link, false, nowNanos);
+      }
     }
   }
 
-  private void checkTimeout(Link current, long nowNanos) {
+  /** Pings a light session's relay, to tell a frozen relay from a stalled owner behind it. */
+  private void checkRelay(Link relay, long nowNanos) {
+    long ageNanos = nowNanos - attemptStartNanos;
+    if (pingAgeNanos == 0) {
+      if (ageNanos >= RetryPolicy.PING_NANOS) {
+        pingAgeNanos = ageNanos;
+        relay.sendPing();
+      }
+      return;
+    }
+    // Counted from the ping, or a pause of this process would look like the relay's silence.
+    long sincePingNanos = ageNanos - pingAgeNanos;
+    if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
+      if (sincePingNanos >= RetryPolicy.PING_NANOS * (relay.hasAnswered() ? 1 : 2)) {
+        checkTimeout(relay, false, nowNanos);
+      }
+    } else if (relay.isLeaseLapsed() || nowNanos - startNanos >= RetryPolicy.TAKEOVER_NANOS) {
+      checkTimeout(relay, !relay.isLeaseLapsed(), nowNanos);
+    }
+  }
+
+  /** The failure is probably the owner's, and another relay would cost a handshake. */
+  private void keepLiveRelay(long nowNanos) {
+    if (router instanceof LightRouter && nowNanos - startNanos < RetryPolicy.RELAY_TIMEOUT_NANOS) {
+      failedLink = null;
+    }
+  }
+
+  private void checkTimeout(Link current, boolean liveRelay, long nowNanos) {
     long silenceNanos = current.getSilenceNanos(nowNanos);
-    boolean silent = silenceNanos >= RetryPolicy.SILENCE_NANOS;
+    boolean silent = !liveRelay && silenceNanos >= RetryPolicy.SILENCE_NANOS;
     boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
     boolean rerouted = hasNewOwner() && (!sentToOwner || silenceNanos >= REROUTE_SILENCE_NANOS);
     if (!rerouted) {
@@ -259,6 +297,9 @@ public final class Call {
     }
     lastFailure = "no reply from " + current.getAddress();
     endAttempt(true);
+    if (liveRelay) {
+      keepLiveRelay(nowNanos);
+    }
     sendAttempt(nowNanos);
   }
 

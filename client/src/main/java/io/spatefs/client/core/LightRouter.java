@@ -33,7 +33,7 @@ final class LightRouter implements Router {
     if (primary != null && primary.isHealthy() && primary != failedLink) {
       return primary;
     }
-    if (standby != null && !standby.isHealthy()) {
+    if (standby != null && isUnreachable(standby)) {
       core.discovery.removeAddress(standby.getAddress());
       closeStandby();
     } else if (recordFailure()) {
@@ -48,6 +48,13 @@ final class LightRouter implements Router {
       swapLinks();
     }
     return primary;
+  }
+
+  /** A slow link is kept, because replacing it would add handshakes to an overloaded fleet. */
+  private boolean isUnreachable(Link link) {
+    return link.isClosed()
+        || (!link.isHealthy()
+            && link.getSilenceNanos(core.loop.getMonotonicNanos()) > REPLACEMENT_INTERVAL_NANOS);
   }
 
   /** Returns whether a link is due for replacement. */

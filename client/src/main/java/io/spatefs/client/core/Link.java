@@ -24,6 +24,8 @@ final class Link implements Network.Handler {
   private int pendingCallCount;
   private boolean answered;
   private boolean suspect;
+  private boolean pingPending;
+  private boolean leaseLapsed;
   private boolean draining;
   private boolean closed;
 
@@ -60,10 +62,25 @@ final class Link implements Network.Handler {
 
   /** Marks the link unhealthy until the server sends something, and asks it to. */
   void probe() {
-    if (!suspect) {
-      suspect = true;
+    suspect = true;
+    sendPing();
+  }
+
+  /** Asks the server to send something, unless an earlier ping is unanswered. */
+  void sendPing() {
+    if (!pingPending) {
+      pingPending = true;
       connection.send(PROBE);
     }
+  }
+
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  /** Returns whether the server's latest message reported that it has no lease. */
+  boolean isLeaseLapsed() {
+    return leaseLapsed;
   }
 
   boolean isHealthy() {
@@ -93,6 +110,8 @@ final class Link implements Network.Handler {
     lastActivityNanos = core.loop.getMonotonicNanos();
     answered = true;
     suspect = false;
+    pingPending = false;
+    leaseLapsed = envelope.getRoutingReply().getLeaseLapsed();
     core.dispatchReply(envelope, lastActivityNanos);
   }
 

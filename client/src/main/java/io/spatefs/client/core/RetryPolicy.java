@@ -10,6 +10,16 @@ import java.util.random.RandomGenerator;
 final class RetryPolicy {
   private static final long MILLISECOND = 1_000_000;
   static final long SILENCE_NANOS = 200 * MILLISECOND;
+
+  /** A light session pings its relay after this long without a reply, and waits as long again. */
+  static final long PING_NANOS = 150 * MILLISECOND;
+
+  /** A live relay normally reports a replaced owner sooner than this. */
+  static final long TAKEOVER_NANOS = 400 * MILLISECOND;
+
+  /** How long a light session keeps an operation on a relay that answers. */
+  static final long RELAY_TIMEOUT_NANOS = 1_500 * MILLISECOND;
+
   private static final long MAX_INTERVAL_NANOS = 2_000 * MILLISECOND;
   private static final long FIRST_BACKOFF_NANOS = 10 * MILLISECOND;
   private static final long FAILOVER_BACKOFF_NANOS = 80 * MILLISECOND;

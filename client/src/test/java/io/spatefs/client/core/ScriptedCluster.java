@@ -36,6 +36,7 @@ final class ScriptedCluster implements EventLoop, Network {
   final List<String> openConnections = new ArrayList<>();
   final Set<String> frozenAddresses = new HashSet<>();
   final Set<String> killedAddresses = new HashSet<>();
+  final Set<String> lapsedAddresses = new HashSet<>();
   Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
   @Nullable String refusal;
   int coordinatorQueryCount;
@@ -164,7 +165,10 @@ final class ScriptedCluster implements EventLoop, Network {
         script.accept(attempt);
       } else {
         coordinatorQueryCount += address.equals(COORDINATOR) ? 1 : 0;
-        deliverReply(reply.setRoutingReply(answerRouting(request.getRoutingRequest())));
+        deliverReply(
+            reply.setRoutingReply(
+                answerRouting(request.getRoutingRequest())
+                    .setLeaseLapsed(lapsedAddresses.contains(address))));
       }
     }
 

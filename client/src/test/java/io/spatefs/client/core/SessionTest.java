@@ -205,6 +205,46 @@ class SessionTest {
         .isLessThan(maxAttemptsPerOperation);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void stalledOwnerMakesNoLightSessionConnectElsewhere(boolean refusing) {
+    Session session = core.openSession(ClientMode.LIGHT);
+    createFile(session);
+    cluster.advanceMillis(1_000);
+    cluster.script =
+        refusing
+            ? attempt -> attempt.reply(Status.UNAVAILABLE)
+            : attempt -> cluster.schedule(Duration.ofMillis(900), () -> attempt.reply(Status.OK));
+    createFile(session);
+    cluster.advanceMillis(900);
+    cluster.script = attempt -> attempt.reply(Status.OK);
+    cluster.advanceMillis(550);
+
+    assertThat(outcomes).containsExactly(Status.OK, Status.OK);
+    assertThat(cluster.attempts)
+        .extracting(Attempt::address)
+        .containsOnly(cluster.attempts.get(0).address());
+    assertThat(cluster.openConnections).hasSize(1);
+  }
+
+  @Test
+  void lightSessionLeavesARelayWithoutALease() {
+    Session session = core.openSession(ClientMode.LIGHT);
+    createFile(session);
+    cluster.advanceMillis(1_000);
+    cluster.lapsedAddresses.add(getLastAttempt().address());
+    cluster.script =
+        attempt -> {
+          if (!cluster.lapsedAddresses.contains(attempt.address())) {
+            attempt.reply(Status.OK);
+          }
+        };
+    createFile(session);
+    cluster.advanceMillis(400);
+
+    assertThat(outcomes).containsExactly(Status.OK, Status.OK);
+  }
+
   @Test
   void lightSessionMovesToTheReconnectAddress() {
     cluster.script =
