@@ -5,6 +5,7 @@ import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutingReply;
 import io.spatefs.protocol.wire.RoutingRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -14,14 +15,26 @@ import java.util.Set;
 
 /** Caps this instance's client connections, and moves light clients as the fleet changes. */
 public final class ClientConnections {
+  /** A new instance gets its connections over as long a time as its partitions. */
+  private static final long JOIN_SPREAD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Ends within the 3 s for which an instance without partitions keeps relaying. */
+  private static final long RETIREMENT_SPREAD_NANOS = Duration.ofMillis(1_200).toNanos();
+
+  /** An instance whose lease lapsed for less than this gets its partitions back. */
+  private static final long MIN_MOVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Instance instance;
   private final Set<Connection> connections = new LinkedHashSet<>();
-  private final Map<Connection, String> pendingMoves = new HashMap<>();
+  private final Map<Connection, Move> pendingMoves = new HashMap<>();
 
   /** The addresses of the instances that have partitions assigned. */
   private List<String> activeAddresses = List.of();
 
   private boolean retired;
+  private long retirementNanos;
+
+  private record Move(String address, long dueNanos) {}
 
   public ClientConnections(Instance instance) {
     this.instance = instance;
@@ -52,16 +65,21 @@ public final class ClientConnections {
   public void onRoutingChange() {
     Set<String> previous = new HashSet<>(activeAddresses);
     activeAddresses = instance.getRouting().getOwnerAddresses();
-    retired = !activeAddresses.isEmpty() && !activeAddresses.contains(instance.address);
+    long nowNanos = instance.loop.getMonotonicNanos();
+    if (retired != (!activeAddresses.isEmpty() && !activeAddresses.contains(instance.address))) {
+      retired = !retired;
+      retirementNanos = nowNanos;
+      pendingMoves.clear();
+    }
     List<String> added =
         activeAddresses.stream()
             .filter(address -> !previous.contains(address) && !address.equals(instance.address))
             .toList();
-    if (!added.isEmpty()) {
+    if (!added.isEmpty() && !retired) {
       for (Connection connection : connections) {
         int index = instance.loop.getRandom().nextInt(activeAddresses.size());
         if (index < added.size()) {
-          pendingMoves.put(connection, added.get(index));
+          scheduleMove(connection, added.get(index), nowNanos, JOIN_SPREAD_NANOS);
         }
       }
     }
@@ -69,13 +87,27 @@ public final class ClientConnections {
 
   /** Asks the client to move {@code connection}, if it should. */
   public void addReconnectAddress(Connection connection, ClientReply.Builder reply) {
-    String address =
-        retired
-            ? instance.getRouting().sampleOwnerAddresses(1, instance.loop.getRandom()).getFirst()
-            : pendingMoves.isEmpty() ? null : pendingMoves.remove(connection);
-    if (address != null) {
-      reply.setReconnectAddress(address);
+    Move move = pendingMoves.isEmpty() ? null : pendingMoves.get(connection);
+    if (move == null && retired) {
+      String address =
+          instance.getRouting().sampleOwnerAddresses(1, instance.loop.getRandom()).getFirst();
+      move = scheduleMove(connection, address, retirementNanos, RETIREMENT_SPREAD_NANOS);
     }
+    if (move != null && instance.loop.getMonotonicNanos() - move.dueNanos >= 0) {
+      pendingMoves.remove(connection);
+      if (activeAddresses.contains(move.address)) {
+        reply.setReconnectAddress(move.address);
+      }
+    }
+  }
+
+  /** Moves are spread over time, because simultaneous handshakes would stall their receiver. */
+  private Move scheduleMove(
+      Connection connection, String address, long startNanos, long spreadNanos) {
+    long delayNanos = MIN_MOVE_DELAY_NANOS + instance.loop.getRandom().nextLong(spreadNanos);
+    Move move = new Move(address, startNanos + delayNanos);
+    pendingMoves.put(connection, move);
+    return move;
   }
 
   public RoutingReply answer(RoutingRequest request) {
@@ -85,6 +117,9 @@ public final class ClientConnections {
             request,
             instance.options.partitionCount(),
             instance.clock.readMicros(),
-            instance.loop.getRandom());
+            instance.loop.getRandom())
+        .toBuilder()
+        .setLeaseLapsed(!instance.hasValidLease())
+        .build();
   }
 }
