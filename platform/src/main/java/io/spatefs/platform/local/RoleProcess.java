@@ -134,7 +134,7 @@ public final class RoleProcess {
         "-XX:-UsePerfData");
     command.addAll(
         role == Role.STORE
-            ? List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10")
+            ? List.of("-XX:+UseG1GC", "-Xms1g", "-Xmx2g", "-Xmn384m", "-XX:MetaspaceSize=128m")
             : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     if (role == Role.STORE && Files.isDirectory(TRANSPARENT_HUGE_PAGES)) {
       command.add("-XX:+UseTransparentHugePages");
