@@ -44,6 +44,7 @@ public final class CachedDirectory {
   private long storedSequence;
   private long byteCount;
   private int reportedEntryCount;
+  private int pathHash;
   private int pinCount;
   private int missCount;
   private boolean referenced;
@@ -63,6 +64,23 @@ public final class CachedDirectory {
 
   public long getBirthMicros() {
     return birthMicros;
+  }
+
+  int getPathHash() {
+    return pathHash;
+  }
+
+  /** Lets sharers prefetch this owned directory's entries by path. 0 stands for no path. */
+  public void setPathHash(int hash) {
+    int previousHash = pathHash;
+    if (hash != previousHash) {
+      pathHash = hash;
+      partition.onPathHashChange(this, previousHash);
+    }
+  }
+
+  public boolean isFetching(Name name) {
+    return fetches != null && fetches.containsKey(new Fetch.Key(name, 0));
   }
 
   /** Returns the commit that must be durable before a listing is revealed. */
@@ -277,6 +295,7 @@ public final class CachedDirectory {
 
   /** Removes the directory from the cache and voids its fetches. */
   void drop() {
+    setPathHash(0);
     partition.remove(this);
     entries.forEach(entry -> entry.setTraversable(false));
     entries.clear();
@@ -296,7 +315,11 @@ public final class CachedDirectory {
       }
       page.addNames(entry.getName().encode()).addAttributes(entry.getEncoded());
     }
-    return DirectorySnapshot.newBuilder().setEntries(page).setBirthMicros(birthMicros).build();
+    return DirectorySnapshot.newBuilder()
+        .setEntries(page)
+        .setBirthMicros(birthMicros)
+        .setPathHash(pathHash)
+        .build();
   }
 
   private void remove(Name name) {

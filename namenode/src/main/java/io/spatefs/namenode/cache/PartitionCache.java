@@ -2,12 +2,15 @@ package io.spatefs.namenode.cache;
 
 import io.spatefs.protocol.wire.DirectorySnapshot;
 import io.spatefs.protocol.wire.ListingPage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The cached directories of one partition: either all owned, or all shared copies. */
 public final class PartitionCache {
@@ -17,6 +20,12 @@ public final class PartitionCache {
   /** Oldest first. */
   private final Long2ObjectLinkedOpenHashMap<CachedDirectory> directories =
       new Long2ObjectLinkedOpenHashMap<>(2);
+
+  /** Owned directories by the hash of their last known path. A hint, never an answer. */
+  private final Int2ObjectMap<CachedDirectory> directoriesByPathHash =
+      new Int2ObjectOpenHashMap<>(0);
+
+  private @Nullable Prefetches prefetches;
 
   PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
     this.cache = cache;
@@ -39,6 +48,18 @@ public final class PartitionCache {
     return directory;
   }
 
+  /** Returns a cached directory that had a path with {@code pathHash}, if there is one. */
+  public @Nullable CachedDirectory findByPathHash(int pathHash) {
+    return directoriesByPathHash.get(pathHash);
+  }
+
+  public Prefetches getPrefetches() {
+    if (prefetches == null) {
+      prefetches = new Prefetches();
+    }
+    return prefetches;
+  }
+
   /** Makes paths through {@code key} look it up again, because it has been locked. */
   public void requireLookup(EntryKey key) {
     CachedDirectory directory = directories.get(key.directoryId());
@@ -50,6 +71,7 @@ public final class PartitionCache {
 
   /** Drops the shared copy of an entry, or of the whole directory for {@link Name#LISTING}. */
   public void invalidate(EntryKey key) {
+    voidPrefetches();
     CachedDirectory directory = directories.get(key.directoryId());
     if (directory == null) {
       return;
@@ -90,8 +112,10 @@ public final class PartitionCache {
   public void restoreSnapshot(List<DirectorySnapshot> snapshots) {
     for (DirectorySnapshot snapshot : snapshots) {
       ListingPage page = snapshot.getEntries();
-      openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false)
-          .fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
+      CachedDirectory directory =
+          openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false);
+      directory.setPathHash(snapshot.getPathHash());
+      directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
     }
   }
 
@@ -99,7 +123,21 @@ public final class PartitionCache {
     return durableSequence.getAsLong();
   }
 
+  private void voidPrefetches() {
+    if (prefetches != null) {
+      prefetches.voidAll();
+    }
+  }
+
+  void onPathHashChange(CachedDirectory directory, int previousHash) {
+    directoriesByPathHash.remove(previousHash, directory);
+    if (directory.getPathHash() != 0) {
+      directoriesByPathHash.put(directory.getPathHash(), directory);
+    }
+  }
+
   void dropAll() {
+    voidPrefetches();
     List.copyOf(directories.values()).forEach(CachedDirectory::drop);
   }
 

@@ -9,8 +9,10 @@ import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -37,23 +39,30 @@ final class CacheLoader {
   private final Instance instance;
   private final Ownership ownership;
   private final StoreReadLimiter limiter;
+  private final PathPrefetcher prefetcher;
 
   CacheLoader(Driver driver, Instance instance, Ownership ownership) {
     this.driver = driver;
     this.instance = instance;
     this.ownership = ownership;
+    this.prefetcher = new PathPrefetcher(driver, instance, ownership);
     this.limiter = new StoreReadLimiter(instance);
   }
 
   /** Suspends {@code task} until the fetch of {@code key} ends, with or without a result. */
   Suspension load(Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key) {
+    return load(task, directory, cached, key, 0);
+  }
+
+  private Suspension load(
+      Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     if (!task.missedCache && task instanceof ClientTask) {
       task.missedCache = true;
       instance.meter.recordCacheMiss();
     }
     OwnedPartition owner = ownership.getOwned(directory.getChildPartition());
     if (owner == null) {
-      loadFromOwner(task, directory, cached, key);
+      loadFromOwner(task, directory, cached, key, pathHash);
     } else {
       limiter.requireCapacity();
       Fetch fetch = cached.joinFetch(widen(key, directory, cached), task.createWaiter());
@@ -62,6 +71,24 @@ final class CacheLoader {
       }
     }
     return new Suspension();
+  }
+
+  /** Like {@link #load}, for the name {@code index} of {@code path}. Prefetches the later names. */
+  Suspension loadAncestor(
+      Task<?> task, Attributes directory, CachedDirectory cached, SpatePath path, int index) {
+    // A task with locks must wound whoever delays its fetch, which takes the directory's id.
+    WaitList prefetch =
+        task.getWaitPriority() == LockHolder.NO_PRIORITY
+            ? prefetcher.handleMiss(task, path, index, directory, cached)
+            : null;
+    return prefetch != null
+        ? task.suspendOn(prefetch)
+        : load(
+            task,
+            directory,
+            cached,
+            new Fetch.Key(new Name(path.getNameBytes(index)), 0),
+            path.getPrefix(index).hashCode());
   }
 
   /** Reads within the budget, and abandons the partition if it has a later epoch. */
@@ -134,13 +161,15 @@ final class CacheLoader {
   }
 
   private void loadFromOwner(
-      Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key) {
+      Task<?> task, Attributes directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     Waiter waiter = task.createWaiter();
     Fetch fetch = cached.joinFetch(key, waiter);
     if (fetch != null) {
       Holder self = Objects.requireNonNull(instance.getGeneration());
       PartitionRequest.Builder request =
-          PeerTask.createRequest(directory, key.name()).setLimit(key.limit());
+          PeerTask.createRequest(directory, key.name())
+              .setLimit(key.limit())
+              .setDirectoryPathHash(pathHash);
       instance.meter.recordPeerFetch();
       driver.call(
           key.limit() == 0 ? request.setShareEntryWith(self) : request.setSharePageWith(self),

@@ -55,6 +55,9 @@ final class Create extends MutationTask {
       driver.writer.dispose(getPartition(), replaced);
     }
     driver.writer.recordChildChange(getPartition(), parent, nowMicros);
+    if (type == EntryType.DIRECTORY) {
+      getPartition().openDirectory(parent).setPathHash(path.getParent().hashCode());
+    }
     return driver.writer.put(this, parent, name, createAttributes(parent, nowMicros));
   }
 

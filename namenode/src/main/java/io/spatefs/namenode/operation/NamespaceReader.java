@@ -112,7 +112,11 @@ final class NamespaceReader {
     Attributes directory = getExisting(task, ROOT_PARENT, Name.MIN);
     for (int index = 0; index < path.getDepth(); index++) {
       Permissions.requireAccess(principal, directory, Permissions.EXECUTE);
-      directory = getExisting(task, directory, new Name(path.getNameBytes(index)));
+      CachedEntry entry = findCached(task, directory, new Name(path.getNameBytes(index)));
+      if (entry == null) {
+        throw loader.loadAncestor(task, directory, usedDirectories.getLast(), path, index);
+      }
+      directory = requireExisting(entry);
       if (directory.getType() != EntryType.DIRECTORY) {
         throw new OperationException(Status.NOT_DIRECTORY);
       }
@@ -127,7 +131,10 @@ final class NamespaceReader {
   }
 
   Attributes getExisting(Task<?> task, Attributes directory, Name name) {
-    CachedEntry entry = lookUp(task, directory, name);
+    return requireExisting(lookUp(task, directory, name));
+  }
+
+  private static Attributes requireExisting(CachedEntry entry) {
     if (!entry.exists()) {
       throw new OperationException(Status.NOT_FOUND);
     }
@@ -136,6 +143,15 @@ final class NamespaceReader {
 
   /** Returns the entry, which may be an absent one. */
   CachedEntry lookUp(Task<?> task, Attributes directory, Name name) {
+    CachedEntry entry = findCached(task, directory, name);
+    if (entry == null) {
+      throw loader.load(task, directory, usedDirectories.getLast(), new Fetch.Key(name, 0));
+    }
+    return entry;
+  }
+
+  /** Returns null on a cache miss. */
+  private @Nullable CachedEntry findCached(Task<?> task, Attributes directory, Name name) {
     OwnedPartition owner = ownership.getOwned(directory.getChildPartition());
     CachedDirectory cached = open(directory, owner);
     Lock lock = owner == null ? null : owner.getLocks().find(directory.getId(), name);
@@ -144,7 +160,7 @@ final class NamespaceReader {
     }
     CachedEntry entry = cached.get(name);
     if (entry == null) {
-      throw loader.load(task, directory, cached, new Fetch.Key(name, 0));
+      return null;
     }
     if (owner != null && entry.getRequiredSequence() > owner.getLog().getDurableSequence()) {
       if (owner == task.boundPartition) {

@@ -40,6 +40,7 @@ abstract class Task<R> implements LockHolder {
 
   long deadlineNanos;
   int suspensionCount;
+  int prefetchedPathHash;
   boolean leaseConfirmed;
   boolean missedCache;
   boolean queued;

@@ -73,7 +73,7 @@ public final class OwnedPartition {
         directory.getId(), birthMicros, birthMicros > log.getHeader().getBirthWatermarkMicros());
   }
 
-  PartitionCache getCache() {
+  public PartitionCache getCache() {
     return cache;
   }
 
