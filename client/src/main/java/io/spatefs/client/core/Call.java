@@ -234,7 +234,7 @@ public final class Call {
       lastFailure = "the connection to " + link.getAddress() + " was closed";
       endAttempt(link.getRefusal() == null);
       scheduleResend(nowNanos, 0);
-    } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS) {
+    } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS || !link.isHealthy()) {
       if (router instanceof LightRouter) {
         checkRelay(link, nowNanos);
       } else {
@@ -275,12 +275,15 @@ public final class Call {
     long silenceNanos = current.getSilenceNanos(nowNanos);
     boolean silent = !liveRelay && silenceNanos >= RetryPolicy.SILENCE_NANOS;
     boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
-    boolean rerouted = hasNewOwner() && (!sentToOwner || silenceNanos >= REROUTE_SILENCE_NANOS);
+    boolean overdue = nowNanos - attemptStartNanos >= RetryPolicy.SILENCE_NANOS;
+    boolean rerouted =
+        hasNewOwner()
+            && (!sentToOwner || !current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
     if (!rerouted) {
       long timeoutNanos =
           RetryPolicy.computeTimeoutNanos(
               attemptStartNanos - startNanos, sentToOwner && !silent && !hasNewOwner());
-      if (owner != null && (silent || !sentToOwner)) {
+      if (owner != null && (silent || overdue || !sentToOwner)) {
         core.discovery.requestRefresh(router);
       }
       if (nowNanos - attemptStartNanos < timeoutNanos || nowNanos - resendNanos < 0) {
@@ -309,8 +312,10 @@ public final class Call {
   }
 
   private void scheduleResend(long nowNanos, long requestedDelayMillis) {
+    // An attempt that waited for a lost owner has served its backoff.
     resendNanos =
-        nowNanos + core.retryPolicy.drawBackoffNanos(nowNanos - startNanos, requestedDelayMillis);
+        (overloaded ? nowNanos : attemptStartNanos)
+            + core.retryPolicy.drawBackoffNanos(nowNanos - startNanos, requestedDelayMillis);
   }
 
   private void endAttempt(boolean mayHaveExecuted) {
