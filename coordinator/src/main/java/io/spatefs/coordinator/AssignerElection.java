@@ -66,6 +66,17 @@ final class AssignerElection {
         peerIndex, (_, received) -> new Received(received.heartbeat, expiredNanos));
   }
 
+  /** Counts peers that have been silent for {@code timeout} as failed, until they answer again. */
+  void expireSilentPeers(Duration timeout) {
+    for (int peerIndex : List.copyOf(peers.keySet())) {
+      Received received = peers.get(peerIndex);
+      if (received != null
+          && loop.getMonotonicNanos() - received.receivedNanos > timeout.toNanos()) {
+        recordFailure(peerIndex);
+      }
+    }
+  }
+
   /** Returns whether enough peers suspect {@code instanceId} to form a majority with this one. */
   boolean isSuspectedByPeers(long instanceId) {
     return peers.values().stream()

@@ -32,7 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
+
+  /**
+   * Replaces the heartbeat timeout while partitions wait for an assigner. At other times it would
+   * change a slow assigner for no gain.
+   */
+  private static final Duration URGENT_HEARTBEAT_TIMEOUT = Duration.ofMillis(250);
 
   /** Each eviction makes quorum queries repeat a round, so evictions are batched. */
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
@@ -98,14 +104,18 @@ public final class Coordinator {
 
   private void runTick() {
     boolean wasAssigner = election.isAssigner();
+    if (fleet.hasLostInstance(publisher.getView().getTable())) {
+      election.expireSilentPeers(URGENT_HEARTBEAT_TIMEOUT);
+    }
     election.updateVotes(clock.advance(), fleet.countLiveInstances());
     if (election.isAssigner() != wasAssigner) {
       LOGGER.info("Coordinator {} is {} the assigner", index, wasAssigner ? "no longer" : "now");
     }
-    if (election.isAssigner() && wasAssigner) {
+    if (election.isAssigner()) {
+      if (!wasAssigner) {
+        assigner.activate();
+      }
       assigner.runTick(election::isSuspectedByPeers);
-    } else if (election.isAssigner()) {
-      assigner.activate();
     }
   }
 

@@ -90,7 +90,9 @@ public final class FleetController {
     for (Instance instance : fleet.getInstances()) {
       boolean member = listed.isEmpty() || listed.contains(instance.getRoute());
       InstanceState liveState = member ? InstanceState.ACTIVE : InstanceState.DRAINED;
-      fleet.changeState(instance, fleet.isLive(instance) ? liveState : InstanceState.SILENT);
+      // A brief silence may be this coordinator's alone; updateLiveness decides that.
+      boolean live = fleet.isLive(instance) || isBrieflySilent(instance);
+      fleet.changeState(instance, live ? liveState : InstanceState.SILENT);
     }
   }
 

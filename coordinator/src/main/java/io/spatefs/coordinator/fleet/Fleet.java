@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
+import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -145,6 +146,15 @@ public final class Fleet {
         .filter(instance -> clock.hasElapsed(instance.getLastRenewalNanos(), suspicionDelay))
         .map(Instance::getId)
         .toList();
+  }
+
+  /**
+   * Returns whether {@code table} lists an instance that has renewed here and is no longer live.
+   */
+  public boolean hasLostInstance(RoutingTable table) {
+    return table.getInstancesList().stream()
+        .map(listed -> instances.get(listed.getInstanceId()))
+        .anyMatch(instance -> instance != null && !isLive(instance));
   }
 
   /** Includes briefly silent instances, so that a short delay on this side changes nothing. */
