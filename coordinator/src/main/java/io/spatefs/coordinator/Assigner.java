@@ -79,6 +79,9 @@ final class Assigner {
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
     handleFailures(suspectedByPeers);
+    if (controller.demoteIsolatedInstances()) {
+      partitions.reassignFailedPartitions();
+    }
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
       return;
     }
@@ -86,9 +89,7 @@ final class Assigner {
         (listRunningInstances().size() + controller.countStartingInstances())
             * ((clock.getNanos() - lastSampleNanos) / 1e9);
     lastSampleNanos = clock.getNanos();
-    if (controller.demoteIsolatedInstances()) {
-      partitions.reassignFailedPartitions();
-    }
+
     partitions.sampleLoad();
     Set<Long> ownerIds = partitions.computePlacements().keySet();
     if (!ownerIds.isEmpty()) {
@@ -152,7 +153,11 @@ final class Assigner {
     List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
     int ownedCount =
         members.stream().mapToInt(member -> member.getReport().getOwnedPartitionCount()).sum();
+    // Reports are not simultaneous, so ownedCount omits some partitions that are being handed off.
+    int unservedCount =
+        members.stream().mapToInt(member -> member.getReport().getUnservedPartitionCount()).sum();
     return status
+        .setUnservedPartitionCount(ownedCount == 0 ? publisher.getPartitionCount() : unservedCount)
         .setStartingInstanceCount(controller.countStartingInstances())
         .addAllUnavailableInvokerAddresses(platform.listUnavailableInvokers())
         .setOperationsPerSecond(

@@ -9,9 +9,8 @@ import io.spatefs.namenode.operation.AuditLog;
 import io.spatefs.namenode.operation.Driver;
 import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.IsolationMonitor;
 import io.spatefs.namenode.ownership.Ownership;
-import io.spatefs.namenode.ownership.PeerMonitor;
-import io.spatefs.namenode.ownership.StoreMonitor;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -41,8 +40,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final HandoffSender handoffs;
   private final Admission admission;
   private final ClientConnections clients;
-  private final PeerMonitor peerMonitor;
-  private final StoreMonitor storeMonitor;
+  private final IsolationMonitor isolation;
 
   public Namenode(
       EventLoop loop,
@@ -66,13 +64,13 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     this.handoffs = new HandoffSender(instance, ownership);
     this.admission = new Admission(instance, driver);
     this.clients = new ClientConnections(instance);
-    this.peerMonitor = new PeerMonitor(instance);
-    this.storeMonitor = new StoreMonitor(instance);
+    this.isolation = new IsolationMonitor(instance);
   }
 
   public void start() {
     network.listen(instance.address, this);
     driver.start();
+    isolation.start();
     instance.lease.start(this);
   }
 
@@ -129,7 +127,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     } else if (message.hasPing()) {
       responder.accept(reply.setAcknowledgedBy(instance.id));
     } else if (message.hasProbePartition()) {
-      storeMonitor.handleProbeRequest(
+      isolation.handleProbeRequest(
           message.getProbePartition(),
           () -> responder.accept(reply.setAcknowledgedBy(instance.id)));
     } else if (message.hasHandoffRequest()
@@ -215,13 +213,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   @Override
   public LoadReport.Builder collectLoadReport() {
-    return instance
-        .meter
-        .collectReport()
-        .setShardUnreachable(storeMonitor.detectUnreachableShard())
-        .addAllUnreachablePeerIds(peerMonitor.pingPeers())
+    return isolation
+        .addFindings(instance.meter.collectReport())
         .setConnectionCount(clients.getCount())
         .setPendingOperationCount(driver.getPendingCount() + admission.getQueuedCount())
+        .setUnservedPartitionCount(ownership.countUnservedPartitions())
         .setOwnedPartitionCount(ownership.getOwnedCount())
         .setCacheBytes(instance.cache.getByteCount() + instance.sharers.getByteCount())
         .setCacheEntryCount(instance.cache.getEntryCount());

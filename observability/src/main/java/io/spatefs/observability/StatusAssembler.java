@@ -81,13 +81,13 @@ final class StatusAssembler {
   private static List<String> listProblems(
       FleetStatus fleet, StoreStatus store, List<String> fleetErrors) {
     List<String> problems = new ArrayList<>(fleetErrors);
-    if (fleetErrors.isEmpty() && !fleet.getReady()) {
-      int runningCount = selectReporting(fleet.getInstancesList()).size();
-      int minCount = fleet.getLimits().getMinInstances();
-      problems.add(
-          runningCount < minCount
-              ? "the fleet has " + runningCount + " instances; its minimum is " + minCount
-              : "some partitions are changing their owner");
+    int runningCount = selectReporting(fleet.getInstancesList()).size();
+    int minCount = fleet.getLimits().getMinInstances();
+    if (runningCount < minCount) {
+      problems.add("the fleet has " + runningCount + " instances; its minimum is " + minCount);
+    }
+    if (fleet.getUnservedPartitionCount() > 0) {
+      problems.add(fleet.getUnservedPartitionCount() + " partitions have no owner yet");
     }
     fleet.getCoordinatorsList().stream()
         .filter(coordinator -> !coordinator.getReachable())

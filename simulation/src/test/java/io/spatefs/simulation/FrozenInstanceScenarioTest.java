@@ -78,6 +78,23 @@ class FrozenInstanceScenarioTest {
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
+  @ParameterizedTest(name = "coordinatorIndex={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void ownerLostWithACoordinatorStallsItsPartitionsBriefly(int coordinatorIndex) {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+    scenario.makeDirectory(TOP);
+
+    scenario.getOwner(SpatePath.ROOT).freeze(FREEZE_NANOS, StoppedClocks.NONE);
+    scenario
+        .cluster
+        .getCoordinators()
+        .get(coordinatorIndex)
+        .freeze(FREEZE_NANOS, StoppedClocks.NONE);
+
+    assertThat(measureRename(scenario)).isLessThanOrEqualTo(MAX_OWNER_STALL);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
   @Test
   void reportedExitOfAnOwnerIsNotDelayedByItsLease() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));

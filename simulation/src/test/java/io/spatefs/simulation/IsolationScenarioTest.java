@@ -4,6 +4,7 @@ import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.client.Requests;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
@@ -26,7 +27,7 @@ class IsolationScenarioTest {
   private static final int PARTITION_COUNT = 16;
   private static final long FAULT_NANOS = 20 * Scheduler.SECOND;
   private static final long INITIAL_BALANCING_NANOS = 10 * Scheduler.SECOND;
-  private static final Duration MAX_STALL = Duration.ofSeconds(7);
+  private static final Duration MAX_STALL = Duration.ofSeconds(2);
   private static final SpatePath TOP = SpatePath.parse("/a");
 
   @ParameterizedTest(name = "instanceCount={0}, allShards={1}")
@@ -109,6 +110,25 @@ class IsolationScenarioTest {
                 .cluster
                 .getNetwork()
                 .cutLinks(pair::contains, pair::contains, FAULT_NANOS, true));
+  }
+
+  @Test
+  void requestsBypassACutBetweenTwoPeers() {
+    Scenario scenario = createScenario(4);
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    List<SimulatedProcess> pair =
+        List.of(scenario.getOwner(SpatePath.ROOT), scenario.getOwner(directory));
+    scenario.cluster.getNetwork().cutLinks(pair::contains, pair::contains, FAULT_NANOS, true);
+
+    Duration stall =
+        scenario.measureDuration(
+            () -> {
+              runSuccessfully(scenario.first, createFile(directory.resolve("f")));
+              runSuccessfully(scenario.first, Requests.rename(directory.resolve("f"), TOP, false));
+            });
+
+    assertThat(stall).isLessThan(MAX_STALL);
+    ClusterChecker.checkCluster(scenario.cluster);
   }
 
   @Test

@@ -46,7 +46,7 @@ class TimestampScenarioTest {
     scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
     scenario.scheduler.runFor(Scheduler.SECOND);
     runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
-    runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
+    Attributes before = runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
 
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
     List.copyOf(scenario.cluster.getCoordinators()).forEach(SimulatedProcess::crash);
@@ -54,7 +54,8 @@ class TimestampScenarioTest {
 
     for (var client : List.of(scenario.first, scenario.second)) {
       runSuccessfully(client, Requests.stat(SpatePath.ROOT));
-      runSuccessfully(client, createFile(SpatePath.parse("/after")));
+      Attributes after = runSuccessfully(client, createFile(SpatePath.parse("/after")));
+      assertThat(after.getCtimeMicros()).isGreaterThan(before.getCtimeMicros());
       runSuccessfully(client, Requests.delete(SpatePath.parse("/after"), false));
     }
   }

@@ -14,7 +14,7 @@ public final class Isolation {
 
   private Isolation() {}
 
-  /** Returns the active instances that report an unreachable shard, or that no monitor reaches. */
+  /** Returns the members that report an unreachable shard, or that no monitor reaches. */
   public static List<Instance> listIsolatedInstances(Fleet fleet) {
     List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
     int monitorCount =
@@ -26,7 +26,7 @@ public final class Isolation {
             .flatMap(member -> member.getReport().getUnreachablePeerIdsList().stream())
             .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
 
-    return fleet.listInstances(InstanceState.ACTIVE).stream()
+    return members.stream()
         .filter(
             instance ->
                 instance.getReport().getShardUnreachable()

@@ -105,6 +105,11 @@ public final class CoordinatorLease implements Lease {
     confirmations.add(new Confirmation(lastSequence + 1, callback));
   }
 
+  @Override
+  public void expediteReport() {
+    nextReportNanos = loop.getMonotonicNanos();
+  }
+
   private Listener getListener() {
     return Objects.requireNonNull(listener, "the lease has not been started");
   }

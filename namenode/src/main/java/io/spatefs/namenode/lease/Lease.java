@@ -46,6 +46,9 @@ public interface Lease {
   /** Strict mode: runs {@code callback} once a majority granted a renewal sent after this call. */
   void confirm(Runnable callback);
 
+  /** Sends a load report with the next renewal, ahead of its time. */
+  void expediteReport();
+
   /** The namenode's side. */
   interface Listener {
     /** {@code self} is valid for the first time. The previous generation, if any, has ended. */

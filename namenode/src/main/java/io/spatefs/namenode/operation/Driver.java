@@ -71,6 +71,7 @@ public final class Driver implements Ownership.Listener {
 
   public void start() {
     ownership.start();
+    forwarder.start();
     instance.loop.scheduleRepeating(TIMEOUT_CHECK_INTERVAL, this::expireTasks);
   }
 

@@ -14,15 +14,23 @@ final class Forwarder {
   private static final int MAX_HOP_COUNT = 5;
 
   private final Instance instance;
+  private final IndirectRoutes routes;
 
   /** Bounded per address, so that one frozen peer cannot exhaust this instance. */
   private final Map<String, Integer> pendingCounts = new HashMap<>();
 
   Forwarder(Instance instance) {
     this.instance = instance;
+    this.routes = new IndirectRoutes(instance);
   }
 
-  <R> void forward(Task<R> task, String address) {
+  void start() {
+    instance.loop.scheduleRepeating(
+        IndirectRoutes.CHECK_INTERVAL, () -> routes.checkLinks(pendingCounts.keySet()));
+  }
+
+  <R> void forward(Task<R> task, String ownerAddress) {
+    String address = routes.selectNextHop(ownerAddress);
     PartitionRequest.Builder request = task.encodeRequest();
     if (request.getHopCount() >= MAX_HOP_COUNT) {
       task.responder.accept(task.createError(Status.NOT_OWNER, ""));
@@ -47,6 +55,7 @@ final class Forwarder {
           if (reply == null || !reply.getPeer().hasReply()) {
             task.responder.accept(task.createError(Status.UNAVAILABLE, "no reply from " + address));
           } else {
+            routes.recordReply(address);
             instance.clock.observePeer(reply.getPeer().getReply().getTimestampMicros());
             task.responder.accept(task.decodeReply(reply.getPeer().getReply()));
           }

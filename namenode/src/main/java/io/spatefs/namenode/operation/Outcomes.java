@@ -84,6 +84,7 @@ final class Outcomes {
   void store(MutationTask task, ClientReply outcome) {
     CommitLog log = task.getPartition().getLog();
     expire(log, task.partitionIndex);
+    log.getHeader().setFleetTimeMicros(instance.lease.getFleetTimeMicros());
     ByteString key = Objects.requireNonNull(task.outcomeLookup).id.encodeKey();
     task.requireDurable(
         log.append(

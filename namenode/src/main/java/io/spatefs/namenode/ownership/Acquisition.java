@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Acquisition {
   private static final int RECORDS_PER_READ = 1000;
   private static final Duration CONFLICT_DELAY = Duration.ofMillis(10);
+  private static final Duration OVERDUE_DELAY = Duration.ofSeconds(1);
 
   private final Instance instance;
   private final Ownership ownership;
@@ -32,6 +33,7 @@ final class Acquisition {
   private final Holder generation;
   private PartitionState recorded = PartitionState.getDefaultInstance();
   private Phase phase = Phase.READING;
+  private long unservedSinceNanos;
 
   private enum Phase {
     READING,
@@ -52,6 +54,7 @@ final class Acquisition {
     this.handoffs = handoffs;
     this.partition = partition;
     this.generation = generation;
+    this.unservedSinceNanos = instance.loop.getMonotonicNanos();
   }
 
   void start() {
@@ -77,6 +80,12 @@ final class Acquisition {
     return phase != Phase.TRANSFERRING;
   }
 
+  /** Returns whether the partition's requests have had to wait for longer than a takeover takes. */
+  boolean isOverdue() {
+    return phase != Phase.QUEUED
+        && instance.loop.getMonotonicNanos() - unservedSinceNanos > OVERDUE_DELAY.toNanos();
+  }
+
   boolean isCancelled() {
     return phase == Phase.CANCELLED;
   }
@@ -91,6 +100,9 @@ final class Acquisition {
   }
 
   void markTransferring() {
+    if (phase == Phase.QUEUED) {
+      unservedSinceNanos = instance.loop.getMonotonicNanos();
+    }
     phase = Phase.TRANSFERRING;
   }
 

@@ -12,11 +12,14 @@ import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.store.MetadataStore;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -108,6 +111,15 @@ public final class Instance {
   /** Returns whether the routing table lists an instance, as it does while that has a lease. */
   public boolean isListed(long instanceId) {
     return listedAddresses.containsKey(instanceId);
+  }
+
+  /** A running peer answers at once, whatever its operations wait for. */
+  public void pingPeer(String peerAddress, Duration timeout, RpcClient.Callback callback) {
+    rpc.call(
+        peerAddress,
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setPing(true)),
+        timeout,
+        callback);
   }
 
   public boolean isAssigned(int partition) {

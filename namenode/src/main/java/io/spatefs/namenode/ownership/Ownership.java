@@ -12,7 +12,6 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,9 +29,6 @@ public final class Ownership {
   private static final Duration FLUSH_ROUND = Duration.ofMillis(100);
 
   private static final int FLUSH_STEPS_PER_ROUND = 4;
-
-  /** Not the whole retention, which may be longer now than when the horizon was stored. */
-  private static final Duration MAX_HORIZON_MARGIN = Duration.ofMinutes(2);
 
   private final Instance instance;
   private final Listener listener;
@@ -83,6 +79,10 @@ public final class Ownership {
 
   public int getOwnedCount() {
     return ownedCount;
+  }
+
+  public int countUnservedPartitions() {
+    return (int) acquisitions.values().stream().filter(Acquisition::isOverdue).count();
   }
 
   /** Returns a value that changes whenever cached state is dropped without an invalidation. */
@@ -188,7 +188,8 @@ public final class Ownership {
     CommitLog log =
         new CommitLog(
             instance.loop, instance.store, instance.meter, index, claimed, () -> abandon(index));
-    advanceTimePastHorizon(log.getHeader().getOutcomeHorizonMicros());
+    // Timestamps and outcome horizons that were stored under a fast clock outlive that clock.
+    instance.lease.advanceFleetTime(log.getHeader().getFleetTimeMicros());
     PartitionCache cache = instance.cache.resetPartition(index, log::getDurableSequence);
     cache.restoreSnapshot(handoff.getDirectoriesList());
     OwnedPartition partition =
@@ -198,16 +199,6 @@ public final class Ownership {
     ownedCount++;
     listener.onAcquire(partition, records);
     wakeRouteWaiters(index);
-  }
-
-  /**
-   * A horizon that was stored while some clock was far ahead outlives that clock, and every new
-   * request would count as expired.
-   */
-  private void advanceTimePastHorizon(long horizonMicros) {
-    Duration margin =
-        Collections.min(List.of(MAX_HORIZON_MARGIN, instance.options.outcomeRetention()));
-    instance.lease.advanceFleetTime(horizonMicros + margin.toNanos() / 1000);
   }
 
   void wakeRouteWaiters(int partition) {

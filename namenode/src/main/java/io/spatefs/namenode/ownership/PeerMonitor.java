@@ -1,7 +1,5 @@
 package io.spatefs.namenode.ownership;
 
-import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -11,8 +9,11 @@ import java.util.Map;
 /**
  * Pings a few peers, so that the assigner learns of an instance that its peers cannot reach (L6).
  */
-public final class PeerMonitor {
+final class PeerMonitor {
   private static final int MAX_UNANSWERED_PING_COUNT = 4;
+
+  /** The first reply needs a connection, and a new instance has many to open and accept. */
+  private static final int FIRST_CONTACT_PING_COUNT = 6;
 
   /** Covers all of those pings: a slow peer is not unreachable. */
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
@@ -22,12 +23,12 @@ public final class PeerMonitor {
   /** The number of pings since the last reply, by instance id. */
   private final Map<Long, Integer> unansweredCounts = new LinkedHashMap<>();
 
-  public PeerMonitor(Instance instance) {
+  PeerMonitor(Instance instance) {
     this.instance = instance;
   }
 
-  /** Called for each load report. Returns the ids of the monitored peers that do not answer. */
-  public List<Long> pingPeers() {
+  /** Called for each check. Returns the ids of the monitored peers that do not answer. */
+  List<Long> pingPeers() {
     List<RoutedInstance> peers = instance.getRouting().listMonitoredPeers(instance.id);
     List<Long> peerIds = peers.stream().map(RoutedInstance::getInstanceId).toList();
     unansweredCounts.keySet().retainAll(peerIds);
@@ -38,14 +39,15 @@ public final class PeerMonitor {
   }
 
   private void sendPing(RoutedInstance peer) {
-    unansweredCounts.merge(peer.getInstanceId(), 1, Integer::sum);
-    instance.rpc.call(
+    unansweredCounts.compute(
+        peer.getInstanceId(),
+        (_, count) -> (count == null ? -FIRST_CONTACT_PING_COUNT : count) + 1);
+    instance.pingPeer(
         peer.getAddress(),
-        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setPing(true)),
         PING_TIMEOUT,
         reply -> {
           if (reply != null) {
-            unansweredCounts.remove(peer.getInstanceId());
+            unansweredCounts.replace(peer.getInstanceId(), 0);
           }
         });
   }

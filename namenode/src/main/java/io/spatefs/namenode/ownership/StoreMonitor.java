@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Distinguishes a shard that only this instance cannot reach from one that is down or overloaded
  * (L6). While a store call is stalled, this instance and its peers send the shard the same probe.
  */
-public final class StoreMonitor {
-  /** At one probe per load report, this is longer than the store client needs to reconnect. */
-  private static final int MIN_PEER_SUCCESS_COUNT = 3;
+final class StoreMonitor {
+  /** At one probe per check, this is longer than the store client needs to reconnect. */
+  private static final int MIN_PEER_SUCCESS_COUNT = 4;
 
   private static final Duration PEER_PROBE_TIMEOUT = Duration.ofMillis(500);
 
@@ -35,12 +35,12 @@ public final class StoreMonitor {
     }
   }
 
-  public StoreMonitor(Instance instance) {
+  StoreMonitor(Instance instance) {
     this.instance = instance;
   }
 
-  /** Called for each load report. Returns whether a shard answers peers but not this instance. */
-  public boolean detectUnreachableShard() {
+  /** Called for each check. Returns whether a shard answers peers but not this instance. */
+  boolean detectUnreachableShard() {
     LocalProbe probe = pendingProbe;
     if (probe == null) {
       instance
@@ -54,7 +54,7 @@ public final class StoreMonitor {
   }
 
   /** Probes for a peer. Past the bound on pending probes, the peer's call times out. */
-  public void handleProbeRequest(int partition, Runnable onSuccess) {
+  void handleProbeRequest(int partition, Runnable onSuccess) {
     if (requestedProbeCount < MAX_REQUESTED_PROBE_COUNT) {
       requestedProbeCount++;
       instance.store.probeShard(

@@ -45,6 +45,9 @@ final class PermanentLease implements Lease {
   }
 
   @Override
+  public void expediteReport() {}
+
+  @Override
   public void confirm(Runnable callback) {
     loop.execute(callback);
   }
