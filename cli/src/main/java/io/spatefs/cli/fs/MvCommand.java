@@ -3,7 +3,9 @@ package io.spatefs.cli.fs;
 import io.spatefs.client.SpateClient;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,6 +33,8 @@ final class MvCommand extends OperandCommand {
   @Parameters(arity = "2..*", paramLabel = "SOURCE... DESTINATION", hideParamSyntax = true)
   List<String> paths = new ArrayList<>();
 
+  private final Set<String> createdPaths = new HashSet<>();
+
   @Override
   List<String> getOperands() {
     return paths.subList(0, paths.size() - 1);
@@ -47,6 +51,11 @@ final class MvCommand extends OperandCommand {
       throw new IllegalArgumentException(
           "cannot move " + source + ": " + target + " is not a directory");
     }
+    if (createdPaths.contains(destination)) {
+      throw new IllegalArgumentException(
+          "cannot move " + source + ": an earlier source was moved to " + destination);
+    }
     client.rename(source, destination, !noClobber);
+    createdPaths.add(destination);
   }
 }
