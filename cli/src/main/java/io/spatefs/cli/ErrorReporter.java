@@ -1,8 +1,10 @@
 package io.spatefs.cli;
 
+import io.spatefs.protocol.config.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -27,9 +29,10 @@ public final class ErrorReporter {
   /** Prints {@code error} on the standard error of {@code command}; returns the exit status. */
   public static int reportFailure(Throwable error, CommandLine command) {
     Throwable cause = unwrapCause(error);
-    // The message of a FileSystemException is often only the path; its class is the reason.
-    boolean needsClassName = cause.getMessage() == null || cause instanceof FileSystemException;
-    String message = needsClassName ? cause.toString() : cause.getMessage();
+    String message =
+        cause instanceof FileSystemException fileError
+            ? fileError.getFile() + ": " + FileErrors.getReason(fileError)
+            : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
     if (!isExpected(cause) || System.getenv("SPATE_DEBUG") != null) {
       error.printStackTrace(command.getErr());

@@ -38,6 +38,10 @@ public final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     HostAndPort address = HostAndPort.fromString(listenAddress).withDefaultPort(DEFAULT_PORT);
+    // The JDK would read a bare number as an IPv4 address, and 0 as every interface.
+    if (address.getHost().matches("\\d*")) {
+      throw new IllegalArgumentException("--listen is '" + listenAddress + "'; expected HOST:PORT");
+    }
     SSLContext tlsContext = keyStoreFile == null ? null : loadTlsContext(keyStoreFile);
     try (Gateway gateway =
         new Gateway(

@@ -6,9 +6,12 @@ import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** {@code spate fs} against the behavior of coreutils. A {@code ~} is the test's directory. */
 class FsCommandIT {
@@ -68,6 +71,46 @@ class FsCommandIT {
   }
 
   @Test
+  void mvNeverReplacesEarlierSource() throws IOException {
+    readOutput("mkdir ~/a ~/b ~/d");
+    readOutput("touch ~/a/f ~/b/f");
+    List<String> ids = readOutput("stat -c %i ~/a/f ~/b/f");
+    runFs("mv ~/a/f ~/b/f ~/d").assertError("/b/f", "an earlier source");
+    assertThat(readOutput("stat -c %i ~/d/f ~/b/f")).isEqualTo(ids);
+  }
+
+  @Test
+  void recursiveCommandsContinueAfterUnreadableDirectory(@TempDir Path directory)
+      throws IOException {
+    Path token = directory.resolve("token");
+    Cli.runInProcess(SharedCluster.get(), "token", "issue", "alice", "--output=" + token)
+        .requireOutput();
+    readOutput("mkdir -m 700 ~/a ~/b");
+    readOutput("touch ~/a/hidden ~/b/f");
+    readOutput("chown -R alice ~/b");
+    String asAlice = " --set=token.file=" + token;
+
+    Cli.Result listing = runFs("ls -R ~" + asAlice);
+    listing.assertError(root + "/a", "permission denied");
+    assertThat(listing.output()).endsWith("/b:\nf\n");
+    Cli.Result usage = runFs("du -s --inodes ~" + asAlice);
+    usage.assertError(root + "/a", "permission denied");
+    assertThat(usage.output()).startsWith("4\t");
+    assertThat(runFs("chmod -R 750 ~" + asAlice).exitStatus()).isEqualTo(1);
+    assertThat(readOutput("stat -c %a ~/a ~/b/f")).containsExactly("700", "750");
+  }
+
+  @Test
+  void transfersNameMissingLocalPathAndContinue(@TempDir Path directory) throws IOException {
+    Path absent = directory.resolve("absent");
+    Path present = Files.writeString(directory.resolve("present"), "text");
+    runFs("put " + absent + " " + present + " ~").assertError(absent + ": No such file");
+    assertThat(readOutput("ls -a ~")).containsExactly("present");
+    runFs("get ~/present " + absent + "/copy").assertError(absent + ": No such file");
+    runFs("get ~/present -").assertError("fs cat");
+  }
+
+  @Test
   void rmContinuesAfterFailedOperand() throws IOException {
     readOutput("mkdir -p ~/d/e");
     readOutput("touch ~/f");
@@ -110,6 +153,7 @@ class FsCommandIT {
       client.setAttributes(root + "/g", new AttributeChanges().setSize(1 << 20));
     }
     assertThat(readOutput("du ~")).containsExactly("2\t~/d", "1026\t~");
+    runFs("du -d -1 ~").assertError("--max-depth is -1");
     assertThat(readOutput("du -sb ~")).containsExactly("1050076\t~");
     assertThat(readOutput("du -h ~")).containsExactly("1.5K\t~/d", "1.1M\t~");
     assertThat(readOutput("du -s --inodes ~")).containsExactly("4\t~");
@@ -125,7 +169,7 @@ class FsCommandIT {
 
   @Test
   void invalidPathsChangeNothing() throws IOException {
-    runFs("touch relative").assertError("must start with '/'");
+    runFs("touch relative").assertError("'relative'", "must start with '/'");
     runFs("mkdir -p ~/a/../b").assertError("'..'");
     runFs("mkdir -p ~/a/" + "x".repeat(256)).assertError("256 bytes");
     String script = "\"$0\" fs touch --config \"$1\" \"$2/$(printf 'a\\377')\"";

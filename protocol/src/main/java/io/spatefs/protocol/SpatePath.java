@@ -64,12 +64,13 @@ public final class SpatePath {
   }
 
   private static SpatePath split(byte[] bytes) {
-    if (bytes.length == 0 || bytes[0] != '/') {
-      throw new IllegalArgumentException("path must start with '/'");
-    }
     if (bytes.length > MAX_PATH_BYTES) {
       throw new IllegalArgumentException(
           "path has " + bytes.length + " bytes; the limit is " + MAX_PATH_BYTES);
+    }
+    if (bytes.length == 0 || bytes[0] != '/') {
+      throw new IllegalArgumentException(
+          "path must start with '/', but is '" + new String(bytes, StandardCharsets.UTF_8) + "'");
     }
     if (bytes.length == 1) {
       return ROOT;

@@ -45,6 +45,7 @@ public final class ListingReader implements EntryReader {
 
   @Override
   public void readEntries(EntrySink sink) throws IOException {
+    checkArgument(!Files.isDirectory(file), "%s is a directory; use --tree", file);
     // Lines are split as bytes and decoded one by one, so that invalid UTF-8 has a line number.
     try (BufferedReader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
       long lineNumber = 0;

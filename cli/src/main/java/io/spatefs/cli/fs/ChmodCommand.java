@@ -33,12 +33,14 @@ final class ChmodCommand extends OperandCommand {
 
   @Override
   List<String> getOperands() {
+    // Reports an invalid mode once, not for each entry.
+    Modes.applyExpression(expression, 0, false);
     return paths;
   }
 
   @Override
   void processOperand(SpateClient client, String root) throws IOException {
-    Entries.visitTree(
+    visitTree(
         client,
         root,
         client.stat(root),

@@ -37,7 +37,7 @@ final class ChownCommand extends OperandCommand {
     if (names.length == 2 && !names[1].isEmpty()) {
       changes.setGroup(names[1]);
     }
-    Entries.visitTree(
+    visitTree(
         client,
         root,
         client.stat(root),

@@ -1,6 +1,5 @@
 package io.spatefs.cli.fs;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
@@ -44,8 +43,14 @@ final class DuCommand extends OperandCommand {
   @Parameters(paramLabel = "PATH", defaultValue = "/")
   List<String> paths = new ArrayList<>();
 
+  /** The sum over all entries so far; a subtree's total is its increase. */
+  private long runningTotal;
+
   @Override
   List<String> getOperands() {
+    if (maxDepth < 0) {
+      throw new IllegalArgumentException("--max-depth is " + maxDepth + "; expected at least 0");
+    }
     return paths;
   }
 
@@ -54,20 +59,18 @@ final class DuCommand extends OperandCommand {
     sumTree(client, path, client.stat(path), 0);
   }
 
-  private long sumTree(SpateClient client, String path, Attributes attributes, int depth)
+  private void sumTree(SpateClient client, String path, Attributes attributes, int depth)
       throws IOException {
-    long total = inodes ? 1 : attributes.getSize();
+    long startTotal = runningTotal;
+    runningTotal += inodes ? 1 : attributes.getSize();
     boolean directory = Entries.isDirectory(attributes);
     if (directory) {
-      for (DirectoryEntry child : client.list(path)) {
-        total +=
-            sumTree(client, Entries.joinPath(path, child.name()), child.attributes(), depth + 1);
-      }
+      visitChildren(
+          client, path, (childPath, child) -> sumTree(client, childPath, child, depth + 1));
     }
     if (depth == 0 || (!summarize && depth <= maxDepth && (directory || all))) {
-      printLine(formatTotal(total) + "\t" + path);
+      printLine(formatTotal(runningTotal - startTotal) + "\t" + path);
     }
-    return total;
   }
 
   private String formatTotal(long total) {

@@ -1,23 +1,16 @@
 package io.spatefs.cli.fs;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
-import java.io.IOException;
 import java.util.Optional;
 
 /** Lookups that several commands share. */
 final class Entries {
   private Entries() {}
-
-  /** Receives the entries of a subtree. */
-  interface Visitor {
-    void visitEntry(String path, Attributes attributes) throws IOException;
-  }
 
   static boolean isDirectory(Attributes attributes) {
     return attributes.getType() == EntryType.DIRECTORY;
@@ -51,17 +44,5 @@ final class Entries {
     }
     String trimmed = source.replaceFirst("/+$", "");
     return joinPath(destination, trimmed.substring(trimmed.lastIndexOf('/') + 1));
-  }
-
-  /** Visits {@code path} and then, if {@code recursive}, its descendants, parents first. */
-  static void visitTree(
-      SpateClient client, String path, Attributes attributes, boolean recursive, Visitor visitor)
-      throws IOException {
-    visitor.visitEntry(path, attributes);
-    if (recursive && isDirectory(attributes)) {
-      for (DirectoryEntry child : client.list(path)) {
-        visitTree(client, joinPath(path, child.name()), child.attributes(), true, visitor);
-      }
-    }
   }
 }

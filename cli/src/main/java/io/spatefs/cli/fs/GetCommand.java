@@ -21,11 +21,14 @@ final class GetCommand extends TransferCommand {
     Path target = Path.of(paths.getLast());
     boolean inDirectory = Files.isDirectory(target);
     Path destination = inDirectory ? target.resolve(SpatePath.parse(source).getName()) : target;
-    if (Files.exists(destination) && !Files.isRegularFile(destination, LinkOption.NOFOLLOW_LINKS)) {
+    if (paths.getLast().equals("-")
+        || (Files.exists(destination)
+            && !Files.isRegularFile(destination, LinkOption.NOFOLLOW_LINKS))) {
       throw new IllegalArgumentException(destination + " is not a regular file; use 'fs cat'");
     }
     validateDestination(destination.toString(), inDirectory, Files.exists(destination));
-    Path temporary = destination.resolveSibling(temporaryName);
+    // toRealPath reports a missing parent under its own name.
+    Path temporary = destination.resolveSibling("").toRealPath().resolve(temporaryName);
     try (OpenFile file = contents.openForRead(source)) {
       try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.CREATE_NEW)) {
         // As cp does: the copy of a private file is private.

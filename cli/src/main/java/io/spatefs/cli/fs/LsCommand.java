@@ -73,7 +73,7 @@ final class LsCommand extends OperandCommand {
       }
     }
     for (String subdirectory : subdirectories) {
-      printDirectory(client, subdirectory);
+      runStep(() -> printDirectory(client, subdirectory));
     }
   }
 

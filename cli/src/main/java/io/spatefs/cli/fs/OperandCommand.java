@@ -1,13 +1,16 @@
 package io.spatefs.cli.fs;
 
 import io.spatefs.cli.ErrorReporter;
+import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
@@ -15,10 +18,22 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** A command that, as in coreutils, continues after a failed operand and then exits with 1. */
+/** A command that, as in coreutils, continues after a failed entry and then exits with 1. */
 abstract class OperandCommand implements Callable<Integer> {
   @Mixin ConfigOptions config = new ConfigOptions();
   @Spec CommandSpec spec = CommandSpec.create();
+
+  private int exitStatus = ExitCode.OK;
+
+  /** The work on one operand, or on one entry of its subtree. */
+  interface Step {
+    void run() throws IOException;
+  }
+
+  /** Receives the entries of a subtree. */
+  interface Visitor {
+    void visitEntry(String path, Attributes attributes) throws IOException;
+  }
 
   abstract List<String> getOperands();
 
@@ -27,7 +42,6 @@ abstract class OperandCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException {
     List<String> operands = getOperands();
-    int exitStatus = ExitCode.OK;
     Settings settings = config.loadSettings();
     if (!settings.isSet(Setting.CLIENT_DEADLINE)) {
       // The library's default suits a pipeline; a person should learn sooner of a stopped cluster.
@@ -35,14 +49,40 @@ abstract class OperandCommand implements Callable<Integer> {
     }
     try (SpateClient client = SpateClient.connect(settings)) {
       for (String operand : operands) {
-        try {
-          processOperand(client, operand);
-        } catch (OperationFailedException | IllegalArgumentException e) {
-          exitStatus = ErrorReporter.reportFailure(e, spec.commandLine());
-        }
+        runStep(() -> processOperand(client, operand));
       }
     }
     return exitStatus;
+  }
+
+  /** Reports a failure that concerns one entry. Any other, such as an outage, ends the command. */
+  final void runStep(Step step) throws IOException {
+    try {
+      step.run();
+    } catch (OperationFailedException | FileSystemException | IllegalArgumentException e) {
+      exitStatus = ErrorReporter.reportFailure(e, spec.commandLine());
+    }
+  }
+
+  /** Visits {@code path} and then, if {@code recursive}, its descendants, parents first. */
+  final void visitTree(
+      SpateClient client, String path, Attributes attributes, boolean recursive, Visitor visitor)
+      throws IOException {
+    runStep(() -> visitor.visitEntry(path, attributes));
+    if (recursive && Entries.isDirectory(attributes)) {
+      visitChildren(
+          client, path, (childPath, child) -> visitTree(client, childPath, child, true, visitor));
+    }
+  }
+
+  final void visitChildren(SpateClient client, String directory, Visitor visitor)
+      throws IOException {
+    runStep(
+        () -> {
+          for (DirectoryEntry child : client.list(directory)) {
+            visitor.visitEntry(Entries.joinPath(directory, child.name()), child.attributes());
+          }
+        });
   }
 
   /** Fails once the reader is gone, so that {@code ls | head} does not list a whole directory. */

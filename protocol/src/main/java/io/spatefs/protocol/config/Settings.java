@@ -50,7 +50,8 @@ public final class Settings {
     try {
       properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
     } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigurationException("cannot read configuration file " + file + ": " + e);
+      throw new ConfigurationException(
+          "cannot read configuration file " + file + ": " + FileErrors.getReason(e));
     }
     EnumMap<Setting, String> values = new EnumMap<>(Setting.class);
     for (String key : properties.stringPropertyNames()) {

@@ -1,6 +1,7 @@
 package io.spatefs.protocol.security;
 
 import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.FileErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +39,8 @@ final class CredentialFiles {
       }
       return parser.apply(lines);
     } catch (IOException e) {
-      throw new ConfigurationException("cannot read " + kind + " file " + file + ": " + e);
+      throw new ConfigurationException(
+          "cannot read " + kind + " file " + file + ": " + FileErrors.getReason(e));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(kind + " file " + file + " is malformed: " + e.getMessage());
     }
@@ -65,7 +67,7 @@ final class CredentialFiles {
         Files.deleteIfExists(temporaryFile);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + file + ": " + e, e);
+      throw new UncheckedIOException("cannot write " + file + ": " + FileErrors.getReason(e), e);
     }
   }
 }
