@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
@@ -28,21 +29,31 @@ final class BenchmarkClient {
 
   private final NettyRuntime loop;
   private final RemoteStore store;
-  private final Recorder latencies;
+  private final Recorder commitLatencies;
+  private final Recorder readLatencies;
   private final int firstPartition;
+  private final long[] epochs;
   private final long[] sequences;
 
   /** Partitions with no commit in flight. */
   private final List<Integer> idlePartitions = new ArrayList<>();
 
-  private long commitCount;
-  private long readCount;
+  private long nextCommitNanos;
+  private long nextReadNanos;
+  private boolean serial;
 
-  BenchmarkClient(Settings settings, int firstPartition, int endPartition, Recorder latencies) {
+  BenchmarkClient(
+      Settings settings,
+      int firstPartition,
+      int endPartition,
+      Recorder commitLatencies,
+      Recorder readLatencies) {
     this.loop = NettyRuntime.createOperator(settings);
     this.store = new RemoteStore(loop, loop, settings);
-    this.latencies = latencies;
+    this.commitLatencies = commitLatencies;
+    this.readLatencies = readLatencies;
     this.firstPartition = firstPartition;
+    this.epochs = new long[endPartition - firstPartition];
     this.sequences = new long[endPartition - firstPartition];
   }
 
@@ -88,7 +99,8 @@ final class BenchmarkClient {
                 partition,
                 state.getEpoch(),
                 BlockingStore.createHolder(1),
-                _ -> {
+                claimed -> {
+                  epochs[partition - firstPartition] = claimed.getEpoch();
                   idlePartitions.add(partition);
                   if (idlePartitions.size() == sequences.length) {
                     lastClaimCallback.accept(true);
@@ -96,20 +108,36 @@ final class BenchmarkClient {
                 }));
   }
 
-  /** Latency counts from each operation's scheduled time. */
-  void startLoad(double commitRate, double readRate) {
-    long startNanos = System.nanoTime();
+  /**
+   * Latency counts from each operation's scheduled time. Arrivals are a Poisson process, at the
+   * given rates times {@code loadFactor}.
+   */
+  void startLoad(double commitRate, double readRate, DoubleSupplier loadFactor) {
+    nextCommitNanos = System.nanoTime();
+    nextReadNanos = nextCommitNanos;
     loop.scheduleRepeating(
         Duration.ofNanos(250_000),
         () -> {
-          double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-          while (commitCount < elapsedSeconds * commitRate && !idlePartitions.isEmpty()) {
-            sendCommit(startNanos + (long) (commitCount++ * 1e9 / commitRate));
+          long nowNanos = System.nanoTime();
+          while (nextCommitNanos <= nowNanos && !idlePartitions.isEmpty()) {
+            sendCommit(nextCommitNanos);
+            nextCommitNanos += drawGapNanos(commitRate * loadFactor.getAsDouble());
           }
-          while (readCount < elapsedSeconds * readRate) {
-            sendRead(startNanos + (long) (readCount++ * 1e9 / readRate));
+          while (readRate > 0 && nextReadNanos <= nowNanos) {
+            sendRead(nextReadNanos);
+            nextReadNanos += drawGapNanos(readRate * loadFactor.getAsDouble());
           }
         });
+  }
+
+  private long drawGapNanos(double rate) {
+    return (long) (loop.getRandom().nextExponential() * 1e9 / rate);
+  }
+
+  /** Sends each commit when the previous one has been acknowledged. */
+  void startSerialCommits() {
+    serial = true;
+    loop.execute(() -> sendCommit(System.nanoTime()));
   }
 
   void stopLoad() {
@@ -128,7 +156,7 @@ final class BenchmarkClient {
     Commit commit =
         Commit.newBuilder()
             .setPartition(partition)
-            .setEpoch(1)
+            .setEpoch(epochs[partition - firstPartition])
             .setSequence(sequence)
             .setHeader(
                 PartitionHeader.newBuilder()
@@ -150,9 +178,13 @@ final class BenchmarkClient {
     store.commit(
         commit,
         result -> {
-          recordResult(scheduledNanos, result == MetadataStore.CommitResult.DURABLE);
+          recordResult(
+              commitLatencies, scheduledNanos, result == MetadataStore.CommitResult.DURABLE);
           sequences[partition - firstPartition] = sequence;
           idlePartitions.add(partition);
+          if (serial) {
+            sendCommit(System.nanoTime());
+          }
         });
   }
 
@@ -160,14 +192,16 @@ final class BenchmarkClient {
     int offset = loop.getRandom().nextInt(sequences.length);
     long row = loop.getRandom().nextLong(sequences[offset] + 1);
     Read read =
-        BlockingStore.createGet(firstPartition + offset, 1, sequences[offset], "")
+        BlockingStore.createGet(firstPartition + offset, epochs[offset], sequences[offset], "")
             .setKey(createEntryKey(firstPartition + offset, row))
             .build();
     store.read(
-        read, rows -> recordResult(scheduledNanos, rows.getValuesCount() == Math.min(row, 1)));
+        read,
+        rows ->
+            recordResult(readLatencies, scheduledNanos, rows.getValuesCount() == Math.min(row, 1)));
   }
 
-  private void recordResult(long scheduledNanos, boolean correct) {
+  private static void recordResult(Recorder latencies, long scheduledNanos, boolean correct) {
     if (!correct) {
       throw new IllegalStateException("the store returned a wrong result");
     }
