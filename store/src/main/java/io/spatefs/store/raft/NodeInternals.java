@@ -1,28 +1,68 @@
 package io.spatefs.store.raft;
 
+import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 
-/** The state of a JRaft node that recovery needs and that JRaft's API does not expose. */
+/** The state and the methods of a JRaft node that its API does not expose. */
 final class NodeInternals {
+  private static final long ANY_TERM = -1;
+
   private final NodeImpl node;
   private final Lock readLock;
   private final LogManager logManager;
   private final FSMCaller stateMachineCaller;
+  private final Constructor<?> taskConstructor;
+  private final Field taskEntryField;
+  private final Field taskClosureField;
+  private final Field taskTermField;
+  private final Method appendMethod;
 
   NodeInternals(NodeImpl node) {
     this.node = node;
     this.readLock = readField("readLock", Lock.class);
     this.logManager = readField("logManager", LogManager.class);
     this.stateMachineCaller = readField("fsmCaller", FSMCaller.class);
+    try {
+      Class<?> taskClass = Class.forName(NodeImpl.class.getName() + "$LogEntryAndClosure");
+      taskConstructor = makeAccessible(taskClass.getDeclaredConstructor());
+      taskEntryField = makeAccessible(taskClass.getDeclaredField("entry"));
+      taskClosureField = makeAccessible(taskClass.getDeclaredField("done"));
+      taskTermField = makeAccessible(taskClass.getDeclaredField("expectedTerm"));
+      appendMethod =
+          makeAccessible(NodeImpl.class.getDeclaredMethod("executeApplyingTasks", List.class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of JRaft has no NodeImpl.executeApplyingTasks", e);
+    }
+  }
+
+  /** Does what {@link NodeImpl#apply} does, without the hand-off to JRaft's batching thread. */
+  void appendEntry(byte[] payload, Closure done) {
+    LogEntry entry = new LogEntry();
+    entry.setData(ByteBuffer.wrap(payload));
+    try {
+      Object task = taskConstructor.newInstance();
+      taskEntryField.set(task, entry);
+      taskClosureField.set(task, done);
+      taskTermField.setLong(task, ANY_TERM);
+      appendMethod.invoke(node, List.of(task));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("NodeImpl.executeApplyingTasks failed", e);
+    }
   }
 
   /**
@@ -61,10 +101,14 @@ final class NodeInternals {
     }
   }
 
+  private static <T extends AccessibleObject> T makeAccessible(T member) {
+    member.setAccessible(true);
+    return member;
+  }
+
   private <T> T readField(String name, Class<T> type) {
     try {
-      Field field = NodeImpl.class.getDeclaredField(name);
-      field.setAccessible(true);
+      Field field = makeAccessible(NodeImpl.class.getDeclaredField(name));
       return type.cast(Objects.requireNonNull(field.get(node)));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of JRaft has no field NodeImpl." + name, e);

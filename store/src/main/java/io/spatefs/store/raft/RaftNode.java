@@ -9,7 +9,6 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -31,7 +30,6 @@ import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +76,7 @@ public final class RaftNode implements AutoCloseable {
     this.logStorage =
         new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
     this.node = new NodeImpl("shard-" + shard, self);
+    GroupExecutor.registerGroup(node.getGroupId());
     NodeManager.getInstance().addAddress(self.getEndpoint());
     if (!node.init(createOptions(directory, stateMachine))) {
       close();
@@ -260,8 +259,14 @@ public final class RaftNode implements AutoCloseable {
     return gate.isRecovered();
   }
 
+  /**
+   * Appends on the transport's loop, which also sends the entry. {@code done} runs on any thread.
+   */
   public void proposeEntry(byte[] payload, Closure done) {
-    node.apply(new Task(ByteBuffer.wrap(payload), done));
+    context
+        .transport()
+        .getLoop()
+        .execute(() -> GroupExecutor.runWithTasks(() -> internals.appendEntry(payload, done)));
   }
 
   /** Starts a snapshot, unless one is running. The log is truncated up to the previous one. */

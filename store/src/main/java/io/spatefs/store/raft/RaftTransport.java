@@ -25,6 +25,10 @@ public final class RaftTransport {
     this.client = new RpcClient(loop, network);
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   void sendRequest(
       String address, RaftMessage request, Duration timeout, RpcClient.Callback callback) {
     Envelope.Builder envelope =

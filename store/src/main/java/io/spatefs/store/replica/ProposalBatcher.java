@@ -134,12 +134,7 @@ final class ProposalBatcher {
     Proposal proposal = new Proposal(writes);
     inflightCount++;
     inflightBytes += proposal.entry.getSerializedSize();
-    try {
-      raft.proposeEntry(proposal.entry.toByteArray(), proposal);
-    } catch (IllegalStateException e) {
-      // The replica is shutting down.
-      proposal.complete(List.of());
-    }
+    raft.proposeEntry(proposal.entry.toByteArray(), proposal);
     scheduleFlush();
   }
 
