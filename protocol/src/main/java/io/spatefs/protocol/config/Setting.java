@@ -15,7 +15,7 @@ public enum Setting {
   STORE_ADDRESSES("store.addresses", null, "host:port of each store node."),
   SHARD_COUNT("store.shard.count", "8", "Number of shards; fixed at format."),
   STORE_CACHE_MEBIBYTES("store.cache.mib", "512", "Bound of a store node's block cache."),
-  STORE_ELECTION_TIMEOUT("store.election.timeout", "500ms", "Leader silence before an election."),
+  STORE_ELECTION_TIMEOUT("store.election.timeout", "400ms", "Leader silence before an election."),
   STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy node's log entries."),
   STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "64", "Log growth between a shard's snapshots."),
 

@@ -46,6 +46,9 @@ public final class RaftNode implements AutoCloseable {
   private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
   private static final int HEARTBEATS_PER_TIMEOUT = 5;
 
+  /** A follower checks for a silent leader after one to two times this interval. */
+  static final int ELECTION_CHECK_MILLIS = 50;
+
   static {
     // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
     System.setProperty("jraft.byte_buf.size", String.valueOf(SNAPSHOT_CHUNK_BYTES));
@@ -84,7 +87,7 @@ public final class RaftNode implements AutoCloseable {
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
-    internals.startElectionTimer(node.getOptions().getElectionTimeoutMs() / HEARTBEATS_PER_TIMEOUT);
+    internals.startElectionTimer(ELECTION_CHECK_MILLIS);
   }
 
   private NodeOptions createOptions(Path directory, StateMachine stateMachine) {
@@ -135,7 +138,7 @@ public final class RaftNode implements AutoCloseable {
     RaftOptions raftOptions = options.getRaftOptions();
     raftOptions.setSyncMeta(true);
     raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
-    raftOptions.setMaxElectionDelayMs(options.getElectionTimeoutMs() / HEARTBEATS_PER_TIMEOUT);
+    raftOptions.setMaxElectionDelayMs(ELECTION_CHECK_MILLIS);
     raftOptions.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
     // Heartbeats share the connection, so little may be queued ahead of them.
     raftOptions.setMaxReplicatorInflightMsgs(6);
