@@ -42,7 +42,10 @@ final class OperationRouter {
   /** Extends the reconnect timeout while a probe may be queued behind data, assuming 4 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 250;
 
-  private static final int MAX_BACKOFF_MILLIS = 100;
+  private static final int MAX_BACKOFF_MILLIS = 50;
+
+  /** Moving one replica takes longer, and a client that knows one live node finds every shard. */
+  private static final Duration IDLE_REFRESH_INTERVAL = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final Network network;
@@ -51,6 +54,8 @@ final class OperationRouter {
   private final Map<String, Link> links = new LinkedHashMap<>();
   private final Map<Route, List<Call>> delayedCalls = new HashMap<>();
   private long lastOperationId;
+  private long lastIdleOperationId;
+  private int lastPartition;
   private boolean checkScheduled;
 
   private static final class Call {
@@ -73,11 +78,22 @@ final class OperationRouter {
     this.network = network;
     this.partitionCount = layout.partitionCount();
     this.routes = new ShardRoutes(layout, settings.getAddresses(Setting.STORE_ADDRESSES));
+    loop.scheduleRepeating(IDLE_REFRESH_INTERVAL, this::refreshRouteIfIdle);
+  }
+
+  /** Keeps an idle client from missing the replacement of every node that it knows. */
+  private void refreshRouteIfIdle() {
+    if (lastOperationId == lastIdleOperationId) {
+      getLink(routes.getRoute(lastPartition).getTarget()).sendProbe(lastPartition);
+      scheduleCheck();
+    }
+    lastIdleOperationId = lastOperationId;
   }
 
   /** Calls {@code callback} once, with any result but a redirect. */
   void submitOperation(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
     Objects.checkIndex(operation.getPartition(), partitionCount);
+    lastPartition = operation.getPartition();
     dispatchCall(new Call(operation, callback));
   }
 
@@ -314,6 +330,7 @@ final class OperationRouter {
       links.remove(address, this);
       List<Call> failedCalls = List.copyOf(calls.values());
       calls.clear();
+      probes.values().forEach(partition -> routes.getRoute(partition).avoidTarget(address));
       for (Call call : failedCalls) {
         getRoute(call).avoidTarget(address);
         retryCall(call);
