@@ -109,10 +109,9 @@ public final class StoreNode implements AutoCloseable {
         new NodeSupervisor(
             context, replicas, new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT), addresses);
     resources.register(supervisor::close);
-    listenerRuntime.listen(
-        address,
-        new StoreServer(listenerRuntime, new ReplicatedBackend(context, replicas, supervisor)));
-    supervisor.start();
+    var server =
+        new StoreServer(listenerRuntime, new ReplicatedBackend(context, replicas, supervisor));
+    supervisor.start(() -> listenerRuntime.listen(address, server));
   }
 
   private static void checkAddresses(String address, List<String> addresses) {

@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -138,23 +139,69 @@ class MembershipTest {
   void clientFollowsTheShardAfterEveryConfiguredNodeIsReplaced() throws IOException {
     CommitLoad load = startCluster(1);
     for (int node = 0; node < 3; node++) {
-      cluster.startInProcess(node + 3);
-      new ReplicaMover(cluster.getAdmin(), _ -> {})
-          .replaceNode(cluster.getAddress(node), cluster.getAddress(node + 3));
-      // A configured node still leads the operator to the shard after deleting its replica.
-      String replaced = cluster.getAddress(node);
-      cluster.waitUntil(
-          status ->
-              status.isHealthy()
-                  && status.nodes().containsKey(replaced)
-                  && status.nodes().get(replaced).getReplicasCount() == 0);
-      cluster.stopNodes(node);
+      replaceNode(node);
       load.awaitCommits(5);
     }
     cluster.stopNodes(3);
     load.awaitCommits(5);
     cluster.startInProcess(3);
     cluster.reconnectAdmin(4);
+    load.verifyReplicas();
+  }
+
+  @Test
+  void idleClientFollowsTheShardAfterEveryConfiguredNodeIsReplaced() throws IOException {
+    CommitLoad load = startCluster(1);
+    load.stopCommits();
+    for (int node = 0; node < 3; node++) {
+      replaceNode(node);
+    }
+    load.startCommits();
+    load.awaitCommits(5);
+    cluster.reconnectAdmin(4);
+    load.verifyReplicas();
+  }
+
+  /** Moves the replicas of {@code node} to {@code node + 3}, and stops it. */
+  private void replaceNode(int node) {
+    cluster.startInProcess(node + 3);
+    new ReplicaMover(cluster.getAdmin(), _ -> {})
+        .replaceNode(cluster.getAddress(node), cluster.getAddress(node + 3));
+    // A configured node still leads the operator to the shard after deleting its replica.
+    String replaced = cluster.getAddress(node);
+    cluster.waitUntil(
+        status ->
+            status.isHealthy()
+                && status.nodes().containsKey(replaced)
+                && status.nodes().get(replaced).getReplicasCount() == 0);
+    cluster.stopNodes(node);
+  }
+
+  @Test
+  void restartedNodeRecoversWhileItsLinkToOnePeerIsDown() throws IOException {
+    List<String> addresses = new ArrayList<>(TestCluster.findFreeAddresses(3));
+    addresses.set(1, addresses.get(1).replace("127.0.0.1", "localhost"));
+    cluster =
+        new TestCluster(
+            directory,
+            addresses,
+            3,
+            "partition.count=" + CommitLoad.PARTITION_COUNT,
+            "store.shard.count=1");
+    cluster.startInProcess(0, 1, 2);
+    cluster.waitUntilHealthy();
+    CommitLoad load = new CommitLoad(cluster);
+    cluster.stopNodes(2);
+    // Node 1 listens only on 127.0.0.1, so node 2 cannot connect to it.
+    Path hostsFile = Files.writeString(directory.resolve("hosts"), "127.0.0.2 localhost\n");
+    cluster.startProcess(2, List.of("-Xmx512m", "-Djdk.net.hosts.file=" + hostsFile));
+    TestCluster.pollUntil(
+        "node 2 has recovered",
+        () ->
+            cluster
+                .executeOnNode(
+                    cluster.getAddress(2), StoreOperation.newBuilder().setReadState(true))
+                .hasState());
     load.verifyReplicas();
   }
 }

@@ -59,8 +59,14 @@ final class TestCluster implements AutoCloseable {
 
   /** Configures {@code nodeCount} nodes, and reserves addresses for a few more. Starts none. */
   TestCluster(Path directory, int nodeCount, String... settingLines) throws IOException {
+    this(directory, findFreeAddresses(nodeCount + SPARE_NODE_COUNT), nodeCount, settingLines);
+  }
+
+  /** Configures the first {@code nodeCount} of {@code addresses}. */
+  TestCluster(Path directory, List<String> addresses, int nodeCount, String... settingLines)
+      throws IOException {
     this.directory = directory;
-    this.addresses = findFreeAddresses(nodeCount + SPARE_NODE_COUNT);
+    this.addresses = addresses;
     ClusterSecret.generate().write(directory.resolve("secret"));
     Files.writeString(
         getConfigFile(),

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -63,10 +64,19 @@ public final class NodeSupervisor implements AutoCloseable {
     this.configuredAddresses = configuredAddresses;
   }
 
-  public void start() {
-    if (context.directory().getIdentity().hasCluster()) {
-      replicas.openStoredReplicas();
+  /** Runs {@code listenerStarter} while the replicas open, because both take up to a second. */
+  public void start(Runnable listenerStarter) {
+    CompletableFuture<Map<Integer, ShardReplica>> opened =
+        context.directory().getIdentity().hasCluster()
+            ? CompletableFuture.supplyAsync(
+                replicas::openStoredReplicas, context.blockingExecutor())
+            : CompletableFuture.completedFuture(Map.of());
+    try {
+      listenerStarter.run();
+    } finally {
+      opened.join();
     }
+    new RecoveryPoller(context, poller, opened.join()).start();
     // Without this thread no replica recovers or truncates its log. The loop halts the process.
     thread.setUncaughtExceptionHandler(
         (_, error) ->
@@ -88,6 +98,14 @@ public final class NodeSupervisor implements AutoCloseable {
         .flatMap(route -> route.getReplicasList().stream())
         .distinct()
         .toList();
+  }
+
+  /** Blocks. Returns an empty status if the node at {@code address} does not answer. */
+  StoreNodeStatus fetchStatus(String address) {
+    return poller
+        .sendRequest(address, StoreAdminRequest.getDefaultInstance())
+        .join()
+        .orElse(StoreNodeStatus.getDefaultInstance());
   }
 
   void handleAdminRequest(StoreAdminRequest request) {

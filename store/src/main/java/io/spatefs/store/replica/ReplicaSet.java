@@ -56,8 +56,8 @@ public final class ReplicaSet implements AutoCloseable {
     replicas.values().forEach(replica -> replica.getRaftNode().getGate().vouchForDisk());
   }
 
-  /** Opens every replica of the data directory, in parallel. */
-  void openStoredReplicas() {
+  /** Opens every replica of the data directory, in parallel, and returns them by shard. */
+  Map<Integer, ShardReplica> openStoredReplicas() {
     IntStream.range(0, context.getLayout().shardCount())
         .filter(shard -> Files.exists(context.directory().getShardDirectory(shard)))
         .mapToObj(
@@ -65,6 +65,7 @@ public final class ReplicaSet implements AutoCloseable {
                 CompletableFuture.runAsync(() -> openReplica(shard), context.blockingExecutor()))
         .toList()
         .forEach(CompletableFuture::join);
+    return Map.copyOf(replicas);
   }
 
   /** Makes this node's replica of a shard agree with {@code view}. */

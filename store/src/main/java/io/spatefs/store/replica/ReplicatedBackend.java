@@ -64,6 +64,10 @@ public final class ReplicatedBackend implements StoreBackend {
         .blockingExecutor()
         .execute(
             () -> {
+              if (request.hasRelayTarget()) {
+                responder.accept(supervisor.fetchStatus(request.getRelayTarget()).toBuilder());
+                return;
+              }
               supervisor.handleAdminRequest(request);
               List<ReplicaStatus> statuses = replicas.getStatuses();
               responder.accept(

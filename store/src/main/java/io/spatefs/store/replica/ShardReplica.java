@@ -219,6 +219,10 @@ public final class ShardReplica implements AutoCloseable {
     return stateMachine.getFailure();
   }
 
+  boolean isRecovering() {
+    return getFailure() == null && !raft.isRecovered();
+  }
+
   boolean isCorrupt() {
     return stateMachine.isCorrupt();
   }
