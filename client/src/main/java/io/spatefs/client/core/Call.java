@@ -247,7 +247,7 @@ public final class Call {
   private void checkRelay(Link relay, long nowNanos) {
     long ageNanos = nowNanos - attemptStartNanos;
     if (pingAgeNanos == 0) {
-      if (ageNanos >= RetryPolicy.PING_NANOS) {
+      if (ageNanos >= RetryPolicy.PING_DELAY_NANOS) {
         pingAgeNanos = ageNanos;
         relay.sendPing();
       }
@@ -256,7 +256,7 @@ public final class Call {
     // Counted from the ping, or a pause of this process would look like the relay's silence.
     long sincePingNanos = ageNanos - pingAgeNanos;
     if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
-      if (sincePingNanos >= RetryPolicy.PING_NANOS * (relay.hasAnswered() ? 1 : 2)) {
+      if (sincePingNanos >= RetryPolicy.PING_TIMEOUT_NANOS * (relay.hasAnswered() ? 1 : 2)) {
         checkTimeout(relay, false, nowNanos);
       }
     } else if (relay.isLeaseLapsed() || nowNanos - startNanos >= RetryPolicy.TAKEOVER_NANOS) {

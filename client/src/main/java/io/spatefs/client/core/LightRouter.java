@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends everything to one namenode, and opens a second connection when an attempt fails there. */
 final class LightRouter implements Router {
   /** Both namenodes may be cut off from the rest, so one is replaced if failures last this long. */
-  private static final long REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
+  private static final long FIRST_REPLACEMENT_INTERVAL_NANOS = 375_000_000;
+
+  /** In an outage no namenode is better, so the interval doubles up to this. */
+  private static final long MAX_REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
 
   private final ClientCore core;
   private @Nullable Link primary;
@@ -19,6 +22,7 @@ final class LightRouter implements Router {
 
   private boolean failing;
   private long failingSinceNanos;
+  private long replacementIntervalNanos;
 
   LightRouter(ClientCore core) {
     this.core = core;
@@ -54,14 +58,19 @@ final class LightRouter implements Router {
   private boolean isUnreachable(Link link) {
     return link.isClosed()
         || (!link.isHealthy()
-            && link.getSilenceNanos(core.loop.getMonotonicNanos()) > REPLACEMENT_INTERVAL_NANOS);
+            && link.getSilenceNanos(core.loop.getMonotonicNanos())
+                > MAX_REPLACEMENT_INTERVAL_NANOS);
   }
 
   /** Returns whether a link is due for replacement. */
   private boolean recordFailure() {
     long nowNanos = core.loop.getMonotonicNanos();
-    boolean due = failing && nowNanos - failingSinceNanos > REPLACEMENT_INTERVAL_NANOS;
+    boolean due = failing && nowNanos - failingSinceNanos > replacementIntervalNanos;
     if (due || !failing) {
+      replacementIntervalNanos =
+          due
+              ? Math.min(2 * replacementIntervalNanos, MAX_REPLACEMENT_INTERVAL_NANOS)
+              : FIRST_REPLACEMENT_INTERVAL_NANOS;
       failingSinceNanos = nowNanos;
     }
     failing = true;

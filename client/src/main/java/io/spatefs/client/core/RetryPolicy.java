@@ -11,8 +11,10 @@ final class RetryPolicy {
   private static final long MILLISECOND = 1_000_000;
   static final long SILENCE_NANOS = 200 * MILLISECOND;
 
-  /** A light session pings its relay after this long without a reply, and waits as long again. */
-  static final long PING_NANOS = 150 * MILLISECOND;
+  /** A light session pings its relay after this long without a reply. */
+  static final long PING_DELAY_NANOS = 100 * MILLISECOND;
+
+  static final long PING_TIMEOUT_NANOS = 150 * MILLISECOND;
 
   /** A live relay normally reports a replaced owner sooner than this. */
   static final long TAKEOVER_NANOS = 400 * MILLISECOND;

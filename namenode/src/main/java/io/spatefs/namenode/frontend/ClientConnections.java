@@ -119,7 +119,7 @@ public final class ClientConnections {
             instance.clock.readMicros(),
             instance.loop.getRandom())
         .toBuilder()
-        .setLeaseLapsed(!instance.hasValidLease())
+        .setLeaseLapsed(!instance.hasValidLease() || !instance.isListed(instance.id))
         .build();
   }
 }
