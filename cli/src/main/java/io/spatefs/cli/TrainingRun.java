@@ -106,7 +106,7 @@ public final class TrainingRun implements FunctionPlatform {
     }
   }
 
-  private static String findFreeAddress() {
+  static String findFreeAddress() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getInetAddress().getHostAddress() + ":" + socket.getLocalPort();
     } catch (IOException e) {
