@@ -17,7 +17,7 @@ public enum Setting {
   STORE_CACHE_MEBIBYTES("store.cache.mib", "512", "Bound of a store node's block cache."),
   STORE_ELECTION_TIMEOUT("store.election.timeout", "400ms", "Leader silence before an election."),
   STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy node's log entries."),
-  STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "64", "Log growth between a shard's snapshots."),
+  STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "16", "Log growth between a shard's snapshots."),
 
   // PostgreSQL store.
   POSTGRES_URLS(
