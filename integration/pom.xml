@@ -8,6 +8,9 @@
   </parent>
   <artifactId>spate-integration</artifactId>
 
+  <properties>
+    <test.timeout>5m</test.timeout>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>
@@ -55,7 +58,7 @@
           <systemPropertyVariables>
             <spate.root>${project.basedir}/..</spate.root>
             <spate.version>${project.version}</spate.version>
-            <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
+            <junit.jupiter.execution.timeout.default>${test.timeout}</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
         </configuration>
         <executions>
@@ -83,4 +86,18 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <!-- -DfullSize runs the edge cases with millions of files; see docs/edge-cases.md. -->
+      <id>full-size</id>
+      <activation>
+        <property>
+          <name>fullSize</name>
+        </property>
+      </activation>
+      <properties>
+        <test.timeout>1h</test.timeout>
+      </properties>
+    </profile>
+  </profiles>
 </project>

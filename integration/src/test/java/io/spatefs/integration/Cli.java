@@ -36,11 +36,15 @@ public final class Cli {
 
   /** Runs {@code bin/spate} with {@code SPATE_CONFIG} set for {@code cluster}. */
   public static Result run(LocalCluster cluster, String... arguments) throws IOException {
+    return run(buildCommand(cluster, arguments));
+  }
+
+  public static ProcessBuilder buildCommand(LocalCluster cluster, String... arguments) {
     ProcessBuilder builder = new ProcessBuilder(ROOT.resolve("bin/spate").toString());
     builder.command().addAll(List.of(arguments));
     builder.environment().put("SPATE_CONFIG", cluster.getClientConfig().toString());
     builder.environment().put("LC_ALL", "C");
-    return run(builder);
+    return builder;
   }
 
   public static Result run(ProcessBuilder builder) throws IOException {

@@ -23,7 +23,9 @@ public final class FreshCluster {
   /** As {@link #start}, but the directory is empty and nothing runs yet. */
   public static LocalCluster prepare(String name, ClusterOptions options) throws IOException {
     LocalCluster cluster =
-        new LocalCluster(Path.of("target", "clusters", name), options.disableOptimizingCompiler());
+        new LocalCluster(
+            Path.of("target", "clusters", name),
+            TestSize.FULL ? options : options.disableOptimizingCompiler());
     // A JVM that was killed may have left this cluster running.
     cluster.killAll();
     LocalCluster.deleteRecursively(cluster.getDirectory());

@@ -63,11 +63,13 @@ class OddNamesIT {
   @MethodSource("listInterfacePairs")
   void preservesNames(String writerName, String readerName) throws IOException {
     String directory = createDirectory(writerName + "-" + readerName);
+    String otherDirectory = createDirectory("other");
     try (NamespaceDriver writer = NamespaceDriver.openDriver(writerName);
         NamespaceDriver reader = NamespaceDriver.openDriver(readerName)) {
       for (String name : NAMES) {
         writer.writeFile(directory + name, name.getBytes(UTF_8));
-        reader.renameEntry(directory + name, directory + "temporary");
+        reader.renameEntry(directory + name, otherDirectory + name);
+        writer.renameEntry(otherDirectory + name, directory + "temporary");
         writer.renameEntry(directory + "temporary", directory + name);
       }
       assertThat(reader.listNames(directory)).containsExactlyInAnyOrderElementsOf(NAMES);
@@ -99,13 +101,20 @@ class OddNamesIT {
         .hasMessageContaining("already exists");
     assertThatThrownBy(() -> runOnNames("get", directory, output.toString()))
         .hasMessageContaining("already exists");
+    String destination = createDirectory("moved");
+    runOnNames("mv", directory, destination);
+    assertThat(runOnNames("stat", destination, "--format=%F")).hasLineCount(ARGUMENT_NAMES.size());
+    runOnNames("rm", destination);
+    try (NamespaceDriver reader = NamespaceDriver.openDriver("java")) {
+      assertThat(reader.listNames(destination)).isEmpty();
+    }
   }
 
-  private static String runOnNames(String command, String prefix, String... destination)
+  private static String runOnNames(String command, String prefix, String... lastArguments)
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("fs", command));
     ARGUMENT_NAMES.forEach(name -> arguments.add(prefix + name));
-    Collections.addAll(arguments, destination);
+    Collections.addAll(arguments, lastArguments);
     return TestCluster.runSpate(
         TestCluster.getShared().getUserConfig("alice"), arguments.toArray(String[]::new));
   }

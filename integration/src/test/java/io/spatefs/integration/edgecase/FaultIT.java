@@ -11,14 +11,16 @@ import io.spatefs.client.DirectoryListing;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.integration.BackgroundLoad;
+import io.spatefs.integration.Cli;
 import io.spatefs.integration.FreshCluster;
+import io.spatefs.integration.TestSize;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Processes;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Attributes;
@@ -30,6 +32,7 @@ import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +51,7 @@ import org.junit.jupiter.api.Test;
 @Tag(FreshCluster.TAG)
 class FaultIT extends NamespaceFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int DELETED_FILE_COUNT = TestSize.select(3_000, 5_000_000);
 
   private LocalCluster cluster;
   private ControlClient control;
@@ -112,7 +116,8 @@ class FaultIT extends NamespaceFixture {
 
   @Test
   void renamedTreeStaysWholeWhenServerDies() throws Exception {
-    List<String> names = createFiles(root + "/0", Requests.DEFAULT_PAGE_SIZE + 1);
+    List<String> names =
+        createFiles(root + "/0", TestSize.select(Requests.DEFAULT_PAGE_SIZE + 1, 2_000_000));
     AtomicInteger renameCount = new AtomicInteger();
     try (BackgroundLoad renames =
             new BackgroundLoad(
@@ -132,7 +137,7 @@ class FaultIT extends NamespaceFixture {
 
   @Test
   void reclamationAfterDeathOfServerSparesNewTree() throws Exception {
-    createFiles(root + "/tree/sub", 3000);
+    createFiles(root + "/tree/sub", DELETED_FILE_COUNT);
     ProcessHandle owner = findOwner(root);
     CompletableFuture<Attributes> delete = second.getAsyncClient().delete(root + "/tree", true);
     killNamenode(owner);
@@ -140,9 +145,41 @@ class FaultIT extends NamespaceFixture {
     assertThat(listNames(root)).isEmpty();
     List<String> names = createFiles(root + "/tree/sub", 20);
     await()
-        .atMost(TIMEOUT)
+        .atMost(TestSize.select(TIMEOUT, Duration.ofMinutes(30)))
+        .pollInterval(TestSize.select(Duration.ofMillis(100), Duration.ofMinutes(1)))
         .until(() -> Fsck.checkCluster(cluster.loadSettings()).garbageCount() == 0);
     assertThat(listNames(root + "/tree/sub")).isEqualTo(names);
+  }
+
+  /** Only an ordinary user's delete reads the subtree before it commits. */
+  @Test
+  void treeStaysWholeUntilDeleteCommitsWhenServerDies() throws Exception {
+    first.mkdir(root + "/open", 0777);
+    first.mkdir(root + "/open/tree", 0777);
+    String directory = root + "/open/tree/sub";
+    first.mkdir(directory, 0777);
+    List<String> names = createFiles(directory, DELETED_FILE_COUNT);
+    first.mkdirs(directory + "/protected/child");
+    try (SpateClient user = connectOrdinaryUser();
+        BackgroundLoad neighbors = new BackgroundLoad(2, _ -> second.stat(root + "/open"))) {
+      ProcessHandle owner = findOwner(directory);
+      assertThat(
+              runRace(
+                  () -> user.delete(root + "/open/tree", true),
+                  () -> {
+                    Thread.sleep(TestSize.select(Duration.ZERO, Duration.ofSeconds(1)));
+                    killNamenode(owner);
+                    return owner;
+                  }))
+          .containsExactly(Status.PERMISSION_DENIED, Status.OK);
+      first.delete(directory + "/protected", true);
+      assertThat(listNames(directory)).isEqualTo(names);
+      user.delete(root + "/open/tree", true);
+      neighbors.waitForProgress();
+    }
+    assertThat(getStatus(() -> first.stat(directory + "/" + names.getLast())))
+        .isEqualTo(Status.NOT_FOUND);
+    assertThat(listNames(root + "/open")).isEmpty();
   }
 
   @Test
@@ -163,6 +200,7 @@ class FaultIT extends NamespaceFixture {
     Processes.sendSignal(frozen, InstanceSignal.STOP);
     first.rename(root + "/a", root + "/elsewhere");
     CompletableFuture<ClientReply> reply = raw.sendAttempt(address, stat);
+    Thread.sleep(TestSize.select(Duration.ZERO, Duration.ofSeconds(20)));
     Processes.sendSignal(frozen, InstanceSignal.CONT);
 
     assertThat(reply.join())
@@ -186,12 +224,10 @@ class FaultIT extends NamespaceFixture {
 
   @Test
   void sessionsResumeOnColdGrowingFleetWithUniqueIds() throws Exception {
-    Settings settings = loadLightSettings();
-    try (NettyRuntime runtime = NettyRuntime.createClient(settings)) {
-      List<SpateClient> sessions =
-          Stream.generate(() -> new SpateClient(AsyncSpateClient.connect(settings, runtime)))
-              .limit(200)
-              .toList();
+    int instanceCount = TestSize.select(5, 100);
+    int directoryCount = TestSize.select(20, 2_000);
+    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
+      List<SpateClient> sessions = openLightSessions(runtime, TestSize.select(200, 6_000));
       List<Long> ids =
           new ArrayList<>(
               runConcurrently(
@@ -199,17 +235,17 @@ class FaultIT extends NamespaceFixture {
                   index ->
                       sessions
                           .get(index)
-                          .mkdirs(root + "/" + index % 20 + "/before-" + index)
+                          .mkdirs(root + "/" + index % directoryCount + "/before-" + index)
                           .getId()));
       List<ProcessHandle> namenodes = cluster.findNamenodes();
-      control.overrideLimits(5, 5);
+      control.overrideLimits(instanceCount, instanceCount);
       namenodes.forEach(FaultIT::killNamenode);
-      ids.addAll(
-          runConcurrently(
-              sessions.size(),
-              index ->
-                  sessions.get(index).create(root + "/" + index % 20 + "/after-" + index).getId()));
-      assertThat(ids).hasSize(400).doesNotHaveDuplicates();
+      ids.addAll(createFilePerSession(sessions, directoryCount, "after-"));
+      waitUntilReady();
+      ids.addAll(createFilePerSession(sessions, directoryCount, "grown-"));
+      cluster.findNamenodes().stream().limit(instanceCount / 3).forEach(FaultIT::killNamenode);
+      ids.addAll(createFilePerSession(sessions, directoryCount, "restarted-"));
+      assertThat(ids).hasSize(4 * sessions.size()).doesNotHaveDuplicates();
     } finally {
       control.restoreLimits();
     }
@@ -227,7 +263,7 @@ class FaultIT extends NamespaceFixture {
     CompletableFuture<ListingPage> page = client.listPage(root + "/d", 100, null);
     CompletableFuture<Attributes> stat = client.stat(root + "/d/" + names.getFirst());
     CompletableFuture<Attributes> create = client.create(root + "/new", 0644, false);
-    Thread.sleep(Duration.ofSeconds(3));
+    Thread.sleep(Duration.ofSeconds(TestSize.select(3, 30)));
     List<Future.State> statesInOutage = List.of(page.state(), stat.state(), create.state());
     signalStoreNodes(InstanceSignal.CONT);
 
@@ -235,6 +271,24 @@ class FaultIT extends NamespaceFixture {
     assertThat(page.join().getNamesList()).extracting(ByteString::toStringUtf8).isEqualTo(names);
     assertThat(stat.join()).isEqualTo(DirectoryEntry.decode(page.join(), 0).attributes());
     assertThat(create.join()).isEqualTo(first.stat(root + "/new"));
+  }
+
+  /** Returns the ids of the files. */
+  private List<Long> createFilePerSession(
+      List<SpateClient> sessions, int directoryCount, String namePrefix) throws Exception {
+    return runConcurrently(
+        sessions.size(),
+        index ->
+            sessions
+                .get(index)
+                .create(root + "/" + index % directoryCount + "/" + namePrefix + index)
+                .getId());
+  }
+
+  private SpateClient connectOrdinaryUser() {
+    Path tokenFile = cluster.getDirectory().resolve("alice.token");
+    Cli.runInProcess(cluster, "token", "issue", "alice", "--output=" + tokenFile).requireOutput();
+    return SpateClient.connect(cluster.loadSettings().with(Setting.TOKEN_FILE, tokenFile));
   }
 
   private void signalStoreNodes(InstanceSignal signal) throws IOException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
-import io.spatefs.integration.Cli;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -14,47 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Unusual and invalid names. */
+/** Invalid names and symbolic links. {@code OddNamesIT} has the unusual, valid names. */
 class NameIT extends NamespaceFixture {
-  private static final List<String> UNUSUAL_NAMES =
-      List.of(
-          "a b",
-          "a+b",
-          "a%20b",
-          "a%2Fb",
-          "9%",
-          "k=v",
-          "a;b",
-          "a#b",
-          "a?b",
-          "a&b",
-          "a\\b",
-          "{x}",
-          "a*",
-          "t08:15",
-          "a\nb",
-          "é",
-          java.text.Normalizer.normalize("é", java.text.Normalizer.Form.NFD),
-          "基因",
-          "🧬",
-          "x".repeat(255));
-
-  @Test
-  void unusualNamesStayDistinctAndUnchanged() throws Exception {
-    first.mkdir(root + "/in");
-    first.mkdir(root + "/out");
-    for (String name : UNUSUAL_NAMES) {
-      long id = first.create(root + "/in/" + name).getId();
-      second.rename(root + "/in/" + name, root + "/out/" + name);
-      assertThat(first.stat(root + "/out/" + name).getId()).isEqualTo(id);
-    }
-    assertThat(listNames(root + "/out")).containsExactlyInAnyOrderElementsOf(UNUSUAL_NAMES);
-    for (String name : UNUSUAL_NAMES) {
-      Cli.runInProcess(getCluster(), "fs", "rm", root + "/out/" + name).requireOutput();
-    }
-    assertThat(listNames(root + "/out")).isEmpty();
-  }
-
   @Test
   void clientRefusesInvalidNames() throws Exception {
     for (String name :

@@ -2,6 +2,9 @@ package io.spatefs.integration.edgecase;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
@@ -10,6 +13,7 @@ import io.spatefs.integration.SharedCluster;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
@@ -33,6 +37,8 @@ import org.junit.jupiter.api.TestInstance;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class NamespaceFixture {
   private static final AtomicInteger ROOT_COUNT = new AtomicInteger();
+  private static final int BATCH_SIZE = 10_000;
+  private static final int MAX_CHECKED_CHILD_COUNT = 50_000;
 
   SpateClient first;
   SpateClient second;
@@ -80,13 +86,24 @@ abstract class NamespaceFixture {
   /** Creates {@code directory} with {@code fileCount} files, and returns their sorted names. */
   List<String> createFiles(String directory, int fileCount) throws Exception {
     first.mkdirs(directory);
-    return runConcurrently(
-        fileCount,
-        index -> {
-          String name = "file-%05d".formatted(index);
-          first.create(directory + "/" + name);
-          return name;
-        });
+    // A view, because millions of names would not fit in a small heap.
+    List<String> names =
+        Lists.transform(ContiguousSet.closedOpen(0, fileCount).asList(), "file-%08d"::formatted);
+    for (List<String> batch : Lists.partition(names, BATCH_SIZE)) {
+      runConcurrently(batch.size(), index -> first.create(directory + "/" + batch.get(index)));
+    }
+    return names;
+  }
+
+  /** Returns connected light sessions with sockets of their own. They end with {@code runtime}. */
+  List<SpateClient> openLightSessions(NettyRuntime runtime, int sessionCount) throws IOException {
+    Settings settings = loadLightSettings();
+    List<SpateClient> sessions = new ArrayList<>();
+    while (sessions.size() < sessionCount) {
+      sessions.add(new SpateClient(AsyncSpateClient.connect(settings, runtime)));
+      sessions.getLast().stat(root);
+    }
+    return sessions;
   }
 
   static <T> List<T> runConcurrently(int taskCount, IndexedTask<T> task) throws Exception {
@@ -118,7 +135,8 @@ abstract class NamespaceFixture {
   }
 
   private void checkSubtree(String directory) throws Exception {
-    List<DirectoryEntry> children = first.list(directory).stream().toList();
+    List<DirectoryEntry> children =
+        first.list(directory).stream().limit(MAX_CHECKED_CHILD_COUNT).toList();
     runConcurrently(
         children.size(),
         index -> {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.integration.TestSize;
+import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Concurrent operations that could leave a cycle, an orphan or a conflict. */
@@ -82,33 +86,44 @@ class RaceIT extends NamespaceFixture {
   void allWorkersPublishIntoOneDirectory() throws Exception {
     first.mkdir(root + "/stage");
     first.mkdir(root + "/final");
-    List<Long> ids =
-        runConcurrently(
-            2000,
-            index -> {
-              String directory = root + "/stage/" + index;
-              first.mkdir(directory);
-              first.create(directory + "/part");
-              return second
-                  .rename(directory + "/part", root + "/final/%05d".formatted(index))
-                  .getId();
-            });
-    assertThat(first.list(root + "/final"))
-        .extracting(entry -> entry.attributes().getId())
-        .isEqualTo(ids);
+    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
+      List<SpateClient> sessions = openLightSessions(runtime, TestSize.select(100, 10_000));
+      List<Long> ids =
+          runConcurrently(
+              TestSize.select(2_000, 10_000),
+              index -> {
+                SpateClient client = sessions.get(index % sessions.size());
+                String directory = root + "/stage/" + index;
+                client.mkdir(directory);
+                client.create(directory + "/part");
+                return client
+                    .rename(directory + "/part", root + "/final/%05d".formatted(index))
+                    .getId();
+              });
+      assertThat(first.list(root + "/final"))
+          .extracting(entry -> entry.attributes().getId())
+          .isEqualTo(ids);
+    }
   }
 
   @Test
   void everyMkdirsSucceedsAndOneExclusiveCreateWins() throws Exception {
-    List<Status> statuses =
-        runConcurrently(
-            1000,
-            index -> {
-              SpateClient client = index % 2 == 0 ? first : second;
-              client.mkdirs(root + "/a/b/c");
-              return getStatus(() -> client.create(root + "/a/b/c/lock"));
-            });
-    assertThat(statuses).containsOnly(Status.OK, Status.ALREADY_EXISTS).containsOnlyOnce(Status.OK);
+    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
+      List<SpateClient> clients = openLightSessions(runtime, TestSize.select(500, 1_000));
+      clients.addAll(Collections.nCopies(500, first));
+      Collections.shuffle(clients, new Random(1));
+      List<Status> statuses =
+          runConcurrently(
+              clients.size(),
+              index -> {
+                SpateClient client = clients.get(index);
+                client.mkdirs(root + "/a/b/c");
+                return getStatus(() -> client.create(root + "/a/b/c/lock"));
+              });
+      assertThat(statuses)
+          .containsOnly(Status.OK, Status.ALREADY_EXISTS)
+          .containsOnlyOnce(Status.OK);
+    }
   }
 
   @Test
