@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Which instances may have copies of the entries and listings of one owned partition. */
 public final class SharerTable {
   /** An entry with more sharers is an ancestor of much traffic, so they are pinged first (C4). */
-  private static final int PING_THRESHOLD = 8;
+  private static final int PING_THRESHOLD = 3;
 
   private static final long PING_VALIDITY_NANOS = Duration.ofMillis(50).toNanos();
 
