@@ -2,6 +2,7 @@ package io.spatefs.namenode;
 
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.InvalidationRelay;
 import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
 import io.spatefs.namenode.lease.Lease;
@@ -38,6 +39,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final Driver driver;
   private final Ownership ownership;
   private final HandoffSender handoffs;
+  private final InvalidationRelay relay;
   private final Admission admission;
   private final ClientConnections clients;
   private final IsolationMonitor isolation;
@@ -62,6 +64,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     this.driver = new Driver(instance, auditLog);
     this.ownership = driver.getOwnership();
     this.handoffs = new HandoffSender(instance, ownership);
+    this.relay = new InvalidationRelay(instance.rpc, instance.id);
     this.admission = new Admission(instance, driver);
     this.clients = new ClientConnections(instance);
     this.isolation = new IsolationMonitor(instance);
@@ -124,6 +127,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     } else if (message.hasInvalidation()) {
       dropSharedCopies(message.getInvalidation());
       responder.accept(reply.setAcknowledgedBy(instance.id));
+    } else if (message.hasGroupInvalidation()) {
+      dropSharedCopies(message.getGroupInvalidation().getInvalidation());
+      relay.relay(
+          message.getGroupInvalidation(),
+          result -> responder.accept(reply.setGroupAcknowledgement(result)));
     } else if (message.hasPing()) {
       responder.accept(reply.setAcknowledgedBy(instance.id));
     } else if (message.hasProbePartition()) {

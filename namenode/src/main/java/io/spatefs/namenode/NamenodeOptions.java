@@ -17,6 +17,7 @@ public record NamenodeOptions(
     int maxPendingOperations,
     int maxClientConnections,
     int storeReadsPerSecond,
+    int maxDirectInvalidations,
     Duration outcomeRetention,
     boolean strictLease) {
 
@@ -27,6 +28,7 @@ public record NamenodeOptions(
         settings.getInt(Setting.MAX_PENDING_OPERATIONS, 4, 10_000_000),
         settings.getInt(Setting.MAX_CLIENT_CONNECTIONS, 1, 10_000_000),
         settings.getInt(Setting.STORE_READ_BUDGET, 1, Integer.MAX_VALUE),
+        settings.getInt(Setting.MAX_DIRECT_INVALIDATIONS, 0, Integer.MAX_VALUE),
         settings.getDuration(Setting.OUTCOME_RETENTION),
         settings.getBoolean(Setting.LEASE_STRICT));
   }

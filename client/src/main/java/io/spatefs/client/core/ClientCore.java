@@ -35,6 +35,9 @@ public final class ClientCore {
   /** How many ancestors the latest {@link RecursiveMkdir} created. */
   int createdAncestorCount;
 
+  /** The smaller count of the latest two. */
+  int expectedAncestorCount;
+
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
   private final Map<Long, Call> calls = new LinkedHashMap<>();

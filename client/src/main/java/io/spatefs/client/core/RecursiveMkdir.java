@@ -10,8 +10,8 @@ import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 
 /**
- * {@code mkdir -p}: ascends to an existing ancestor, then descends. It first assumes that as many
- * ancestors are missing as in the previous call, because a probe below a missing ancestor is
+ * {@code mkdir -p}: finds the first missing ancestor, then descends. It first assumes that as many
+ * ancestors are missing as in both previous calls, because a probe below a missing ancestor is
  * costly: it makes a namenode a sharer of the absent name, which the next step must invalidate.
  */
 final class RecursiveMkdir {
@@ -37,13 +37,14 @@ final class RecursiveMkdir {
     this.mode = mode;
     this.callback =
         reply -> {
+          core.expectedAncestorCount = Math.min(core.createdAncestorCount, createdAncestorCount);
           core.createdAncestorCount = createdAncestorCount;
           callback.accept(reply);
         };
   }
 
   void start() {
-    createDirectory(path.isRoot() ? 0 : Math.max(1, path.getDepth() - core.createdAncestorCount));
+    createDirectory(path.isRoot() ? 0 : Math.max(1, path.getDepth() - core.expectedAncestorCount));
   }
 
   private void createDirectory(int depth) {
@@ -62,7 +63,9 @@ final class RecursiveMkdir {
           } else if (exists) {
             statDirectory(depth);
           } else {
-            completeOrContinueAt(depth - 1, reply);
+            int missingDepth = reply.getMissingDepth();
+            completeOrContinueAt(
+                missingDepth > 0 && missingDepth < depth ? missingDepth : depth - 1, reply);
           }
         });
   }

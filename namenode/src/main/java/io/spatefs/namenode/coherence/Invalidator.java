@@ -6,11 +6,14 @@ import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.GroupInvalidation;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.Invalidation;
 import io.spatefs.protocol.wire.PeerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,8 +21,13 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
-/** Sends invalidations, batched per sharer, and has silent sharers expelled (L2). */
+/**
+ * Sends invalidations, batched per sharer, and has silent sharers expelled (L2). A message for many
+ * sharers goes through one relay per group, because one loop needs tens of milliseconds to exchange
+ * a packet with each of hundreds of instances.
+ */
 public final class Invalidator {
   /** An earlier expulsion would still wait for the lease, and costs a slow sharer its copies. */
   private static final Duration ACK_TIMEOUT = Duration.ofMillis(180);
@@ -27,6 +35,7 @@ public final class Invalidator {
   /** An ACK still counts after the expulsion has begun. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration GROUP_TIMEOUT = InvalidationRelay.TIMEOUT.plusMillis(30);
   private static final int MAX_SUSPECT_COUNT = 4096;
 
   private final EventLoop loop;
@@ -34,27 +43,39 @@ public final class Invalidator {
   private final Lease lease;
   private final long instanceId;
   private final LongPredicate listedInstances;
+  private final int maxDirectCount;
 
   /** Sharers that were expelled before they replied. The next expulsion starts at once. */
   private final SequencedSet<Holder> suspects = new LinkedHashSet<>();
 
-  private Map<Holder, Batch> unsent = new LinkedHashMap<>();
+  private Map<Holder, List<Broadcast>> unsent = new LinkedHashMap<>();
 
-  /** One sharer's part of an invalidation. Its ACK and its expulsion may both arrive. */
-  private record Item(int partition, Waiter completion) {}
+  /** One key, partition or ping. {@code countDown} runs once per sharer. Compared by identity. */
+  private static final class Broadcast {
+    final int partition;
+    final Consumer<Invalidation.Builder> content;
+    final Runnable countDown;
 
-  private static final class Batch {
-    final Invalidation.Builder message = Invalidation.newBuilder();
-    final List<Item> items = new ArrayList<>();
+    Broadcast(int partition, Consumer<Invalidation.Builder> content, Runnable countDown) {
+      this.partition = partition;
+      this.content = content;
+      this.countDown = countDown;
+    }
   }
 
   public Invalidator(
-      EventLoop loop, RpcClient rpc, Lease lease, long instanceId, LongPredicate listedInstances) {
+      EventLoop loop,
+      RpcClient rpc,
+      Lease lease,
+      long instanceId,
+      LongPredicate listedInstances,
+      int maxDirectCount) {
     this.listedInstances = listedInstances;
     this.loop = loop;
     this.rpc = rpc;
     this.lease = lease;
     this.instanceId = instanceId;
+    this.maxDirectCount = maxDirectCount;
   }
 
   /** Runs {@code callback} once each of {@code sharers} has dropped {@code key} or is gone. */
@@ -98,59 +119,126 @@ public final class Invalidator {
     if (unsent.isEmpty()) {
       loop.execute(this::sendAll);
     }
-    int[] remaining = {sharers.size()};
-    Runnable countDown =
-        () -> {
-          if (--remaining[0] == 0) {
-            callback.run();
-          }
-        };
-    for (Holder sharer : sharers) {
-      Batch batch = unsent.computeIfAbsent(sharer, _ -> new Batch());
-      content.accept(batch.message);
-      batch.items.add(new Item(partition, new Waiter(countDown)));
-    }
+    var broadcast =
+        new Broadcast(partition, content, Waiter.createCountDown(sharers.size(), callback));
+    sharers.forEach(
+        sharer -> unsent.computeIfAbsent(sharer, _ -> new ArrayList<>(1)).add(broadcast));
   }
 
   private void sendAll() {
-    Map<Holder, Batch> batches = unsent;
+    Map<List<Broadcast>, List<Holder>> recipients = new LinkedHashMap<>();
+    unsent.forEach(
+        (sharer, broadcasts) ->
+            recipients.computeIfAbsent(broadcasts, _ -> new ArrayList<>()).add(sharer));
     unsent = new LinkedHashMap<>();
-    batches.forEach(this::send);
+    recipients.forEach(this::send);
   }
 
-  private void send(Holder sharer, Batch batch) {
-    Waiter expulsion = new Waiter(() -> expel(sharer, batch.items));
-    boolean responsive = listedInstances.test(sharer.getInstanceId()) && !suspects.contains(sharer);
-    EventLoop.Timer timer =
-        loop.schedule(responsive ? ACK_TIMEOUT : Duration.ZERO, expulsion::wake);
+  private void send(List<Broadcast> broadcasts, List<Holder> sharers) {
+    Invalidation.Builder builder = Invalidation.newBuilder();
+    broadcasts.forEach(broadcast -> broadcast.content.accept(builder));
+    Invalidation message = builder.build();
+    // Groups follow from the ids alone, so that successive messages reuse the same connections.
+    int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
+    Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
+    for (Holder sharer : sharers) {
+      boolean responsive =
+          listedInstances.test(sharer.getInstanceId()) && !suspects.contains(sharer);
+      var delivery =
+          new Delivery(sharer, broadcasts, message, responsive ? ACK_TIMEOUT : Duration.ZERO);
+      if (responsive && sharers.size() > maxDirectCount) {
+        groups
+            .computeIfAbsent(
+                Math.floorMod(sharer.getInstanceId(), groupCount), _ -> new ArrayList<>())
+            .add(delivery);
+      } else {
+        delivery.sendDirectly();
+      }
+    }
+    groups.values().forEach(group -> sendThroughRelay(group, message));
+  }
+
+  private void sendThroughRelay(List<Delivery> group, Invalidation message) {
+    group.sort(Comparator.comparingLong(delivery -> delivery.sharer.getInstanceId()));
+    var request = GroupInvalidation.newBuilder().setInvalidation(message);
+    group
+        .subList(1, group.size())
+        .forEach(delivery -> request.addAddresses(delivery.sharer.getAddress()));
     rpc.call(
-        sharer.getAddress(),
-        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setInvalidation(batch.message)),
-        CALL_TIMEOUT,
+        group.getFirst().sharer.getAddress(),
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setGroupInvalidation(request)),
+        GROUP_TIMEOUT,
         reply -> {
-          timer.cancel();
-          if (reply != null && reply.getPeer().getAcknowledgedBy() == sharer.getInstanceId()) {
-            suspects.remove(sharer);
-            batch.items.forEach(item -> item.completion.wake());
-          } else {
-            expulsion.wake();
+          List<Long> acknowledgedIds =
+              reply == null
+                  ? List.of()
+                  : reply.getPeer().getGroupAcknowledgement().getInstanceIdsList();
+          for (Delivery delivery : group) {
+            if (acknowledgedIds.contains(delivery.sharer.getInstanceId())) {
+              delivery.acknowledge();
+            } else {
+              delivery.sendDirectly();
+            }
           }
         });
   }
 
-  private void expel(Holder sharer, List<Item> items) {
-    for (Item item : items) {
-      lease.expel(
-          sharer,
-          item.partition,
-          () -> {
-            if (!item.completion.isDone()
-                && suspects.add(sharer)
-                && suspects.size() > MAX_SUSPECT_COUNT) {
-              suspects.removeFirst();
+  /** One message to one sharer. Its ACK and its expulsion may both arrive. */
+  private final class Delivery {
+    final Holder sharer;
+    private final List<Broadcast> broadcasts;
+    private final Invalidation message;
+    private final BitSet completed = new BitSet();
+    private final Waiter expulsion = new Waiter(this::expel);
+    private final EventLoop.Timer timer;
+
+    Delivery(Holder sharer, List<Broadcast> broadcasts, Invalidation message, Duration timeout) {
+      this.sharer = sharer;
+      this.broadcasts = broadcasts;
+      this.message = message;
+      this.timer = loop.schedule(timeout, expulsion::wake);
+    }
+
+    void sendDirectly() {
+      rpc.call(
+          sharer.getAddress(),
+          Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setInvalidation(message)),
+          CALL_TIMEOUT,
+          reply -> {
+            if (reply != null && reply.getPeer().getAcknowledgedBy() == sharer.getInstanceId()) {
+              acknowledge();
+            } else {
+              timer.cancel();
+              expulsion.wake();
             }
-            item.completion.wake();
           });
+    }
+
+    void acknowledge() {
+      timer.cancel();
+      suspects.remove(sharer);
+      IntStream.range(0, broadcasts.size()).forEach(this::complete);
+    }
+
+    private void expel() {
+      IntStream.range(0, broadcasts.size())
+          .forEach(
+              index ->
+                  lease.expel(sharer, broadcasts.get(index).partition, () -> onExpelled(index)));
+    }
+
+    private void onExpelled(int index) {
+      if (!completed.get(index) && suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
+        suspects.removeFirst();
+      }
+      complete(index);
+    }
+
+    private void complete(int index) {
+      if (!completed.get(index)) {
+        completed.set(index);
+        broadcasts.get(index).countDown.run();
+      }
     }
   }
 }

@@ -139,7 +139,11 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
   @Override
   final ClientReply.Builder createError(Status status, String message) {
     var reply = ClientReply.newBuilder().setStatus(status).setMessage(message);
-    return status == Status.REDIRECT ? reply.setRedirectPartition(redirectPartition) : reply;
+    return switch (status) {
+      case REDIRECT -> reply.setRedirectPartition(redirectPartition);
+      case NOT_FOUND -> reply.setMissingDepth(missingDepth);
+      default -> reply;
+    };
   }
 
   @Override

@@ -116,6 +116,7 @@ final class NamespaceReader {
       if (entry == null) {
         throw loader.loadAncestor(task, directory, usedDirectories.getLast(), path, index);
       }
+      task.missingDepth = entry.exists() ? 0 : index + 1;
       directory = requireExisting(entry);
       if (directory.getType() != EntryType.DIRECTORY) {
         throw new OperationException(Status.NOT_DIRECTORY);

@@ -41,6 +41,10 @@ abstract class Task<R> implements LockHolder {
   long deadlineNanos;
   int suspensionCount;
   int prefetchedPathHash;
+
+  /** The depth of the missing ancestor that ended the last run, or 0. */
+  int missingDepth;
+
   boolean leaseConfirmed;
   boolean missedCache;
   boolean queued;

@@ -66,7 +66,10 @@ public final class Instance {
         new MetadataCache(loop, options.partitionCount(), options.cacheBytes() - sharerBytes);
     this.sharers =
         new SharerRegistry(
-            loop, new Invalidator(loop, rpc, lease, id, this::isListed), meter, sharerBytes);
+            loop,
+            new Invalidator(loop, rpc, lease, id, this::isListed, options.maxDirectInvalidations()),
+            meter,
+            sharerBytes);
   }
 
   /** Returns the current lease generation, which may be suspended, or null between two. */

@@ -22,7 +22,17 @@ public final class Waiter {
     action = null;
   }
 
-  public boolean isDone() {
+  boolean isDone() {
     return action == null;
+  }
+
+  /** Returns an action that runs {@code callback} on its {@code count}-th run. */
+  public static Runnable createCountDown(int count, Runnable callback) {
+    int[] remaining = {count};
+    return () -> {
+      if (--remaining[0] == 0) {
+        callback.run();
+      }
+    };
   }
 }

@@ -73,6 +73,8 @@ public enum Setting {
   AUDIT_DIRECTORY("audit.directory", null, "If set, namenodes log every mutation there."),
   LEASE_STRICT("lease.strict", "false", "Confirm the lease before every reply."),
   CACHE_MEBIBYTES("namenode.cache.mib", "256", "Bound of the cache and the sharer table."),
+  MAX_DIRECT_INVALIDATIONS(
+      "namenode.invalidations.direct.max", "48", "An invalidation for more sharers is relayed."),
   MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
   MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
   STORE_READ_BUDGET("namenode.store.reads.max", "200000", "Store reads per second, fleet-wide."),

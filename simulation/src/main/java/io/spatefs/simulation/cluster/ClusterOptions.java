@@ -45,6 +45,7 @@ public record ClusterOptions(
             .with(Setting.MAX_INSTANCES, instanceCount + scheduler.getRandom().nextInt(3))
             .with(Setting.TARGET_RATE, scheduler.drawElement(List.of(10, 20_000)))
             .with(Setting.SCALE_IN_DELAY, "1s")
+            .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
             .with(Setting.LEASE_STRICT, scheduler.drawBoolean(0.15))
@@ -81,6 +82,7 @@ public record ClusterOptions(
         configured.maxPendingOperations(),
         configured.maxClientConnections(),
         configured.storeReadsPerSecond(),
+        configured.maxDirectInvalidations(),
         configured.outcomeRetention(),
         configured.strictLease());
   }
