@@ -37,6 +37,7 @@ public final class CommitLog {
   private final int partition;
   private final long epoch;
   private final PartitionHeader.Builder header;
+  private final Runnable onNewBatch;
   private final Runnable onFenced;
 
   /** Batches that are not durable, in sequence order. Only the last may be unsealed. */
@@ -67,6 +68,7 @@ public final class CommitLog {
       LoadMeter meter,
       int partition,
       PartitionState claimed,
+      Runnable onNewBatch,
       Runnable onFenced) {
     this.loop = loop;
     this.store = store;
@@ -74,6 +76,7 @@ public final class CommitLog {
     this.partition = partition;
     this.epoch = claimed.getEpoch();
     this.header = Messages.parse(PartitionHeader.parser(), claimed.getHeader()).toBuilder();
+    this.onNewBatch = onNewBatch;
     this.onFenced = onFenced;
   }
 
@@ -175,10 +178,14 @@ public final class CommitLog {
     }
   }
 
-  /** Called periodically: flushes the commits that already existed at the previous call. */
-  public void flushDeferred() {
+  /**
+   * Flushes the commits that already existed at the previous call. Called periodically from {@code
+   * onNewBatch} on, until it returns that all are durable.
+   */
+  public boolean flushDeferred() {
     flush(deferredSequence);
     deferredSequence = getLastSequence();
+    return batches.isEmpty();
   }
 
   /** Fails all completions. The commit in flight may still land. */
@@ -195,6 +202,7 @@ public final class CommitLog {
       batch = new Batch();
       batch.commit.setPartition(partition).setEpoch(epoch).setSequence(getLastSequence() + 1);
       batches.add(batch);
+      onNewBatch.run();
     }
     return batch;
   }

@@ -70,8 +70,8 @@ public final class Driver implements Ownership.Listener {
   }
 
   public void start() {
-    ownership.start();
     forwarder.start();
+
     instance.loop.scheduleRepeating(TIMEOUT_CHECK_INTERVAL, this::expireTasks);
   }
 

@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,9 @@ public final class Ownership {
   /** Per partition, the highest epoch that this instance has tried to claim. */
   private final long[] attemptedEpochs;
 
+  /** Partitions that may have commits that are not durable. The flush timer runs only for them. */
+  private final BitSet dirtyPartitions = new BitSet();
+
   private int ownedCount;
   private long abandonCount;
 
@@ -61,10 +65,6 @@ public final class Ownership {
     this.handoffs = new HandoffReceiver(instance);
     this.owned = new OwnedPartition[instance.options.partitionCount()];
     this.attemptedEpochs = new long[owned.length];
-  }
-
-  public void start() {
-    scheduleFlushStep(0);
   }
 
   /** Returns the partition if it is serving or draining. Its cache is valid in both states. */
@@ -187,7 +187,13 @@ public final class Ownership {
     acquisitions.remove(index);
     CommitLog log =
         new CommitLog(
-            instance.loop, instance.store, instance.meter, index, claimed, () -> abandon(index));
+            instance.loop,
+            instance.store,
+            instance.meter,
+            index,
+            claimed,
+            () -> markDirty(index),
+            () -> abandon(index));
     // Timestamps and outcome horizons that were stored under a fast clock outlive that clock.
     instance.lease.advanceFleetTime(log.getHeader().getFleetTimeMicros());
     PartitionCache cache = instance.cache.resetPartition(index, log::getDurableSequence);
@@ -244,17 +250,29 @@ public final class Ownership {
     wakeRouteWaiters(index);
   }
 
+  private void markDirty(int partition) {
+    if (dirtyPartitions.isEmpty()) {
+      scheduleFlushStep(0);
+    }
+    dirtyPartitions.set(partition);
+  }
+
   private void scheduleFlushStep(int step) {
     instance.loop.schedule(
         FLUSH_ROUND.dividedBy(FLUSH_STEPS_PER_ROUND),
         () -> {
-          for (int index = step; index < owned.length; index += FLUSH_STEPS_PER_ROUND) {
+          for (int index = dirtyPartitions.nextSetBit(0);
+              index >= 0;
+              index = dirtyPartitions.nextSetBit(index + 1)) {
             OwnedPartition partition = owned[index];
-            if (partition != null) {
-              partition.getLog().flushDeferred();
+            if (index % FLUSH_STEPS_PER_ROUND == step
+                && (partition == null || partition.getLog().flushDeferred())) {
+              dirtyPartitions.clear(index);
             }
           }
-          scheduleFlushStep((step + 1) % FLUSH_STEPS_PER_ROUND);
+          if (!dirtyPartitions.isEmpty()) {
+            scheduleFlushStep((step + 1) % FLUSH_STEPS_PER_ROUND);
+          }
         });
   }
 }
