@@ -4,16 +4,36 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.spatefs.bench.probe.EchoProbe;
 import io.spatefs.bench.probe.FsyncProbe;
+import io.spatefs.bench.probe.StartProbe;
 import io.spatefs.bench.report.Latencies;
+import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "probe", description = "Measures the limits of this machine. Needs no cluster.")
+@Command(
+    name = "probe",
+    description = "Measures the limits of this machine, or an instance's start.")
 final class ProbeCommand {
+  @Command(
+      name = "start",
+      description =
+          "Adds one instance to a running cluster, times its first replies, and restores the configured fleet limits.")
+  void probeStart(@Mixin ConfigOptions config) throws IOException {
+    try (StartProbe probe = new StartProbe(config.loadSettings())) {
+      StartProbe.Measurement measurement = probe.measureStart();
+      System.out.printf(
+          Locale.ROOT,
+          "start: first reply after %d ms, as an owner after %d ms%n",
+          measurement.firstReply().toMillis(),
+          measurement.firstOwnerReply().toMillis());
+    }
+  }
+
   @Command(name = "fsync", description = "Times appends of 4 KiB, each followed by fdatasync.")
   void probeFsync(
       @Option(

@@ -66,6 +66,7 @@ public final class RunMonitor implements AutoCloseable {
                       role, (micros - first.cpuMicrosByRole().getOrDefault(role, 0L)) / 1e6));
     }
     Map<String, Object> allConditions = new TreeMap<>(conditions);
+    allConditions.putAll(target.getSampledConditions());
     allConditions.put("generator_cpu_seconds", generatorCpuMicros / 1e6);
     allConditions.put(
         "start_time",

@@ -16,8 +16,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -36,7 +34,7 @@ public final class EchoProbe {
   public static Measurement measure(int connectionCount, int depth, Duration duration)
       throws IOException {
     ClusterSecret secret = ClusterSecret.generate();
-    String address = findFreeAddress();
+    String address = FreeAddresses.findLoopbackAddress();
     LatencyRecorder recorder = new LatencyRecorder(System.nanoTime());
     List<NettyRuntime> clients =
         Stream.generate(() -> NettyRuntime.createClient(Settings.DEFAULTS, secret))
@@ -82,11 +80,5 @@ public final class EchoProbe {
   private static void sendRequest(Connection connection) {
     connection.send(
         Envelope.newBuilder().setCallId(System.nanoTime()).setClientRequest(REQUEST).build());
-  }
-
-  private static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
   }
 }

@@ -44,6 +44,9 @@ final class ClusterObserver implements AutoCloseable {
   /** Keeps the last value of a process that has exited, so that the sums never fall. */
   private final Map<ProcessKey, Long> cpuMicros = new HashMap<>();
 
+  /** One value per sample and instance that committed. */
+  private final Latencies commitMedians = new Latencies();
+
   ClusterObserver(Settings settings) {
     this.settings = settings;
     control = new ControlClient(settings);
@@ -64,6 +67,10 @@ final class ClusterObserver implements AutoCloseable {
           new ProcessKey("coordinator", coordinator.getAddress(), coordinator.getPid()),
           coordinator.getProcessCpuMicros());
     }
+    fleet.getInstancesList().stream()
+        .mapToInt(instance -> instance.getReport().getCommitP50Micros())
+        .filter(micros -> micros > 0)
+        .forEach(commitMedians::recordMicros);
     sampleStoreNodes();
     Map<String, Long> cpuMicrosByRole = new HashMap<>();
     cpuMicros.forEach((process, micros) -> cpuMicrosByRole.merge(process.role, micros, Long::sum));
@@ -77,6 +84,11 @@ final class ClusterObserver implements AutoCloseable {
         fleet.getInstancesCount() + fleet.getStartingInstanceCount(),
         fleet.getTotals().getStoreReadCount(),
         cpuMicrosByRole);
+  }
+
+  /** Returns the median time for which the sampled namenodes waited for a commit, or 0. */
+  synchronized double getCommitMillis() {
+    return commitMedians.getPercentileMillis(50);
   }
 
   /** Returns the median time of a minimal call to a namenode, or 0 if none answers. */

@@ -94,6 +94,11 @@ public final class SpateTarget implements Target {
   }
 
   @Override
+  public Map<String, Object> getSampledConditions() {
+    return observer == null ? Map.of() : Map.of("store_commit_ms", observer.getCommitMillis());
+  }
+
+  @Override
   public void close() {
     runtimes.forEach(NettyRuntime::close);
     if (observer != null) {

@@ -20,6 +20,11 @@ public interface Target extends AutoCloseable {
   /** Returns what a report states about the target, such as the round trip. Blocks briefly. */
   Map<String, Object> measureConditions();
 
+  /** Returns the conditions that the calls of {@link #sampleServers} have observed. */
+  default Map<String, Object> getSampledConditions() {
+    return Map.of();
+  }
+
   @Override
   void close();
 }

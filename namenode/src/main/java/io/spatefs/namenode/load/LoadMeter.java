@@ -21,6 +21,7 @@ public final class LoadMeter {
   private final int[] writeCounts;
   private final Histogram readLatencyMicros = new Histogram(2);
   private final Histogram writeLatencyMicros = new Histogram(2);
+  private final Histogram commitLatencyMicros = new Histogram(2);
   private final Map<SpatePath, Integer> sampledDirectories = new LinkedHashMap<>();
   private int requestCount;
   private int operationCount;
@@ -92,6 +93,7 @@ public final class LoadMeter {
   }
 
   public void recordCommit(long nanos) {
+    commitLatencyMicros.recordValue(Math.max(0, nanos / 1000));
     totals.setCommitCount(totals.getCommitCount() + 1);
     totals.setCommitMicros(totals.getCommitMicros() + nanos / 1000);
   }
@@ -101,6 +103,7 @@ public final class LoadMeter {
     LoadReport.Builder report = totals.build().toBuilder();
     report.setReadP99Micros((int) readLatencyMicros.getValueAtPercentile(99));
     report.setWriteP99Micros((int) writeLatencyMicros.getValueAtPercentile(99));
+    report.setCommitP50Micros((int) commitLatencyMicros.getValueAtPercentile(50));
     for (int partition = 0; partition < readCounts.length; partition++) {
       if (readCounts[partition] != 0 || writeCounts[partition] != 0) {
         report.addPartitions(
@@ -123,6 +126,7 @@ public final class LoadMeter {
     Arrays.fill(writeCounts, 0);
     readLatencyMicros.reset();
     writeLatencyMicros.reset();
+    commitLatencyMicros.reset();
     sampledDirectories.clear();
     totals.clearMaxSharerCount();
     requestCount = 0;

@@ -1,0 +1,17 @@
+package io.spatefs.bench.probe;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+
+/** Addresses for the private servers of a measurement. */
+public final class FreeAddresses {
+  private FreeAddresses() {}
+
+  /** Returns a loopback {@code host:port} that was unbound during the call. */
+  public static String findLoopbackAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getInetAddress().getHostAddress() + ":" + socket.getLocalPort();
+    }
+  }
+}
