@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -23,17 +25,19 @@ import org.slf4j.LoggerFactory;
  */
 final class AotCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
-  private static final String TRAINING_CLASS = "io.spatefs.cli.TrainingRun";
+  private static final String TRAINING_CLASS = "io.spatefs.cli.training.TrainingRun";
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
   private final List<String> jvmCommand;
   private final Path invokerDirectory;
+  private final String tlsMode;
   private final Path cacheDirectory;
   private final long newestJarMillis;
   private final Path cacheFile;
 
   /** {@code jvmCommand} is a namenode's command line up to its main class; it runs {@code jar}. */
-  AotCache(List<String> jvmCommand, Path jar, Path invokerDirectory) {
+  AotCache(List<String> jvmCommand, Path jar, Path invokerDirectory, boolean usesTls) {
+    tlsMode = usesTls ? "always" : "off";
     this.jvmCommand = jvmCommand;
     this.invokerDirectory = invokerDirectory;
     Path libraryDirectory = jar.toAbsolutePath().resolveSibling("");
@@ -43,7 +47,7 @@ final class AotCache {
         writable ? libraryDirectory.resolveSibling("aot") : invokerDirectory.resolve("aot");
     newestJarMillis =
         listFiles(libraryDirectory, ".jar").mapToLong(File::lastModified).max().orElse(0);
-    String key = Runtime.version() + " " + jvmCommand + " " + newestJarMillis;
+    String key = Runtime.version() + " " + jvmCommand + " " + newestJarMillis + " " + tlsMode;
     cacheFile =
         cacheDirectory.resolve(
             UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".aot");
@@ -72,8 +76,14 @@ final class AotCache {
       }
       Path recording = cacheDirectory.resolve("recording.tmp");
       Path output = cacheDirectory.resolve("cache.tmp");
-      runJvm("-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording, TRAINING_CLASS);
-      runJvm("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + output);
+      List<String> training =
+          new ArrayList<>(List.of(TRAINING_CLASS, invokerDirectory.toString(), tlsMode));
+      training.addAll(jvmCommand);
+      Collections.addAll(training, "-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording);
+      runJvm(training);
+      runJvm(
+          List.of(
+              "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + output));
       Files.move(output, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       Files.delete(recording);
       LOGGER.info("Created the AOT cache {}", cacheFile);
@@ -82,18 +92,18 @@ final class AotCache {
     }
   }
 
-  private void runJvm(String... arguments) throws IOException, InterruptedException {
+  private void runJvm(List<String> arguments) throws IOException, InterruptedException {
     Path log = invokerDirectory.resolve("training.log");
     Path record = invokerDirectory.resolve("training" + ProcessRecord.SUFFIX);
     Process process =
-        new ProcessBuilder(Stream.concat(jvmCommand.stream(), Stream.of(arguments)).toList())
+        new ProcessBuilder(Stream.concat(jvmCommand.stream(), arguments.stream()).toList())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
     try {
       ProcessRecord.write(record, process.toHandle());
       if (!process.waitFor(STEP_TIMEOUT) || process.exitValue() != 0) {
-        throw new IOException("the step " + arguments[0] + " failed; see " + log);
+        throw new IOException("the step " + arguments.getFirst() + " failed; see " + log);
       }
     } finally {
       process.destroyForcibly();

@@ -38,7 +38,8 @@ public final class InvokerCommand implements Callable<Integer> {
     String address = settings.getAddress(Setting.INVOKER_ADDRESSES, index);
     Path configFile =
         Files.createDirectories(directory).toAbsolutePath().resolve("namenode.properties");
-    NamenodeCommand command = new NamenodeCommand(settings, configFile);
+    NamenodeCommand command =
+        new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
         Invoker invoker = new Invoker(runtime, runtime, settings, address, directory, command)) {
       // A copy, because it includes the --set overrides.

@@ -20,7 +20,7 @@ final class NamenodeCommand implements InstanceCommand {
   private final List<String> jvmCommand = new ArrayList<>();
   private final Optional<AotCache> aotCache;
 
-  NamenodeCommand(Settings settings, Path configFile) {
+  NamenodeCommand(Settings settings, Path configFile, boolean usesTls) {
     this.configFile = configFile;
     String classPath = System.getProperty("java.class.path");
     jvmCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -32,7 +32,8 @@ final class NamenodeCommand implements InstanceCommand {
     aotCache =
         cacheable
             ? Optional.of(
-                new AotCache(jvmCommand, Path.of(classPath), configFile.resolveSibling("")))
+                new AotCache(
+                    jvmCommand, Path.of(classPath), configFile.resolveSibling(""), usesTls))
             : Optional.empty();
   }
 

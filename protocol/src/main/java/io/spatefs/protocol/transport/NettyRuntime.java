@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -276,6 +277,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (!queuedOpens.isEmpty()) {
       schedule(Duration.ZERO, this::runQueuedOpens);
     }
+  }
+
+  /** Returns whether a server at {@code address} may get TLS connections. Blocks to resolve it. */
+  public static boolean mayUseTls(Settings settings, String address) throws UnknownHostException {
+    InetAddress host = InetAddress.getByName(Sockets.parseAddress(address).getHostString());
+    return settings.getEnum(Setting.TLS_MODE, TlsMode.class).requiresTls(host.isLoopbackAddress());
   }
 
   private boolean mayUseTls(InetSocketAddress address) {
