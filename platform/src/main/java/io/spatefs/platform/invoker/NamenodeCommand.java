@@ -50,6 +50,12 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
+        "-XX:TrimNativeHeapInterval=5000",
+        "-XX:+UnlockDiagnosticVMOptions",
+        // Unrelocated pages of the AOT cache are shared among the instances of a machine.
+        "-XX:ArchiveRelocationMode=0",
+        // A method that has a profile in the AOT cache goes straight to the optimizing compiler.
+        "-XX:+SkipTier2IfPossible",
         // Less inlining halves the compiler's CPU time, and the code is as fast.
         "-XX:MaxInlineLevel=6",
         "-XX:FreqInlineSize=100",
@@ -65,7 +71,13 @@ final class NamenodeCommand implements InstanceCommand {
     if (configured.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       // Without periodic collections, ZGC fills the whole heap before it frees anything.
       Collections.addAll(
-          options, "-XX:+UseZGC", "-XX:ZCollectionIntervalMinor=3", "-XX:ZUncommitDelay=30");
+          options,
+          "-XX:+UseZGC",
+          "-XX:ZCollectionIntervalMinor=3",
+          "-XX:ZUncommitDelay=5",
+          // What survives one collection is nearly always a cache entry, so it is copied only
+          // twice.
+          "-XX:ZTenuringThreshold=1");
     }
     options.addAll(configured);
     return options;
