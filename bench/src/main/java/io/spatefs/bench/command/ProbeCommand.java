@@ -2,18 +2,25 @@ package io.spatefs.bench.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.HostAndPort;
 import io.spatefs.bench.probe.EchoProbe;
 import io.spatefs.bench.probe.FsyncProbe;
+import io.spatefs.bench.probe.RoundTripProbe;
 import io.spatefs.bench.probe.StartProbe;
 import io.spatefs.bench.report.Latencies;
+import io.spatefs.bench.report.Report;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "probe",
@@ -32,6 +39,64 @@ final class ProbeCommand {
           measurement.firstReply().toMillis(),
           measurement.firstOwnerReply().toMillis());
     }
+  }
+
+  @Command(
+      name = "echo-server",
+      description = "Echoes plain TCP, without authentication, for `probe round-trip`.")
+  void serveEchoes(
+      @Parameters(paramLabel = "HOST:PORT", description = "The address to listen on.")
+          String address)
+      throws IOException {
+    HostAndPort local = parseAddress(address);
+    try (ServerSocket listener = new ServerSocket()) {
+      listener.bind(new InetSocketAddress(local.getHost(), local.getPort()));
+      RoundTripProbe.serveEchoes(listener);
+    }
+  }
+
+  @Command(
+      name = "round-trip",
+      description = "Times open-loop messages to each `probe echo-server`.")
+  void probeRoundTrip(
+      @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The echo servers.")
+          List<String> addresses,
+      @Option(
+              names = "--rate",
+              paramLabel = "R",
+              defaultValue = "500",
+              description = "Messages per second and server. Default: ${DEFAULT-VALUE}.")
+          int rate,
+      @Option(
+              names = "--duration",
+              paramLabel = "DURATION",
+              defaultValue = "60s",
+              description = "Follows a warm-up of 2 s. Default: ${DEFAULT-VALUE}.")
+          Duration duration)
+      throws IOException {
+    checkArgument(rate >= 1 && duration.isPositive(), "--rate and --duration must be above 0");
+    Report report =
+        RoundTripProbe.measureRoundTrips(
+            addresses.stream().map(ProbeCommand::parseAddress).toList(),
+            rate,
+            Duration.ofSeconds(2),
+            duration);
+    System.out.printf(
+        Locale.ROOT,
+        "round trip: p50 %.3f ms, p99 %.3f ms, p99.9 %.3f ms, worst-window p99 %.3f ms%n",
+        report.reads().p50Ms(),
+        report.reads().p99Ms(),
+        report.reads().p999Ms(),
+        report.worstWindowReadP99Ms());
+  }
+
+  private static HostAndPort parseAddress(String address) {
+    HostAndPort parsed = HostAndPort.fromString(address);
+    checkArgument(
+        parsed.hasPort() && !parsed.getHost().isEmpty(),
+        "the address is '%s'; expected HOST:PORT",
+        address);
+    return parsed;
   }
 
   @Command(name = "fsync", description = "Times appends of 4 KiB, each followed by fdatasync.")

@@ -133,9 +133,10 @@ public final class StartProbe implements AutoCloseable {
     RoutingView view = new RoutingView(routing.getTable());
     return IntStream.range(0, routing.getPartitionCount())
         .filter(
-            partition ->
-                view.getOwner(partition) instanceof RoutedInstance owner
-                    && owner.getInstanceId() == process.getInstanceId())
+            partition -> {
+              RoutedInstance owner = view.getOwner(partition);
+              return owner != null && owner.getInstanceId() == process.getInstanceId();
+            })
         .boxed()
         .findFirst();
   }
