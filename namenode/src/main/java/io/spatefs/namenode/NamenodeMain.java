@@ -8,12 +8,10 @@ import io.spatefs.namenode.warmup.WarmUp;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.transport.NettyRuntime;
-import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
 import io.spatefs.store.RemoteStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point that the invoker starts. It avoids the command line parser to start sooner. */
@@ -36,26 +34,24 @@ public final class NamenodeMain {
   /** Starts a namenode that listens on {@code address} until the returned runtime is closed. */
   public static NettyRuntime start(Settings settings, long instanceId, String address)
       throws IOException {
+    CompletableFuture<?> warmUp = CompletableFuture.supplyAsync(WarmUp::runOperations);
     NamenodeOptions options = NamenodeOptions.from(settings);
     NettyRuntime runtime = NettyRuntime.createServer(settings);
     AuditLog auditLog =
         settings.isSet(Setting.AUDIT_DIRECTORY)
             ? new AuditFile(runtime, settings.getPath(Setting.AUDIT_DIRECTORY), instanceId)
             : AuditLog.DISABLED;
-    try (NettyRuntime warmUpLoop = NettyRuntime.createServer(settings)) {
-      var warmUp = new CompletableFuture<List<Status>>();
-      WarmUp.start(warmUpLoop, warmUp::complete);
-      runtime.runAndWait(
-          () -> {
-            MetadataStore store = new RemoteStore(runtime, runtime, settings);
-            Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
-            Instance instance =
-                new Instance(runtime, runtime, store, lease, options, instanceId, address);
-            new Namenode(instance, runtime, auditLog).start();
-            // Blocking the loop holds back the first renewal, and with it any partition.
-            warmUp.join();
-          });
-    }
+
+    runtime.runAndWait(
+        () -> {
+          MetadataStore store = new RemoteStore(runtime, runtime, settings);
+          Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
+          Instance instance =
+              new Instance(runtime, runtime, store, lease, options, instanceId, address);
+          new Namenode(instance, runtime, auditLog).start();
+          // Blocking the loop holds back the first renewal, and with it any partition.
+          warmUp.join();
+        });
     return runtime;
   }
 }

@@ -7,7 +7,6 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
@@ -21,9 +20,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.InMemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Runs every operation and a handoff on two private namenodes over an in-memory store. The first
@@ -35,15 +32,12 @@ public final class WarmUp {
   private static final int ROUND_COUNT = 4;
 
   private final RpcClient rpc;
-  private final EventLoop loop;
-  private final Consumer<List<Status>> onComplete;
+  private final VirtualTimeLoop loop = new VirtualTimeLoop();
   private final List<Namenode> namenodes = new ArrayList<>();
   private final RoutingTable.Builder table = RoutingTable.newBuilder();
   private final List<Status> statuses = new ArrayList<>();
 
-  private WarmUp(EventLoop loop, Consumer<List<Status>> onComplete) {
-    this.loop = loop;
-    this.onComplete = onComplete;
+  private WarmUp() {
     Network network =
         new LoopbackNetwork(loop, new Principal("user", List.of("user"), false, false));
     this.rpc = new RpcClient(loop, network);
@@ -64,19 +58,17 @@ public final class WarmUp {
     namenodes.forEach(Namenode::start);
   }
 
-  /**
-   * Starts on {@code loop}, which the caller closes afterwards. {@code onComplete} receives the
-   * status of each operation.
-   */
-  public static void start(EventLoop loop, Consumer<List<Status>> onComplete) {
-    loop.execute(() -> new WarmUp(loop, onComplete).runRound(0));
+  /** Runs on the caller's thread, and returns the status of each operation. */
+  public static List<Status> runOperations() {
+    WarmUp warmUp = new WarmUp();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      warmUp.runRound(round);
+    }
+    return warmUp.statuses;
   }
 
   private void runRound(int round) {
-    if (round == ROUND_COUNT) {
-      onComplete.accept(statuses);
-      return;
-    }
+
     // The namenodes swap their partitions every second round.
     int firstOwner = 1 + round / 2 % 2;
     table
@@ -91,40 +83,31 @@ public final class WarmUp {
     SpatePath directory = SpatePath.ROOT.resolve(Integer.toString(round));
     SpatePath output = directory.resolve("output");
     SpatePath file = directory.resolve("file");
-    sendNext(
-        round,
-        List.of(
-                createRequest(OperationType.MKDIR, directory),
-                createRequest(OperationType.MKDIR, output),
-                createRequest(OperationType.CREATE, file),
-                createRequest(OperationType.STAT, file),
-                createRequest(OperationType.SET_ATTRIBUTES, file).setMode(0600),
-                createRequest(OperationType.LIST, directory),
-                createRequest(OperationType.RENAME, file)
-                    .setDestination(output.resolve("file").encode()),
-                createRequest(OperationType.DELETE, directory).setRecursive(true))
-            .iterator());
+    List.of(
+            createRequest(OperationType.MKDIR, directory),
+            createRequest(OperationType.MKDIR, output),
+            createRequest(OperationType.CREATE, file),
+            createRequest(OperationType.STAT, file),
+            createRequest(OperationType.SET_ATTRIBUTES, file).setMode(0600),
+            createRequest(OperationType.LIST, directory),
+            createRequest(OperationType.RENAME, file)
+                .setDestination(output.resolve("file").encode()),
+            createRequest(OperationType.DELETE, directory).setRecursive(true))
+        .forEach(request -> runOperation(request.setAttempt(1 + round % 2)));
   }
 
-  private void sendNext(int round, Iterator<ClientRequest.Builder> requests) {
-    if (!requests.hasNext()) {
-      runRound(round + 1);
-      return;
-    }
-    ClientRequest.Builder request =
-        requests
-            .next()
-            .setSequence(statuses.size())
-            .setTimestampMicros(loop.getWallClockMicros())
-            .setAttempt(1 + round % 2);
+  private void runOperation(ClientRequest.Builder request) {
+    int sequence = statuses.size();
+    request.setSequence(sequence).setTimestampMicros(loop.getWallClockMicros() + sequence);
     rpc.call(
         "first",
         Envelope.newBuilder().setClientRequest(request),
         Duration.ofSeconds(10),
-        reply -> {
-          statuses.add(reply == null ? Status.UNAVAILABLE : reply.getClientReply().getStatus());
-          sendNext(round, requests);
-        });
+        reply ->
+            statuses.add(reply == null ? Status.UNAVAILABLE : reply.getClientReply().getStatus()));
+    while (statuses.size() == sequence) {
+      loop.runNextTask();
+    }
   }
 
   private static ClientRequest.Builder createRequest(OperationType type, SpatePath path) {
