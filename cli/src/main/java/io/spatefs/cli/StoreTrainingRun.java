@@ -1,6 +1,7 @@
 package io.spatefs.cli;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.bench.probe.FreeAddresses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
@@ -52,7 +53,7 @@ public final class StoreTrainingRun {
     Path secretFile = directory.resolve("secret");
     ClusterSecret.generate().write(secretFile);
     List<String> addresses =
-        Stream.generate(TrainingRun::findFreeAddress).distinct().limit(3).toList();
+        Stream.generate(FreeAddresses::findLoopbackAddress).distinct().limit(3).toList();
     Settings settings =
         Settings.DEFAULTS
             .with(Setting.SECRET_FILE, secretFile)

@@ -1,6 +1,7 @@
 package io.spatefs.bench.probe;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 
@@ -9,9 +10,11 @@ public final class FreeAddresses {
   private FreeAddresses() {}
 
   /** Returns a loopback {@code host:port} that was unbound during the call. */
-  public static String findLoopbackAddress() throws IOException {
+  public static String findLoopbackAddress() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getInetAddress().getHostAddress() + ":" + socket.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
