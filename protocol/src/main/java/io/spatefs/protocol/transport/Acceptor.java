@@ -3,7 +3,6 @@ package io.spatefs.protocol.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import io.spatefs.protocol.runtime.Network;
 import java.time.Duration;
@@ -43,7 +42,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private void registerSocket(NettyRuntime owner, Channel socket) {
     if (tlsContext != null) {
       // FrameReader refuses plaintext where TLS is required, and can say why.
-      socket.pipeline().addLast(new OptionalSslHandler(tlsContext));
+      socket.pipeline().addLast(TlsContexts.createOptionalHandler(tlsContext));
     }
     var connection =
         new NettyConnection(
