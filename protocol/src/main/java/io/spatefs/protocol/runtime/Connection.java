@@ -8,6 +8,9 @@ public interface Connection {
   /** Buffers {@code envelope} until the end of the loop iteration. Dropped after a close. */
   void send(Envelope envelope);
 
+  /** Writes the buffered envelopes now. Must be called on the thread that serves the socket. */
+  default void flush() {}
+
   /** Sends the reply to the request that had {@code callId}. */
   default void reply(long callId, Envelope.Builder reply) {
     send(reply.setReplyTo(callId).build());

@@ -92,7 +92,8 @@ final class NettyConnection implements Connection {
     }
   }
 
-  void flush() {
+  @Override
+  public void flush() {
     if (buffer == null || principal == null || channel == null) {
       return;
     }

@@ -78,9 +78,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
     connections =
-        new ConnectionSet(
-            loop::executeAfterEventLoopIteration,
-            new SendPacer(settings.getDuration(Setting.SEND_INTERVAL)));
+        new ConnectionSet(loop, new SendPacer(settings.getDuration(Setting.SEND_INTERVAL)));
     scheduleRepeating(CREDENTIAL_CHECK_INTERVAL, connections::checkAll);
     scheduleCredentialReload();
   }
@@ -129,6 +127,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public void deferSends() {
+    connections.deferFlush();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -45,6 +46,23 @@ class NettyRuntimeTest extends TransportFixture {
       actual.add(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS));
     }
     assertThat(actual.equals(expected)).isTrue();
+  }
+
+  @Test
+  void deferredSendsAreFlushedOnAnIdleLoopAndOnABusyOne() throws InterruptedException {
+    TestClient client = connect(secret);
+    client.assertEchoes(REQUEST);
+    client.runtime.runAndWait(
+        () -> {
+          client.connection.send(REQUEST);
+          client.runtime.deferSends();
+        });
+    assertThat(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo(REQUEST);
+
+    server.scheduleRepeating(Duration.ofNanos(1), server::deferSends);
+    for (int index = 0; index < 5; index++) {
+      client.assertEchoes(REQUEST);
+    }
   }
 
   @Test
