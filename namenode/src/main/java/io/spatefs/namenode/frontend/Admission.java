@@ -24,6 +24,15 @@ public final class Admission {
   /** A time and not a count, because a new instance is fifty times slower until it is compiled. */
   private static final long ITERATION_NANOS = Duration.ofMillis(3).toNanos();
 
+  /**
+   * While requests are queued, the sockets are read this often, to find light sessions' requests.
+   */
+  private static final long MIN_SLICE_NANOS = 500_000;
+
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(12).toNanos();
+
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final int RESERVED_REQUEST_COUNT = 256;
   private static final int MIN_RETRY_DELAY_MILLIS = 100;
 
   /** Below the timeout of a client without retry budget, which ignores any later reply (E2). */
@@ -35,8 +44,12 @@ public final class Admission {
   private final Deque<Runnable> peerQueue = new ArrayDeque<>();
   private boolean iterationStarted;
   private long iterationEndNanos;
+  private long queuedBytes;
 
-  /** The delay of the last dequeued client request, or 0 if the queues are empty. */
+  /** A light session's request of this iteration waits for the store or a peer. */
+  private boolean lightRequestPending;
+
+  /** The delay of the last dequeued request of a heavy sender, or 0 if the queues are empty. */
   private long queueDelayMillis;
 
   public Admission(Instance instance, Driver driver) {
@@ -67,18 +80,16 @@ public final class Admission {
         };
     if (hasTimeLeft(startNanos)) {
       driver.submit(request, principal, responder);
-    } else if (!queue.offer(
-        connection,
-        request.getSessionId(),
-        () -> {
-          queueDelayMillis = (instance.loop.getMonotonicNanos() - startNanos) / 1_000_000;
-          if (queueDelayMillis < MAX_QUEUE_DELAY_MILLIS) {
-            driver.submit(request, principal, responder);
-          } else {
-            responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
-          }
-        },
-        instance.options.maxPendingOperations())) {
+      return;
+    }
+    var queued = new QueuedRequest(connection, request, principal, responder, startNanos);
+    int capacity = instance.options.maxPendingOperations();
+    // Near the byte bound only small requests are queued, so large ones cannot displace them.
+    if (queuedBytes + (long) RESERVED_REQUEST_COUNT * request.getSerializedSize()
+            <= MAX_QUEUED_BYTES
+        && queue.offer(connection, request.getSessionId(), queued, capacity)) {
+      queuedBytes += request.getSerializedSize();
+    } else {
       responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
     }
   }
@@ -138,13 +149,65 @@ public final class Admission {
 
   private void serveQueue() {
     long nowNanos = instance.loop.getMonotonicNanos();
-    // Requests get as much time as the sockets took, or reading alone could fill the loop.
+    // Requests get half as much time as the sockets took, or reading alone could fill the loop.
     iterationEndNanos =
-        nowNanos + Math.clamp(nowNanos - iterationEndNanos, ITERATION_NANOS, 8 * ITERATION_NANOS);
+        nowNanos + Math.clamp((nowNanos - iterationEndNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+    lightRequestPending = false;
     do {
       (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
     } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !driver.isBacklogged()))
         && instance.loop.getMonotonicNanos() - iterationEndNanos < 0);
+    if (queue.size() > 0 && !lightRequestPending) {
+      instance.loop.deferSends();
+    }
     endIteration();
+  }
+
+  /** The messages that a light session's request causes are not deferred with the others. */
+  private final class QueuedRequest implements Runnable {
+    private final Connection connection;
+    private final ClientRequest request;
+    private final Principal principal;
+    private final Consumer<ClientReply.Builder> responder;
+    private final long startNanos;
+    private final boolean light;
+    private boolean answered;
+
+    QueuedRequest(
+        Connection connection,
+        ClientRequest request,
+        Principal principal,
+        Consumer<ClientReply.Builder> responder,
+        long startNanos) {
+      this.connection = connection;
+      this.request = request;
+      this.principal = principal;
+      this.responder = responder;
+      this.startNanos = startNanos;
+      light = queue.isLight(connection, request.getSessionId());
+    }
+
+    @Override
+    public void run() {
+      queuedBytes -= request.getSerializedSize();
+      long delayMillis = (instance.loop.getMonotonicNanos() - startNanos) / 1_000_000;
+      if (!light) {
+        queueDelayMillis = delayMillis;
+      }
+      if (delayMillis >= MAX_QUEUE_DELAY_MILLIS) {
+        responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
+      } else if (light) {
+        driver.submit(request, principal, this::replyAndFlush);
+        lightRequestPending |= !answered;
+      } else {
+        driver.submit(request, principal, responder);
+      }
+    }
+
+    private void replyAndFlush(ClientReply.Builder reply) {
+      answered = true;
+      responder.accept(reply);
+      connection.flush();
+    }
   }
 }

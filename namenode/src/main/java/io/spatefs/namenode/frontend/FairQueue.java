@@ -7,8 +7,11 @@ import java.util.SequencedMap;
 
 /** A queue that serves connections in turn, and within each connection its sessions in turn. */
 final class FairQueue<T> {
+  private static final int MIN_HEAVY_ITEM_COUNT = 16;
+
   private final SequencedMap<Object, Flow<T>> flows = new LinkedHashMap<>();
   private int size;
+  private int sessionCount;
 
   private static final class Flow<T> {
     final SequencedMap<Long, Deque<T>> sessions = new LinkedHashMap<>();
@@ -23,6 +26,15 @@ final class FairQueue<T> {
 
   int size() {
     return size;
+  }
+
+  /** Returns whether a session has no item, while the sessions with items have many each. */
+  boolean isLight(Object connection, long sessionId) {
+    if (size <= MIN_HEAVY_ITEM_COUNT * sessionCount) {
+      return false;
+    }
+    Flow<T> flow = flows.get(connection);
+    return flow == null || !flow.sessions.containsKey(sessionId);
   }
 
   /**
@@ -40,7 +52,9 @@ final class FairQueue<T> {
       flow = new Flow<>();
       flows.put(connection, flow);
     }
-    flow.sessions.computeIfAbsent(sessionId, _ -> new ArrayDeque<>(1)).add(item);
+    Deque<T> items = flow.sessions.computeIfAbsent(sessionId, _ -> new ArrayDeque<>(1));
+    sessionCount += items.isEmpty() ? 1 : 0;
+    items.add(item);
     flow.size++;
     size++;
     return true;
@@ -52,7 +66,9 @@ final class FairQueue<T> {
     Flow<T> flow = flowEntry.getValue();
     var session = flow.sessions.pollFirstEntry();
     T item = session.getValue().removeFirst();
-    if (!session.getValue().isEmpty()) {
+    if (session.getValue().isEmpty()) {
+      sessionCount--;
+    } else {
       flow.sessions.put(session.getKey(), session.getValue());
     }
     if (--flow.size > 0) {

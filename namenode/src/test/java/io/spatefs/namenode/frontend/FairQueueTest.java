@@ -33,6 +33,25 @@ class FairQueueTest {
   }
 
   @Test
+  void sessionIsLightOnlyBesideSessionsWithManyItems() {
+    for (int index = 0; index < 40; index++) {
+      queue.offer("relay", 1, "", 100);
+    }
+    assertThat(queue.isLight("relay", 1)).isFalse();
+    assertThat(queue.isLight("relay", 2)).isTrue();
+    assertThat(queue.isLight("own", 3)).isTrue();
+
+    for (int sessionId = 10; sessionId < 20; sessionId++) {
+      queue.offer("relay", sessionId, "", 100);
+    }
+    assertThat(queue.isLight("own", 3)).isFalse();
+    for (int index = 0; index < 11; index++) {
+      queue.remove();
+    }
+    assertThat(queue.isLight("own", 3)).isTrue();
+  }
+
+  @Test
   void refusesHeavySendersFirstAndStaysBounded() {
     assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
     assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
