@@ -12,6 +12,7 @@ import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.IsolationMonitor;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.ownership.Preconnector;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -217,6 +218,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     clients.onRoutingChange();
     ownership.reconcile();
     ownership.queryOrphanedIntents(previous);
+    Preconnector.connectToAddedInstances(instance, previous.getTable());
   }
 
   @Override

@@ -283,6 +283,11 @@ public final class Call {
       long timeoutNanos =
           RetryPolicy.computeTimeoutNanos(
               attemptStartNanos - startNanos, sentToOwner && !silent && !hasNewOwner());
+      if (sentToOwner
+          && Math.min(silenceNanos, nowNanos - attemptStartNanos) >= RetryPolicy.PING_DELAY_NANOS) {
+        // Without other traffic, an owner that waits for a lost peer would look lost itself.
+        current.sendPing();
+      }
       if (owner != null && (silent || overdue || !sentToOwner)) {
         core.discovery.requestRefresh(router);
       }

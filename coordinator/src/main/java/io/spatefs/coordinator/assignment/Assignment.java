@@ -77,13 +77,22 @@ final class Assignment {
    * silence they still own most of them.
    */
   void restoreAddedOwners(RoutingView earlier) {
-    int firstAddedIndex = instances.size() - membershipChanges.getAddedInstancesCount();
+    int firstAddedIndex = getFirstAddedIndex();
     for (int partition = 0; partition < owners.length; partition++) {
       RoutedInstance owner = earlier.getOwner(partition);
       if (owner != null && getIndex(owner.getInstanceId()) >= firstAddedIndex) {
         owners[partition] = getIndex(owner.getInstanceId());
       }
     }
+  }
+
+  /** Returns whether the base table omits {@code member}. */
+  boolean isAdded(Instance member) {
+    return getIndex(member.getId()) >= getFirstAddedIndex();
+  }
+
+  private int getFirstAddedIndex() {
+    return instances.size() - membershipChanges.getAddedInstancesCount();
   }
 
   long getOwnerId(int partition) {

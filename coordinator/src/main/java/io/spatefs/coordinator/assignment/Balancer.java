@@ -31,6 +31,8 @@ final class Balancer {
    */
   private static final double TAKEOVER_SHARE = 0.3;
 
+  private static final double MAX_PREFERRED_SHARE = 0.75;
+
   /** A move must reduce the difference between two instances by this factor of its weight. */
   private static final double MIN_GAIN = 1.25;
 
@@ -93,10 +95,18 @@ final class Balancer {
 
   /** Gives every partition without an owner to the least loaded instances, in contiguous runs. */
   void assignUnowned() {
-    Iterator<Integer> receivers = listReceivers().iterator();
+    assignUnowned(_ -> true);
+  }
+
+  /** Uses only {@code preferred} instances, unless that would overload them. */
+  void assignUnowned(IntPredicate preferred) {
+    List<Integer> successors = listReceivers().stream().filter(preferred::test).toList();
+    if (successors.isEmpty() || computeUnownedShare(successors) > MAX_PREFERRED_SHARE) {
+      successors = listReceivers();
+    }
+    Iterator<Integer> receivers = successors.iterator();
     int receiver = UNASSIGNED;
-    double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
-    double share = Math.max(TAKEOVER_SHARE, unownedShare);
+    double share = Math.max(TAKEOVER_SHARE, computeUnownedShare(successors));
     double quota = 0;
     for (int partition = 0; partition < owners.length; partition++) {
       if (owners[partition] == UNASSIGNED) {
@@ -108,6 +118,12 @@ final class Balancer {
         movePartition(partition, receiver);
       }
     }
+  }
+
+  /** Returns the load without an owner, relative to the targets of {@code successors}. */
+  private double computeUnownedShare(List<Integer> successors) {
+    return -Arrays.stream(surpluses).sum()
+        / successors.stream().mapToDouble(instance -> targets[instance]).sum();
   }
 
   /** Moves partitions between live instances. Every partition must have an owner. */

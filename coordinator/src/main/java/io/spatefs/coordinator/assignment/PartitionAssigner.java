@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.RoutingDelta;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
 public final class PartitionAssigner {
   /** The CPU time of a write, in reads. */
   private static final double WRITE_COST = 3;
+
+  /** Below this load a new instance takes its whole share at once. */
+  private static final double IDLE_FLEET_RATE = 500;
 
   /** An instance serves this many operations per second even before the JIT compiler has run. */
   private static final double IDLE_INSTANCE_RATE = 500;
@@ -34,6 +38,7 @@ public final class PartitionAssigner {
   private static final double[] WARM_UP_CAPACITIES = {0.05, 0.15, 0.3, 0.5, 0.75, 1};
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
+  private static final Duration WARM_SUCCESSOR_AGE = Duration.ofSeconds(8);
 
   /** The number of partitions of an instance, and the deployment of its median one, or -1. */
   public record Placement(int partitionCount, int deployment) {
@@ -79,7 +84,8 @@ public final class PartitionAssigner {
     updateTable(
         assignment -> {
           assignment.restoreAddedOwners(viewBeforeFailure);
-          createBalancer(assignment).assignUnowned();
+          createBalancer(assignment)
+              .assignUnowned(index -> isWarm(assignment.getInstances().get(index)));
         });
   }
 
@@ -150,10 +156,36 @@ public final class PartitionAssigner {
       replicaIds.forEach(id -> replicaLoads[assignment.getIndex(id)] += readRate);
       weights[partition] = uniformWeight + readRate + WRITE_COST * rates.getWriteRate(partition);
     }
-    boolean gradual = totalRate > idleRate;
+    boolean gradual = totalRate > IDLE_FLEET_RATE;
     double[] capacities =
         instances.stream().mapToDouble(instance -> computeCapacity(instance, gradual)).toArray();
+    excludeUnconnectedInstances(assignment, capacities);
     return new Balancer(assignment.getOwners(), weights, capacities, replicaLoads);
+  }
+
+  /**
+   * A takeover by an instance that is still being compiled, or lacks CPU, takes several times as
+   * long.
+   */
+  private boolean isWarm(Instance instance) {
+    return instance.getUptime().compareTo(WARM_SUCCESSOR_AGE) >= 0
+        && (instance.getRecentLapseCount() == 0
+            || clock.hasElapsed(instance.getLastLapseNanos(), Fleet.BRIEF_SILENCE));
+  }
+
+  /** The table that adds an instance gives it no load: it and its peers first connect. */
+  private static void excludeUnconnectedInstances(Assignment assignment, double[] capacities) {
+    BitSet ownerIndexes = new BitSet();
+    Arrays.stream(assignment.getOwners())
+        .filter(owner -> owner != Balancer.UNASSIGNED)
+        .forEach(ownerIndexes::set);
+    if (ownerIndexes.stream().anyMatch(index -> capacities[index] > 0)) {
+      for (int index = 0; index < capacities.length; index++) {
+        if (!ownerIndexes.get(index) && assignment.isAdded(assignment.getInstances().get(index))) {
+          capacities[index] = 0;
+        }
+      }
+    }
   }
 
   private double computeCapacity(Instance instance, boolean gradual) {
