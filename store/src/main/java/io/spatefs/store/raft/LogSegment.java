@@ -70,11 +70,11 @@ final class LogSegment implements AutoCloseable {
   }
 
   /** Opens {@code file} and passes each payload before its first invalid record to the visitor. */
-  static LogSegment load(Path file, Consumer<byte[]> payloadVisitor) throws IOException {
+  static LogSegment load(Path file, Consumer<ByteBuffer> payloadVisitor) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     LogSegment segment = new LogSegment(file);
-    for (byte[] payload; (payload = segment.decodeRecord(content)) != null; ) {
-      segment.addOffset(payload);
+    for (ByteBuffer payload; (payload = segment.decodeRecord(content)) != null; ) {
+      segment.addOffset(payload.remaining());
       payloadVisitor.accept(payload);
     }
     return segment;
@@ -86,13 +86,17 @@ final class LogSegment implements AutoCloseable {
         ByteBuffer.allocate(
             payloads.stream().mapToInt(payload -> HEADER_BYTES + payload.length).sum());
     payloads.forEach(
-        payload -> records.putInt(payload.length).putInt(computeChecksum(payload)).put(payload));
+        payload ->
+            records
+                .putInt(payload.length)
+                .putInt(computeChecksum(ByteBuffer.wrap(payload)))
+                .put(payload));
     long endOffset = writeFully(records.flip(), getUsedBytes());
     if (endOffset > fileBytes) {
       fileBytes = writeFully(ZEROS.duplicate(), endOffset);
     }
     channel.force(false);
-    payloads.forEach(this::addOffset);
+    payloads.forEach(payload -> addOffset(payload.length));
   }
 
   private long writeFully(ByteBuffer buffer, long offset) throws IOException {
@@ -102,15 +106,15 @@ final class LogSegment implements AutoCloseable {
     return offset + buffer.position();
   }
 
-  private synchronized void addOffset(byte[] payload) {
+  private synchronized void addOffset(int payloadBytes) {
     if (++recordCount == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * recordCount);
     }
-    offsets[recordCount] = offsets[recordCount - 1] + HEADER_BYTES + payload.length;
+    offsets[recordCount] = offsets[recordCount - 1] + HEADER_BYTES + payloadBytes;
   }
 
   /** Returns null if this segment does not have {@code index}. */
-  synchronized byte @Nullable [] readRecord(long index) throws IOException {
+  synchronized @Nullable ByteBuffer readRecord(long index) throws IOException {
     if (index < firstIndex || index >= getEndIndex()) {
       return null;
     }
@@ -118,14 +122,14 @@ final class LogSegment implements AutoCloseable {
     byte[] record = new byte[offsets[position + 1] - offsets[position]];
     reader.seek(offsets[position]);
     reader.readFully(record);
-    byte[] payload = decodeRecord(ByteBuffer.wrap(record));
+    ByteBuffer payload = decodeRecord(ByteBuffer.wrap(record));
     if (payload == null) {
       throw new IOException("log entry " + index + " in " + file + " has a wrong checksum");
     }
     return payload;
   }
 
-  private byte @Nullable [] decodeRecord(ByteBuffer input) {
+  private @Nullable ByteBuffer decodeRecord(ByteBuffer input) {
     if (input.remaining() < HEADER_BYTES) {
       return null;
     }
@@ -134,14 +138,14 @@ final class LogSegment implements AutoCloseable {
     if (length <= 0 || length > input.remaining()) {
       return null;
     }
-    byte[] payload = new byte[length];
-    input.get(payload);
+    ByteBuffer payload = input.slice(input.position(), length);
+    input.position(input.position() + length);
     return computeChecksum(payload) == checksum ? payload : null;
   }
 
-  private int computeChecksum(byte[] payload) {
+  private int computeChecksum(ByteBuffer payload) {
     CRC32C checksum = new CRC32C();
-    checksum.update(payload);
+    checksum.update(payload.duplicate());
     return (int) checksum.getValue() ^ salt;
   }
 

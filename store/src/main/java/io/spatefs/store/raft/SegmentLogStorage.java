@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
@@ -12,6 +13,7 @@ import com.google.common.io.MoreFiles;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,6 +37,9 @@ final class SegmentLogStorage implements LogStorage {
   private static final int MAX_SPARE_FILES = 8;
   private static final int CACHED_ENTRY_COUNT = 64;
   private static final int MAX_CACHED_ENTRY_BYTES = 128 << 10;
+
+  /** The type is the first Protobuf field of an encoded entry, and has a one-byte tag. */
+  private static final int ENTRY_TYPE_OFFSET = LogEntryV2CodecFactory.HEADER_SIZE + 1;
 
   private final Path directory;
   private final int segmentBytes;
@@ -89,9 +94,10 @@ final class SegmentLogStorage implements LogStorage {
     getLastSegment().truncateAt(Long.MAX_VALUE);
   }
 
-  private void loadConfiguration(byte[] payload) {
-    LogEntry entry = V2Decoder.INSTANCE.decode(payload);
-    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+  /** Decoding every entry would double the time that a node needs to open its replicas. */
+  private void loadConfiguration(ByteBuffer payload) {
+    if (payload.get(ENTRY_TYPE_OFFSET) == EntryType.ENTRY_TYPE_CONFIGURATION_VALUE) {
+      LogEntry entry = decodeEntry(payload);
       loadedConfigurations.add(
           new ConfigurationEntry(
               entry.getId(),
@@ -100,6 +106,12 @@ final class SegmentLogStorage implements LogStorage {
                   ? new Configuration()
                   : new Configuration(entry.getOldPeers(), entry.getOldLearners())));
     }
+  }
+
+  private static LogEntry decodeEntry(ByteBuffer payload) {
+    byte[] bytes = new byte[payload.remaining()];
+    payload.get(0, bytes);
+    return V2Decoder.INSTANCE.decode(bytes);
   }
 
   @Override
@@ -130,8 +142,8 @@ final class SegmentLogStorage implements LogStorage {
     }
     Map.Entry<Long, LogSegment> segment = segments.floorEntry(index);
     try {
-      byte[] payload = segment == null ? null : segment.getValue().readRecord(index);
-      return payload == null ? null : V2Decoder.INSTANCE.decode(payload);
+      ByteBuffer payload = segment == null ? null : segment.getValue().readRecord(index);
+      return payload == null ? null : decodeEntry(payload);
     } catch (IOException e) {
       failureListener.accept("cannot read the Raft log: " + e.getMessage());
       throw new UncheckedIOException(e);

@@ -3,9 +3,13 @@ package io.spatefs.store.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,6 +88,25 @@ class SegmentLogStorageTest {
             .isEqualTo(createEntry(expected.getKey(), expected.getValue()));
       }
     }
+  }
+
+  @Test
+  void restartFindsTheConfigurationEntries() throws IOException {
+    LogEntry configuration = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    configuration.setId(new LogId(2, 1));
+    configuration.setPeers(List.of(new PeerId("127.0.0.1", 7000)));
+    SegmentLogStorage log = openLog();
+    log.appendEntries(List.of(createEntry(1, 1), configuration, createEntry(3, 1)));
+    log.shutdown();
+
+    LogStorageOptions options = new LogStorageOptions();
+    options.setConfigurationManager(new ConfigurationManager());
+    log = openLog();
+    log.init(options);
+    log.shutdown();
+    ConfigurationEntry loaded = options.getConfigurationManager().getLastConfiguration();
+    assertThat(loaded.getId()).isEqualTo(configuration.getId());
+    assertThat(loaded.getConf().getPeers()).isEqualTo(configuration.getPeers());
   }
 
   @Test
