@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.Utils;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -73,6 +74,16 @@ final class NodeInternals {
     RepeatedTimer timer = readField("electionTimer", RepeatedTimer.class);
     timer.reset(intervalMillis);
     timer.start();
+  }
+
+  /** Lets the next check start a pre-vote, which fails if the shard has a leader. */
+  void expireElectionTimeout() {
+    try {
+      makeAccessible(NodeImpl.class.getDeclaredField("lastLeaderTimestamp"))
+          .setLong(node, Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of JRaft has no field NodeImpl.lastLeaderTimestamp", e);
+    }
   }
 
   /** Includes entries that are not synced yet, because followers may have acknowledged them. */

@@ -87,6 +87,10 @@ public final class RaftNode implements AutoCloseable {
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
+    // After a restart of all replicas, the preferred leader campaigns first.
+    if (internals.getConfiguration().getConf().getPeers().indexOf(self) == 0) {
+      internals.expireElectionTimeout();
+    }
     internals.startElectionTimer(ELECTION_CHECK_MILLIS);
   }
 
