@@ -123,6 +123,10 @@ final class Assigner {
     controller.resizeFleet(autoscaler.getDesiredCount(), partitions.computePlacements().keySet());
   }
 
+  void expireInstances(List<Long> instanceIds) {
+    controller.expireInstances(instanceIds);
+  }
+
   boolean overrideLimits(FleetLimits limits) {
     return autoscaler.overrideLimits(limits);
   }

@@ -237,6 +237,10 @@ public final class Coordinator {
                   assigner.createStatus().addAllCoordinators(election.listCoordinators())));
       case OVERRIDE_LIMITS ->
           respond.accept(reply.setSucceeded(assigner.overrideLimits(message.getOverrideLimits())));
+      case EXPIRE -> {
+        assigner.expireInstances(message.getExpire().getInstanceIdsList());
+        respond.accept(reply.setSucceeded(true));
+      }
       case SIGNAL ->
           platform.signalInstance(
               message.getSignal().getInstanceId(),

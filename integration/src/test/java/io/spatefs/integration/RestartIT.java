@@ -68,6 +68,12 @@ class RestartIT {
           load.waitForProgress();
           Cli.runInProcess(cluster, "status", "--wait=2m").requireOutput();
         }
+        List<ProcessHandle> namenodes = cluster.findNamenodes();
+        Cli.runInProcess(cluster, "cluster", "replace-instances", "--timeout=2m").requireOutput();
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> namenodes.stream().noneMatch(ProcessHandle::isAlive));
+        load.waitForProgress();
       }
       assertThat(cluster.findAllProcesses()).doesNotContainAnyElementsOf(oldProcesses);
       checkNamespace(cluster, client);

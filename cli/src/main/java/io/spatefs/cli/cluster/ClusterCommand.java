@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "cluster",
     description = "Starts and stops a cluster on this machine, or configures one on several.",
-    subcommands = {UpCommand.class, DownCommand.class, InitCommand.class})
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      InitCommand.class,
+      ReplaceInstancesCommand.class
+    })
 public final class ClusterCommand {}

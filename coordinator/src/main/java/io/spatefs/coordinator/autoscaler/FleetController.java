@@ -62,6 +62,7 @@ public final class FleetController {
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
   private final Duration lifetime;
+  private Set<Long> expiredIds = Set.of();
 
   public FleetController(
       EventLoop loop,
@@ -94,6 +95,11 @@ public final class FleetController {
       boolean live = fleet.isLive(instance) || isBrieflySilent(instance);
       fleet.changeState(instance, live ? liveState : InstanceState.SILENT);
     }
+  }
+
+  /** Ends the lifetime of these instances early. */
+  public void expireInstances(List<Long> instanceIds) {
+    expiredIds = Set.copyOf(instanceIds);
   }
 
   public int countStartingInstances() {
@@ -251,7 +257,8 @@ public final class FleetController {
     double fraction =
         new SplittableRandom(instance.getId())
             .nextDouble(MIN_LIFETIME_FRACTION, MAX_LIFETIME_FRACTION);
-    return instance.getUptime().toMillis() > fraction * lifetime.toMillis();
+    return expiredIds.contains(instance.getId())
+        || instance.getUptime().toMillis() > fraction * lifetime.toMillis();
   }
 
   private void stopInstance(Instance instance) {

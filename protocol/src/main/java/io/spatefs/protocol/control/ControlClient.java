@@ -6,6 +6,7 @@ import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.ExpireRequest;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceSignal;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -70,6 +72,13 @@ public final class ControlClient implements AutoCloseable {
   /** Returns to the configured bounds of the fleet size. */
   public void restoreLimits() throws IOException {
     sendLimits(FleetLimits.newBuilder());
+  }
+
+  /** Has the instances replaced as at the end of their lifetime. Does not wait for that. */
+  public void expireInstances(Set<Long> instanceIds) throws IOException {
+    callAssigner(
+        CoordinatorMessage.newBuilder()
+            .setExpire(ExpireRequest.newBuilder().addAllInstanceIds(instanceIds)));
   }
 
   private void sendLimits(FleetLimits.Builder limits) throws IOException {
