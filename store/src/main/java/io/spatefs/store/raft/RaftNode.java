@@ -156,7 +156,7 @@ public final class RaftNode implements AutoCloseable {
       return false;
     }
     return !(request instanceof RequestVoteRequest vote && vote.getPreVote())
-        || (!node.isLeader(false) && arbiter.admitPreVote(vote));
+        || (!isElected() && arbiter.admitPreVote(vote));
   }
 
   private void sendRequest(
@@ -257,6 +257,11 @@ public final class RaftNode implements AutoCloseable {
 
   public RecoveryGate getGate() {
     return gate;
+  }
+
+  /** Is true from the election on, so before the log has been applied. Takes no lock. */
+  public boolean isElected() {
+    return node.isLeader(false);
   }
 
   public boolean isRecovered() {

@@ -1,5 +1,6 @@
 package io.spatefs.store.replica;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final Duration YIELD_INTERVAL = Duration.ofMillis(10);
   private static final long MIN_FREE_BYTES = 16 << 20;
 
   private record Failure(String reason, long timeNanos, boolean corrupt) {
@@ -106,10 +108,20 @@ public final class ReplicaSet implements AutoCloseable {
       return;
     }
     try {
-      replicas.put(shard, new ShardReplica(context, shard));
+      replicas.put(shard, new ShardReplica(context, shard, () -> yieldToNewLeaders(shard)));
       failures.remove(shard);
     } catch (IOException | RuntimeException e) {
       recordFailure(shard, "cannot open the replica: " + e);
+    }
+  }
+
+  /** After a restart every replica replays its log, but clients wait only for the leaders. */
+  private void yieldToNewLeaders(int shard) {
+    ShardReplica replica = replicas.get(shard);
+    while (replica != null
+        && !replica.getRaftNode().isElected()
+        && replicas.values().stream().anyMatch(ShardReplica::isStartingToLead)) {
+      Uninterruptibles.sleepUninterruptibly(YIELD_INTERVAL);
     }
   }
 

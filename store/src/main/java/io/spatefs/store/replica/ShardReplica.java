@@ -43,11 +43,14 @@ public final class ShardReplica implements AutoCloseable {
   /** The applied index at the previous maintenance. A member that has reached it is up to date. */
   private volatile long previousAppliedIndex = Long.MAX_VALUE;
 
-  /** Opens the replica in its shard directory, which is created if necessary. */
-  public ShardReplica(NodeContext context, int shard) throws IOException {
+  /**
+   * Opens the replica in its shard directory, which is created if necessary. {@code applyThrottle}
+   * runs before each log entry is applied, and may block.
+   */
+  public ShardReplica(NodeContext context, int shard, Runnable applyThrottle) throws IOException {
     this.context = context;
     this.shard = shard;
-    this.stateMachine = new ShardStateMachine(context, shard);
+    this.stateMachine = new ShardStateMachine(context, shard, applyThrottle);
     DurableFiles.createDirectory(context.directory().getShardDirectory(shard));
     try {
       raft = new RaftNode(context, shard, stateMachine, stateMachine::recordFailure);
@@ -217,6 +220,11 @@ public final class ShardReplica implements AutoCloseable {
   /** Returns the storage error that stopped this replica, if any. */
   public @Nullable String getFailure() {
     return stateMachine.getFailure();
+  }
+
+  /** Returns whether the shard's writes wait for this replica to apply its log. */
+  boolean isStartingToLead() {
+    return raft.isElected() && !stateMachine.getLeadership().local() && getFailure() == null;
   }
 
   boolean isRecovering() {

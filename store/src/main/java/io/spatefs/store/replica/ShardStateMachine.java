@@ -51,6 +51,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
 
   private final NodeContext context;
   private final int shard;
+  private final Runnable applyThrottle;
   private volatile @Nullable ShardState state;
   private volatile Leadership leadership = new Leadership(0, "", false);
   private volatile @Nullable String failure;
@@ -59,7 +60,8 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   private volatile UUID databaseId = UUID.randomUUID();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
-  ShardStateMachine(NodeContext context, int shard) {
+  ShardStateMachine(NodeContext context, int shard, Runnable applyThrottle) {
+    this.applyThrottle = applyThrottle;
     this.context = context;
     this.shard = shard;
   }
@@ -100,6 +102,7 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   public void onApply(Iterator entries) {
     try {
       for (; entries.hasNext(); entries.next()) {
+        applyThrottle.run();
         bytesSinceSnapshot.addAndGet(entries.getData().remaining());
         if (entries.done() instanceof ProposalBatcher.Proposal proposal) {
           proposal.complete(getState().applyEntry(entries.getIndex(), proposal.getEntry()));
