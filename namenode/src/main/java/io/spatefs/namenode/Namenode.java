@@ -13,6 +13,7 @@ import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.IsolationMonitor;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.ownership.Preconnector;
+import io.spatefs.namenode.warmup.JoinPreparation;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -41,6 +42,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final Ownership ownership;
   private final HandoffSender handoffs;
   private final InvalidationRelay relay;
+  private final JoinPreparation preparation;
   private final Admission admission;
   private final ClientConnections clients;
   private final IsolationMonitor isolation;
@@ -56,16 +58,18 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     this(
         new Instance(loop, network, store, lease, options, instanceId, address),
         network,
-        AuditLog.DISABLED);
+        AuditLog.DISABLED,
+        /* prepareJoin= */ false);
   }
 
-  Namenode(Instance instance, Network network, AuditLog auditLog) {
+  Namenode(Instance instance, Network network, AuditLog auditLog, boolean prepareJoin) {
     this.network = network;
     this.instance = instance;
     this.driver = new Driver(instance, auditLog);
     this.ownership = driver.getOwnership();
     this.handoffs = new HandoffSender(instance, ownership);
     this.relay = new InvalidationRelay(instance.rpc, instance.id);
+    this.preparation = new JoinPreparation(instance, prepareJoin);
     this.admission = new Admission(instance, driver);
     this.clients = new ClientConnections(instance);
     this.isolation = new IsolationMonitor(instance);
@@ -135,6 +139,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
           result -> responder.accept(reply.setGroupAcknowledgement(result)));
     } else if (message.hasPing()) {
       responder.accept(reply.setAcknowledgedBy(instance.id));
+    } else if (message.hasJoiningAddress()) {
+      instance.pingPeer(
+          message.getJoiningAddress(),
+          JoinPreparation.CALL_TIMEOUT,
+          _ -> responder.accept(reply.setAcknowledgedBy(instance.id)));
     } else if (message.hasProbePartition()) {
       isolation.handleProbeRequest(
           message.getProbePartition(),
@@ -216,6 +225,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     RoutingView previous = instance.getRouting();
     instance.setRouting(table);
     clients.onRoutingChange();
+    preparation.onRoutingChange();
     ownership.reconcile();
     ownership.queryOrphanedIntents(previous);
     Preconnector.connectToAddedInstances(instance, previous.getTable());
@@ -225,6 +235,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   public LoadReport.Builder collectLoadReport() {
     return isolation
         .addFindings(instance.meter.collectReport())
+        .setPreparing(!preparation.isFinished())
         .setConnectionCount(clients.getCount())
         .setPendingOperationCount(driver.getPendingCount() + admission.getQueuedCount())
         .setUnservedPartitionCount(ownership.countUnservedPartitions())

@@ -48,7 +48,7 @@ public final class NamenodeMain {
           Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
           Instance instance =
               new Instance(runtime, runtime, store, lease, options, instanceId, address);
-          new Namenode(instance, runtime, auditLog).start();
+          new Namenode(instance, runtime, auditLog, /* prepareJoin= */ true).start();
           // Blocking the loop holds back the first renewal, and with it any partition.
           warmUp.join();
         });

@@ -36,6 +36,8 @@ final class Balancer {
   /** A move must reduce the difference between two instances by this factor of its weight. */
   private static final double MIN_GAIN = 1.25;
 
+  private static final double DOMINANT_SHARE = 0.25;
+
   /** A partition pauses during its handoff, so few may move in one round. */
   private static final double MAX_MOVED_FRACTION = 0.125;
 
@@ -47,6 +49,9 @@ final class Balancer {
 
   /** Per instance, its load minus its target. */
   private final double[] surpluses;
+
+  /** Per instance, its heaviest partition at the start of the round. */
+  private final int[] heaviestPartitions;
 
   private int moveCount;
 
@@ -67,10 +72,16 @@ final class Balancer {
     targets =
         Arrays.stream(capacities).map(capacity -> totalLoad * capacity / totalCapacity).toArray();
     surpluses = new double[capacities.length];
+    heaviestPartitions = new int[capacities.length];
+    Arrays.fill(heaviestPartitions, UNASSIGNED);
     Arrays.setAll(surpluses, instance -> fixedLoads[instance] - targets[instance]);
     for (int partition = 0; partition < owners.length; partition++) {
       if (owners[partition] != UNASSIGNED) {
         surpluses[owners[partition]] += weights[partition];
+        int heaviest = heaviestPartitions[owners[partition]];
+        if (heaviest == UNASSIGNED || partitionWeights[partition] > partitionWeights[heaviest]) {
+          heaviestPartitions[owners[partition]] = partition;
+        }
       }
     }
   }
@@ -198,11 +209,20 @@ final class Balancer {
       double donorSurplus = surpluses[owners[partition]];
       if (donorSurplus <= 0) {
         candidates.clear(partition);
-      } else if (donorSurplus - surpluses[receiver] > MIN_GAIN * weights[partition]) {
+      } else if (donorSurplus - surpluses[receiver] > MIN_GAIN * weights[partition]
+          && !isPinned(partition, receiver)) {
         candidates.clear(partition);
         movePartition(partition, receiver);
       }
     }
+  }
+
+  /** A dominant partition stays with its owner, whose code is compiled, unless that is slower. */
+  private boolean isPinned(int partition, int receiver) {
+    int owner = owners[partition];
+    return weights[partition] > DOMINANT_SHARE * targets[owner]
+        && partition == heaviestPartitions[owner]
+        && targets[receiver] <= targets[owner];
   }
 
   /**

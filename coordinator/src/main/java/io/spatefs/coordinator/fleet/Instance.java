@@ -15,12 +15,15 @@ public final class Instance {
   /** A lapse this long after the previous one counts as the first. */
   private static final Duration LAPSE_RETENTION = Duration.ofMinutes(1);
 
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(12);
+
   private final RoutedInstance route;
   private @Nullable Connection connection;
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
   private InstanceLoad load = InstanceLoad.NONE;
   private long lastRenewalNanos;
   private boolean exited;
+  private long preparationNanos;
   private InstanceState state = InstanceState.SILENT;
   private long stateChangeNanos;
   private int recentLapseCount;
@@ -65,9 +68,19 @@ public final class Instance {
     return Duration.ofNanos(reportingRenewal.getUptimeMicros() * 1_000);
   }
 
-  /** Returns the time since it started, or since it returned after losing its partitions. */
+  /** Returns whether it is new, and still compiles code and opens connections. */
+  public boolean isPreparing() {
+    return getReport().getPreparing() && getUptime().compareTo(PREPARATION_TIMEOUT) < 0;
+  }
+
+  /**
+   * Returns the time since it started, of which its preparation counts half, or since it returned
+   * after losing its partitions.
+   */
   public long getWarmUpNanos(long nowNanos) {
-    return rejoinNanos.isPresent() ? nowNanos - rejoinNanos.getAsLong() : getUptime().toNanos();
+    return rejoinNanos.isPresent()
+        ? nowNanos - rejoinNanos.getAsLong()
+        : getUptime().toNanos() - preparationNanos / 2;
   }
 
   public long getLastRenewalNanos() {
@@ -118,6 +131,9 @@ public final class Instance {
       load = InstanceLoad.computeBetween(reportingRenewal, renewal);
     }
     reportingRenewal = renewal;
+    if (isPreparing()) {
+      preparationNanos = getUptime().toNanos();
+    }
   }
 
   boolean hasExited() {

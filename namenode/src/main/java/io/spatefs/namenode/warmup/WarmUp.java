@@ -21,6 +21,7 @@ import io.spatefs.store.InMemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Runs every operation and a handoff on two private namenodes over an in-memory store. The first
@@ -60,8 +61,12 @@ public final class WarmUp {
 
   /** Runs on the caller's thread, and returns the status of each operation. */
   public static List<Status> runOperations() {
+    return runRounds(round -> round < ROUND_COUNT);
+  }
+
+  static List<Status> runRounds(IntPredicate shouldRun) {
     WarmUp warmUp = new WarmUp();
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = 0; shouldRun.test(round); round++) {
       warmUp.runRound(round);
     }
     return warmUp.statuses;
@@ -86,7 +91,11 @@ public final class WarmUp {
     List.of(
             createRequest(OperationType.MKDIR, directory),
             createRequest(OperationType.MKDIR, output),
-            createRequest(OperationType.CREATE, file),
+            createRequest(OperationType.MKDIR, output.resolve("empty")),
+            createRequest(OperationType.LIST, output.resolve("empty")),
+            createRequest(OperationType.CREATE, directory.resolve("temporary")),
+            createRequest(OperationType.RENAME, directory.resolve("temporary"))
+                .setDestination(file.encode()),
             createRequest(OperationType.STAT, file),
             createRequest(OperationType.SET_ATTRIBUTES, file).setMode(0600),
             createRequest(OperationType.LIST, directory),

@@ -89,6 +89,23 @@ class FleetTest {
   }
 
   @Test
+  void busyFleetGivesNoPartitionsToAnInstanceUntilItHasPrepared() {
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.runForMillis(3_000);
+    List<LeaseHolder> original = List.copyOf(plane.holders);
+    plane.stopInstance(original.getFirst().id);
+    plane.assertWithinMillis(3_000, () -> !original.contains(plane.holders.getLast()));
+    LeaseHolder replacement = plane.holders.getLast();
+
+    replacement.preparing = true;
+    plane.runForMillis(6_000);
+    assertThat(plane.listOwnerIds()).doesNotContain(replacement.id);
+
+    replacement.preparing = false;
+    plane.assertWithinMillis(2_000, () -> plane.listOwnerIds().contains(replacement.id));
+  }
+
+  @Test
   void newAssignerKeepsTheTableAndHandlesTheNextFailure() {
     List<Long> ownerIds = plane.listOwnerIds();
     plane.coordinators[plane.getAssignerIndex()].crash();

@@ -36,6 +36,7 @@ final class LeaseHolder implements Lease.Listener {
 
   int pendingQueryCount;
   int pendingOperationCount;
+  boolean preparing;
   private final Supplier<Load> load;
   private final List<Obligation> obligations = new ArrayList<>();
   private long operationCount;
@@ -140,7 +141,10 @@ final class LeaseHolder implements Lease.Listener {
         report.setOwnedPartitionCount(report.getOwnedPartitionCount() + (owned ? 1 : 0));
       }
     }
-    return report.setReadCount(operationCount).setPendingOperationCount(pendingOperationCount);
+    return report
+        .setPreparing(preparing)
+        .setReadCount(operationCount)
+        .setPendingOperationCount(pendingOperationCount);
   }
 
   long getOwnerId(int partition) {
