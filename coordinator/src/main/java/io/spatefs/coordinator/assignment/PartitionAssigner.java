@@ -156,10 +156,20 @@ public final class PartitionAssigner {
       replicaIds.forEach(id -> replicaLoads[assignment.getIndex(id)] += readRate);
       weights[partition] = uniformWeight + readRate + WRITE_COST * rates.getWriteRate(partition);
     }
-boolean gradual = totalRate > IDLE_FLEET_RATE;
-boolean awaitPreparation = gradual && fleet.listInstances(InstanceState.ACTIVE).stream().anyMatch(instance -> !instance.isPreparing());
-double[] capacities = instances.stream().mapToDouble(instance -> awaitPreparation && instance.isPreparing() ? 0 : computeCapacity(instance, gradual)).toArray();
-excludeUnconnectedInstances(assignment, capacities);
+    boolean gradual = totalRate > IDLE_FLEET_RATE;
+    boolean awaitPreparation =
+        gradual
+            && fleet.listInstances(InstanceState.ACTIVE).stream()
+                .anyMatch(instance -> !instance.isPreparing());
+    double[] capacities =
+        instances.stream()
+            .mapToDouble(
+                instance ->
+                    awaitPreparation && instance.isPreparing()
+                        ? 0
+                        : computeCapacity(instance, gradual))
+            .toArray();
+    excludeUnconnectedInstances(assignment, capacities);
     return new Balancer(assignment.getOwners(), weights, capacities, replicaLoads);
   }
 

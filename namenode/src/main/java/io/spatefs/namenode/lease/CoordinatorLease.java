@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -48,6 +49,8 @@ public final class CoordinatorLease implements Lease {
   private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
   private long lastSequence;
   private long nextReportNanos;
+  private long lastAnsweredSequence;
+  private LongSummaryStatistics renewalDelayNanos = new LongSummaryStatistics();
   private boolean extraRenewalScheduled;
 
   public CoordinatorLease(
@@ -127,8 +130,10 @@ public final class CoordinatorLease implements Lease {
           .setReport(
               getListener()
                   .collectLoadReport()
+                  .setRenewalDelayMicros((int) (renewalDelayNanos.getAverage() / 1_000))
                   .setProcessCpuMicros(usage.processCpuMicros())
                   .setEventLoopCpuMicros(usage.eventLoopCpuMicros()));
+      renewalDelayNanos = new LongSummaryStatistics();
     }
     sendRenewal(renewal);
     queries.repeatQueries();
@@ -175,6 +180,10 @@ public final class CoordinatorLease implements Lease {
   }
 
   private void handleGrant(int coordinatorIndex, SentRenewal renewal, Grant grant) {
+    if (renewal.sequence() > lastAnsweredSequence) {
+      lastAnsweredSequence = renewal.sequence();
+      renewalDelayNanos.accept(loop.getMonotonicNanos() - renewal.monotonicNanos());
+    }
     fleetClock.advanceTo(grant.getFleetTimeMicros());
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
     assigners.set(coordinatorIndex, grant.getFromAssigner());

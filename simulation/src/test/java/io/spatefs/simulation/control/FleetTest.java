@@ -106,6 +106,19 @@ class FleetTest {
   }
 
   @Test
+  void instanceOnAContendedMachineShedsLoad() {
+    LeaseHolder slow = plane.holders.getLast();
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+
+    for (int pauseCount = 0; pauseCount < 300; pauseCount++) {
+      slow.process.freeze(29 * MILLISECOND, StoppedClocks.NONE);
+      plane.runForMillis(30);
+    }
+
+    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isBetween(5, 30);
+  }
+
+  @Test
   void newAssignerKeepsTheTableAndHandlesTheNextFailure() {
     List<Long> ownerIds = plane.listOwnerIds();
     plane.coordinators[plane.getAssignerIndex()].crash();
