@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,10 +99,13 @@ abstract class NamespaceFixture {
   /** Returns connected light sessions with sockets of their own. They end with {@code runtime}. */
   List<SpateClient> openLightSessions(NettyRuntime runtime, int sessionCount) throws IOException {
     Settings settings = loadLightSettings();
-    List<SpateClient> sessions = new ArrayList<>();
-    while (sessions.size() < sessionCount) {
-      sessions.add(new SpateClient(AsyncSpateClient.connect(settings, runtime)));
-      sessions.getLast().stat(root);
+    List<SpateClient> sessions =
+        Stream.generate(() -> new SpateClient(AsyncSpateClient.connect(settings, runtime)))
+            .limit(sessionCount)
+            .toList();
+    // A session's first operation also needs a socket to a coordinator.
+    for (List<SpateClient> batch : Lists.partition(sessions, 100)) {
+      runConcurrently(batch.size(), index -> batch.get(index).stat(root));
     }
     return sessions;
   }

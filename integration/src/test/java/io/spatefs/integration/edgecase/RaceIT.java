@@ -9,6 +9,7 @@ import io.spatefs.integration.TestSize;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Status;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -109,7 +110,8 @@ class RaceIT extends NamespaceFixture {
   @Test
   void everyMkdirsSucceedsAndOneExclusiveCreateWins() throws Exception {
     try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
-      List<SpateClient> clients = openLightSessions(runtime, TestSize.select(500, 1_000));
+      List<SpateClient> clients =
+          new ArrayList<>(openLightSessions(runtime, TestSize.select(500, 1_000)));
       clients.addAll(Collections.nCopies(500, first));
       Collections.shuffle(clients, new Random(1));
       List<Status> statuses =

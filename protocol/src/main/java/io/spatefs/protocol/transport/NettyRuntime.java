@@ -26,7 +26,6 @@ import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -57,7 +56,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final SingleThreadIoEventLoop loop;
   private final ConnectionSet connections;
   private final FrameCodec codec = new FrameCodec();
-  private final ArrayDeque<Runnable> queuedOpens = new ArrayDeque<>();
+  private final ConnectQueue connectQueue = new ConnectQueue(task -> schedule(Duration.ZERO, task));
   private final List<Channel> listeners = new ArrayList<>();
   private final SecureRandom secureRandom = new SecureRandom();
   private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
@@ -251,7 +250,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
           if (mayUseTls(resolved)) {
             TlsContexts.getClientContext();
           }
-          execute(() -> queueOpen(() -> openSocket(resolved, connection)));
+          execute(
+              () ->
+                  connectQueue.add(
+                      connection::isClosed,
+                      () -> runGuarded(() -> openSocket(resolved, connection))));
         };
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());
     if (literal != null
@@ -260,25 +263,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       resolution.run();
     } else {
       BLOCKING_EXECUTOR.execute(resolution);
-    }
-  }
-
-  /** Spreads the handshakes of a broadcast over iterations, so that they cannot delay a lease. */
-  private void queueOpen(Runnable open) {
-    if (queuedOpens.isEmpty()) {
-      execute(this::runQueuedOpens);
-    }
-    queuedOpens.add(open);
-  }
-
-  private void runQueuedOpens() {
-    for (int count = 0;
-        count < Sockets.MAX_NEW_CONNECTIONS_PER_ITERATION && !queuedOpens.isEmpty();
-        count++) {
-      runGuarded(queuedOpens.remove());
-    }
-    if (!queuedOpens.isEmpty()) {
-      schedule(Duration.ZERO, this::runQueuedOpens);
     }
   }
 
