@@ -76,11 +76,12 @@ final class NodeInternals {
     timer.start();
   }
 
-  /** Lets the next check start a pre-vote, which fails if the shard has a leader. */
-  void expireElectionTimeout() {
+  /** Makes the election timeout end in {@code delayMillis}, unless a leader renews it. */
+  void expireElectionTimeout(int delayMillis) {
     try {
       makeAccessible(NodeImpl.class.getDeclaredField("lastLeaderTimestamp"))
-          .setLong(node, Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs());
+          .setLong(
+              node, Utils.monotonicMs() + delayMillis - node.getOptions().getElectionTimeoutMs());
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of JRaft has no field NodeImpl.lastLeaderTimestamp", e);
     }

@@ -28,6 +28,7 @@ import com.google.protobuf.Message;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,10 +88,6 @@ public final class RaftNode implements AutoCloseable {
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
-    // After a restart of all replicas, the preferred leader campaigns first.
-    if (internals.getConfiguration().getConf().getPeers().indexOf(self) == 0) {
-      internals.expireElectionTimeout();
-    }
     internals.startElectionTimer(ELECTION_CHECK_MILLIS);
   }
 
@@ -255,8 +252,20 @@ public final class RaftNode implements AutoCloseable {
         : response;
   }
 
-  public RecoveryGate getGate() {
-    return gate;
+  /** Learns from statuses that were requested after this replica started. */
+  public void observeShard(ShardView view) {
+    if (!gate.hasFloor()) {
+      // After a restart of all replicas the preferred leader campaigns first, which spreads the
+      // leaders' replay over the nodes.
+      boolean preferred =
+          internals.getConfiguration().getConf().getPeers().indexOf(node.getServerId()) == 0;
+      internals.expireElectionTimeout(preferred ? 0 : 5 * ELECTION_CHECK_MILLIS);
+    }
+    gate.observeShard(view);
+  }
+
+  public void vouchForDisk() {
+    gate.vouchForDisk();
   }
 
   /** Is true from the election on, so before the log has been applied. Takes no lock. */

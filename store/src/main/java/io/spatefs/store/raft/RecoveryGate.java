@@ -100,6 +100,10 @@ public final class RecoveryGate {
     }
   }
 
+  boolean hasFloor() {
+    return floor != null;
+  }
+
   boolean isRecovered() {
     return recovered;
   }

@@ -55,7 +55,7 @@ public final class ReplicaSet implements AutoCloseable {
 
   void vouchForDisk() {
     LOG.warn("An operator vouched for this disk");
-    replicas.values().forEach(replica -> replica.getRaftNode().getGate().vouchForDisk());
+    replicas.values().forEach(replica -> replica.getRaftNode().vouchForDisk());
   }
 
   /** Opens every replica of the data directory, in parallel, and returns them by shard. */

@@ -154,17 +154,19 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Does the periodic work. {@code view} was requested after this replica was opened. */
   public void runMaintenance(ShardView view) {
-    raft.getGate().observeShard(view);
+    raft.observeShard(view);
     stateMachine.getState().releaseExpiredCuts();
     if (isSnapshotDue(view)) {
       raft.requestSnapshot();
     }
+    boolean leading = stateMachine.getLeadership().local();
     ReplicaStatus status = raft.getStatus().build();
     if (status.getRole() == ReplicaStatus.Role.LEADER
         && !status.getVoters(0).equals(context.getMember())) {
       returnLeadership(status, view);
     }
-    previousAppliedIndex = status.getAppliedIndex();
+    // A leader that is still replaying its log is no measure of the other members.
+    previousAppliedIndex = leading ? status.getAppliedIndex() : Long.MAX_VALUE;
   }
 
   /** A node that has just missed writes may be cold or flapping, so it first has to keep up. */
