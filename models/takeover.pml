@@ -33,6 +33,9 @@ end:
        phase[_pid] = CLAIMING;
        claim_epoch = epoch;
        claimed_value = 0;
+#ifndef WITHOUT_BROADCAST
+       may_have_sharer = true;
+#endif
        first_attempt = epoch > attempted_epoch;
 #ifndef WITHOUT_SINGLE_CLAIM_ATTEMPT
        attempted_epoch = epoch
@@ -50,10 +53,7 @@ end:
   :: d_step {
        phase[_pid] == CLAIMING && claimed_value > 0 && first_attempt ->
        phase[_pid] = SERVING;
-       cached_value = claimed_value;
-#ifndef WITHOUT_BROADCAST
-       may_have_sharer = true
-#endif
+       cached_value = claimed_value
      }
   :: d_step { phase[_pid] != IDLE -> phase[_pid] = IDLE }
   :: d_step { phase[_pid] == SERVING -> assert(cached_value >= acknowledged_value) }
@@ -62,7 +62,11 @@ end:
        shared_copy = cached_value;
        may_have_sharer = true
      }
-  :: d_step { phase[_pid] == SERVING && may_have_sharer -> shared_copy = 0; may_have_sharer = false }
+  :: d_step { /* A takeover's broadcast runs beside its claim. */
+       (phase[_pid] == CLAIMING || phase[_pid] == SERVING) && may_have_sharer ->
+       shared_copy = 0;
+       may_have_sharer = false
+     }
   :: d_step {
        phase[_pid] == SERVING && !may_have_sharer && commit_epoch == 0 && cached_value < MAX_VALUE ->
        cached_value++;

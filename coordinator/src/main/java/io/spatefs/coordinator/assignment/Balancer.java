@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -30,8 +31,6 @@ final class Balancer {
    * instance's retries and cache misses at once would make it lapse too.
    */
   private static final double TAKEOVER_SHARE = 0.3;
-
-  private static final double MAX_PREFERRED_SHARE = 0.75;
 
   /** A move must reduce the difference between two instances by this factor of its weight. */
   private static final double MIN_GAIN = 1.25;
@@ -106,18 +105,22 @@ final class Balancer {
 
   /** Gives every partition without an owner to the least loaded instances, in contiguous runs. */
   void assignUnowned() {
-    assignUnowned(_ -> true);
+    assignUnowned(_ -> 0);
   }
 
-  /** Uses only {@code preferred} instances, unless that would overload them. */
-  void assignUnowned(IntPredicate preferred) {
-    List<Integer> successors = listReceivers().stream().filter(preferred::test).toList();
-    if (successors.isEmpty() || computeUnownedShare(successors) > MAX_PREFERRED_SHARE) {
-      successors = listReceivers();
-    }
-    Iterator<Integer> receivers = successors.iterator();
+  /** Prefers the instances with the lowest sum of {@code takeoverCosts} and relative overload. */
+  void assignUnowned(IntToDoubleFunction takeoverCosts) {
+    Iterator<Integer> receivers =
+        listReceivers().stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    instance ->
+                        takeoverCosts.applyAsDouble(instance)
+                            + Math.max(0, surpluses[instance] / targets[instance])))
+            .iterator();
     int receiver = UNASSIGNED;
-    double share = Math.max(TAKEOVER_SHARE, computeUnownedShare(successors));
+    double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
+    double share = Math.max(TAKEOVER_SHARE, unownedShare);
     double quota = 0;
     for (int partition = 0; partition < owners.length; partition++) {
       if (owners[partition] == UNASSIGNED) {
@@ -129,12 +132,6 @@ final class Balancer {
         movePartition(partition, receiver);
       }
     }
-  }
-
-  /** Returns the load without an owner, relative to the targets of {@code successors}. */
-  private double computeUnownedShare(List<Integer> successors) {
-    return -Arrays.stream(surpluses).sum()
-        / successors.stream().mapToDouble(instance -> targets[instance]).sum();
   }
 
   /** Moves partitions between live instances. Every partition must have an owner. */

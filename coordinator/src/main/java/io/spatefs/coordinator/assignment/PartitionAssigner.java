@@ -38,7 +38,7 @@ public final class PartitionAssigner {
   private static final double[] WARM_UP_CAPACITIES = {0.05, 0.15, 0.3, 0.5, 0.75, 1};
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
-  private static final Duration WARM_SUCCESSOR_AGE = Duration.ofSeconds(8);
+  private static final Duration WARM_SUCCESSOR_AGE = Duration.ofSeconds(15);
 
   /** The number of partitions of an instance, and the deployment of its median one, or -1. */
   public record Placement(int partitionCount, int deployment) {
@@ -85,7 +85,7 @@ public final class PartitionAssigner {
         assignment -> {
           assignment.restoreAddedOwners(viewBeforeFailure);
           createBalancer(assignment)
-              .assignUnowned(index -> isWarm(assignment.getInstances().get(index)));
+              .assignUnowned(index -> estimateTakeoverCost(assignment.getInstances().get(index)));
         });
   }
 
@@ -177,10 +177,13 @@ public final class PartitionAssigner {
    * A takeover by an instance that is still being compiled, or lacks CPU, takes several times as
    * long.
    */
-  private boolean isWarm(Instance instance) {
-    return instance.getUptime().compareTo(WARM_SUCCESSOR_AGE) >= 0
-        && (instance.getRecentLapseCount() == 0
-            || clock.hasElapsed(instance.getLastLapseNanos(), Fleet.BRIEF_SILENCE));
+  private double estimateTakeoverCost(Instance instance) {
+    boolean lapsed =
+        instance.getRecentLapseCount() > 0
+            && !clock.hasElapsed(instance.getLastLapseNanos(), Fleet.BRIEF_SILENCE);
+    double warmFraction =
+        Math.min(1, (double) instance.getUptime().toNanos() / WARM_SUCCESSOR_AGE.toNanos());
+    return instance.getLoad().utilization() + 2 * (1 - warmFraction) + (lapsed ? 1 : 0);
   }
 
   /** The table that adds an instance gives it no load: it and its peers first connect. */

@@ -22,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends invalidations, batched per sharer, and has silent sharers expelled (L2). A message for many
@@ -96,12 +97,18 @@ public final class Invalidator {
     broadcast(sharers, partition, callback, _ -> {});
   }
 
-  /** Runs {@code callback} once no other instance has a copy from before this call (C5). */
-  void invalidateEverywhere(int partition, Runnable callback) {
+  /**
+   * Runs {@code callback} once no other instance, {@code omitted} aside, has a copy from before
+   * this call.
+   */
+  void invalidateEverywhere(int partition, @Nullable Holder omitted, Runnable callback) {
     lease.listHolders(
         holders ->
             broadcast(
-                holders.stream().filter(holder -> holder.getInstanceId() != instanceId).toList(),
+                holders.stream()
+                    .filter(
+                        holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
+                    .toList(),
                 partition,
                 callback,
                 message -> message.addWholePartitions(partition)));

@@ -28,8 +28,8 @@ public final class SharerTable {
   /** In eviction order. */
   private final SequencedMap<EntryKey, Registration> registrations = new LinkedHashMap<>();
 
-  /** Not null while copies from an earlier epoch may exist anywhere. */
-  private @Nullable WaitList takeoverWaiters;
+  /** Null if the sharers of the previous epoch were known. */
+  private @Nullable TakeoverBroadcast takeover;
 
   /**
    * The sharers of one key. None is added while it is being invalidated, so that an ACK can only
@@ -81,7 +81,7 @@ public final class SharerTable {
 
   /** Returns the list in which every write waits while a takeover is unfinished, or null. */
   public @Nullable WaitList findTakeoverQueue() {
-    return takeoverWaiters;
+    return takeover == null ? null : takeover.findQueue();
   }
 
   /** Pings the sharers of a widely shared key. Returns the list in which to wait, or null. */
@@ -139,19 +139,14 @@ public final class SharerTable {
     return round.writers;
   }
 
-  /** Takes over the sharers of the previous epoch (C6), or invalidates all if they are unknown. */
-  public void restore(PartitionHandoff handoff, long ownInstanceId) {
+  /**
+   * Takes over the sharers of the previous epoch (C6). If they are unknown, writes wait for {@code
+   * started}, or else for a new broadcast.
+   */
+  public void restore(
+      PartitionHandoff handoff, long ownInstanceId, @Nullable TakeoverBroadcast started) {
     if (!handoff.getSharersKnown()) {
-      WaitList waiters = new WaitList();
-      takeoverWaiters = waiters;
-      registry
-          .getInvalidator()
-          .invalidateEverywhere(
-              partition,
-              () -> {
-                takeoverWaiters = null;
-                waiters.wakeAll();
-              });
+      takeover = started != null ? started : TakeoverBroadcast.start(registry, partition, null);
     }
     for (SharedKey shared : handoff.getSharedKeysList()) {
       EntryKey key = new EntryKey(shared.getDirectoryId(), Name.decode(shared.getName()));
@@ -165,7 +160,7 @@ public final class SharerTable {
 
   /** Adds the sharers to {@code handoff}, unless they are unknown or exceed {@code maxKeyCount}. */
   public void export(PartitionHandoff.Builder handoff, int maxKeyCount) {
-    if (takeoverWaiters != null || registrations.size() > maxKeyCount) {
+    if (findTakeoverQueue() != null || registrations.size() > maxKeyCount) {
       return;
     }
     Map<Holder, Integer> indexes = new LinkedHashMap<>();

@@ -2,6 +2,7 @@ package io.spatefs.namenode.ownership;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.TakeoverBroadcast;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Holder;
@@ -32,6 +33,10 @@ final class Acquisition {
   private final int partition;
   private final Holder generation;
   private PartitionState recorded = PartitionState.getDefaultInstance();
+
+  /** Valid only for the claim of the epoch after the recorded one. */
+  private @Nullable TakeoverBroadcast broadcast;
+
   private Phase phase = Phase.READING;
   private long unservedSinceNanos;
 
@@ -64,6 +69,10 @@ final class Acquisition {
 
   int getPartition() {
     return partition;
+  }
+
+  @Nullable TakeoverBroadcast getBroadcast() {
+    return broadcast;
   }
 
   long getRecordedEpoch() {
@@ -109,11 +118,17 @@ final class Acquisition {
   /** Claims the partition without the recorded owner's help. */
   void takeOver() {
     markTransferring();
-    Consumer<PartitionHandoff> onRelease = unlessCancelled(this::claim);
+    Holder owner = recorded.getOwner();
     instance.lease.expel(
-        recorded.getOwner(),
+        owner,
         partition,
-        () -> onRelease.accept(PartitionHandoff.getDefaultInstance()));
+        () -> {
+          if (!isCancelled()) {
+            // If the claim succeeds, no instance has shared an entry since the expulsion.
+            broadcast = TakeoverBroadcast.start(instance.sharers, partition, owner);
+            claim(PartitionHandoff.getDefaultInstance());
+          }
+        });
   }
 
   /** Claims the epoch after the recorded one, whose owner no longer serves it. */
@@ -142,6 +157,7 @@ final class Acquisition {
 
   /** Starts again after a conflict with another claimant, if the partition is still assigned. */
   void restart() {
+    broadcast = null;
     phase = Phase.READING;
     instance.loop.schedule(
         CONFLICT_DELAY,

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,7 +185,7 @@ public final class Ownership {
 
   void completeAcquisition(
       int index, PartitionState claimed, PartitionHandoff handoff, List<PendingRecord> records) {
-    acquisitions.remove(index);
+    Acquisition acquisition = Objects.requireNonNull(acquisitions.remove(index));
     CommitLog log =
         new CommitLog(
             instance.loop,
@@ -200,7 +201,7 @@ public final class Ownership {
     cache.restoreSnapshot(handoff.getDirectoriesList());
     OwnedPartition partition =
         new OwnedPartition(index, log, cache, instance.sharers.createTable(index));
-    partition.getSharers().restore(handoff, instance.id);
+    partition.getSharers().restore(handoff, instance.id, acquisition.getBroadcast());
     owned[index] = partition;
     ownedCount++;
     listener.onAcquire(partition, records);

@@ -1,5 +1,6 @@
 package io.spatefs.namenode.ownership;
 
+import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
@@ -34,6 +35,9 @@ public final class Preconnector {
       }
       if (peer.getInstanceId() == instance.id) {
         connectToStore(instance);
+        // Loads the classes of both queries. A later listing then needs one round, not two.
+        instance.lease.listHolders(_ -> {});
+        instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
       } else {
         instance.loop.schedule(
             Duration.ofMillis(instance.loop.getRandom().nextInt(MAX_DELAY_MILLIS)),

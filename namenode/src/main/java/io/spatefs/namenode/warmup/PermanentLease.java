@@ -41,7 +41,11 @@ final class PermanentLease implements Lease {
 
   @Override
   public void listHolders(Consumer<List<Holder>> callback) {
-    loop.execute(() -> callback.accept(List.of()));
+    // The second holder never acknowledges, so a broadcast also runs its expulsion.
+    loop.execute(
+        () ->
+            callback.accept(
+                List.of(holder, Holder.newBuilder().setAddress(holder.getAddress()).build())));
   }
 
   @Override

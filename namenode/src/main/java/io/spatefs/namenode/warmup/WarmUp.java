@@ -24,9 +24,9 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Runs every operation and a handoff on two private namenodes over an in-memory store. The first
- * run of each code path loads and links its classes, which would otherwise stall real requests and
- * could outlast the lease.
+ * Runs every operation, a handoff and a takeover on two private namenodes over an in-memory store.
+ * The first run of each code path loads and links its classes, which would otherwise stall real
+ * requests and could outlast the lease.
  */
 public final class WarmUp {
   private static final int PARTITION_COUNT = 8;
@@ -66,21 +66,24 @@ public final class WarmUp {
 
   static List<Status> runRounds(IntPredicate shouldRun) {
     WarmUp warmUp = new WarmUp();
-    for (int round = 0; shouldRun.test(round); round++) {
-      warmUp.runRound(round);
+    int round = 0;
+    while (shouldRun.test(round)) {
+      warmUp.swapPartitions(round);
+      warmUp.runRound(round++);
     }
+    warmUp.table.removeInstances(1).clearRunOwners().addRunOwners(1).addRunOwners(1);
+    warmUp.runRound(round);
     return warmUp.statuses;
   }
 
-  private void runRound(int round) {
-
-    // The namenodes swap their partitions every second round.
+  /** The namenodes swap their partitions every second round. */
+  private void swapPartitions(int round) {
     int firstOwner = 1 + round / 2 % 2;
-    table
-        .setVersion(round + 1L)
-        .clearRunOwners()
-        .addRunOwners(firstOwner)
-        .addRunOwners(3 - firstOwner);
+    table.clearRunOwners().addRunOwners(firstOwner).addRunOwners(3 - firstOwner);
+  }
+
+  private void runRound(int round) {
+    table.setVersion(round + 1L);
     for (Namenode namenode : namenodes) {
       namenode.onRoutingTable(table.build());
       namenode.collectLoadReport();

@@ -8,6 +8,6 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
   @Test
   void everyOperationSucceeds() {
-    assertThat(WarmUp.runOperations()).hasSize(44).containsOnly(Status.OK);
+    assertThat(WarmUp.runOperations()).hasSize(55).containsOnly(Status.OK);
   }
 }
