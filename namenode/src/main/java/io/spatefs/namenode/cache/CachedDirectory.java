@@ -285,9 +285,10 @@ public final class CachedDirectory {
     }
     trimCursor = iterator.hasNext() ? iterator.next().getName() : Name.MIN;
     candidates.removeIf(entry -> !isEvictable(entry));
-    candidates.forEach(entry -> remove(entry.getName()));
     List<Name> evicted =
         candidates.stream().filter(CachedEntry::exists).map(CachedEntry::getName).toList();
+    // Removing the last entry of a leaf moves no other.
+    candidates.reversed().forEach(entry -> remove(entry.getName()));
     long coverageBytes = coverage.getByteCount();
     coverage.evict(evicted);
     addBytes(coverage.getByteCount() - coverageBytes);

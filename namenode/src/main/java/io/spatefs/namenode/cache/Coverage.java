@@ -3,8 +3,6 @@ package io.spatefs.namenode.cache;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +12,6 @@ final class Coverage {
   private static final int FIRST_FILTER_CAPACITY = 1 << 14;
   private static final int FILTER_GROWTH_FACTOR = 8;
   private static final int MAX_FILTER_COUNT = 4;
-  private static final double FALSE_POSITIVE_RATE = 0.004;
-  private static final double FILTER_BYTES_PER_NAME = 1.5;
 
   private boolean complete;
   private @Nullable RangeSet<Name> ranges;
@@ -24,7 +20,7 @@ final class Coverage {
    * All names evicted since the directory was complete, or null. This lets creates in a directory
    * that has outgrown the cache skip the store read.
    */
-  private @Nullable List<BloomFilter<byte[]>> evictedNames;
+  private @Nullable List<NameFilter> evictedNames;
 
   private int filterCapacity;
   private int filterNameCount;
@@ -38,8 +34,16 @@ final class Coverage {
     if (complete || (ranges != null && ranges.contains(name))) {
       return true;
     }
-    return evictedNames != null
-        && evictedNames.stream().noneMatch(filter -> filter.mightContain(name.bytes()));
+    if (evictedNames == null) {
+      return false;
+    }
+    long hash = NameFilter.hashName(name);
+    for (NameFilter filter : evictedNames) {
+      if (filter.mightContain(hash)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the first name from {@code start} on that no covered range contains. */
@@ -85,7 +89,7 @@ final class Coverage {
   }
 
   long getByteCount() {
-    return (long) (filterCapacity * FILTER_BYTES_PER_NAME);
+    return (long) filterCapacity * NameFilter.BYTES_PER_NAME;
   }
 
   private void addEvictedName(Name name) {
@@ -99,10 +103,9 @@ final class Coverage {
       }
       filterCapacity = Math.max(FIRST_FILTER_CAPACITY, filterCapacity * FILTER_GROWTH_FACTOR);
       filterNameCount = 0;
-      evictedNames.add(
-          BloomFilter.create(Funnels.byteArrayFunnel(), filterCapacity, FALSE_POSITIVE_RATE));
+      evictedNames.add(new NameFilter(filterCapacity));
     }
-    evictedNames.getLast().put(name.bytes());
+    evictedNames.getLast().add(NameFilter.hashName(name));
     filterNameCount++;
   }
 

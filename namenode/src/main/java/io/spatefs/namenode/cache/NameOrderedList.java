@@ -1,6 +1,7 @@
 package io.spatefs.namenode.cache;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,17 +105,25 @@ final class NameOrderedList<T extends NameOrderedList.Named> {
   /** Moves the upper half of at least four elements to a new list. */
   NameOrderedList<T> splitUpperHalf() {
     NameOrderedList<T> upper = new NameOrderedList<>();
-    upper.setElements(Arrays.copyOfRange(elements, size / 2, size));
-    setElements(Arrays.copyOf(elements, size / 2));
+    upper.assignRange(this, size / 2, size);
+    assignRange(this, 0, size / 2);
     return upper;
   }
 
-  private void setElements(@Nullable Object[] sorted) {
-    elements = sorted;
-    size = sorted.length;
-    keys = new long[size];
-    prefix = get(0).getName().bytes();
-    setPrefixLength(Arrays.mismatch(prefix, get(size - 1).getName().bytes()));
+  private void assignRange(NameOrderedList<T> source, int startIndex, int endIndex) {
+    elements = Arrays.copyOfRange(source.elements, startIndex, endIndex);
+    keys = Arrays.copyOfRange(source.keys, startIndex, endIndex);
+    size = keys.length;
+    prefix = source.prefix;
+    prefixLength = source.prefixLength;
+    // New keys cost two cache misses per element, and help only where the old ones tie.
+    if (IntStream.range(1, size).anyMatch(index -> keys[index - 1] == keys[index])) {
+      prefix = get(0).getName().bytes();
+      int commonLength = Arrays.mismatch(prefix, get(size - 1).getName().bytes());
+      if (commonLength > prefixLength) {
+        setPrefixLength(commonLength);
+      }
+    }
   }
 
   private void setPrefixLength(int length) {
