@@ -60,6 +60,8 @@ final class RecursiveMkdir {
           if (!leaf && (exists || reply.getStatus() == Status.OK)) {
             createdAncestorCount += exists ? 0 : 1;
             createDirectory(depth + 1);
+          } else if (exists && !reply.getAttributes().isEmpty()) {
+            completeIfDirectory(depth, reply.toBuilder().setStatus(Status.OK).build());
           } else if (exists) {
             statDirectory(depth);
           } else {
@@ -71,21 +73,21 @@ final class RecursiveMkdir {
   }
 
   private void statDirectory(int depth) {
-    session.execute(
-        Requests.stat(path),
-        reply -> {
-          if (reply.getStatus() == Status.OK
-              && Messages.parse(Attributes.parser(), reply.getAttributes()).getType()
-                  != EntryType.DIRECTORY) {
-            callback.accept(
-                ClientReply.newBuilder()
-                    .setStatus(Status.ALREADY_EXISTS)
-                    .setMessage("the entry is not a directory")
-                    .build());
-          } else {
-            completeOrContinueAt(depth, reply);
-          }
-        });
+    session.execute(Requests.stat(path), reply -> completeIfDirectory(depth, reply));
+  }
+
+  private void completeIfDirectory(int depth, ClientReply reply) {
+    if (reply.getStatus() == Status.OK
+        && Messages.parse(Attributes.parser(), reply.getAttributes()).getType()
+            != EntryType.DIRECTORY) {
+      callback.accept(
+          ClientReply.newBuilder()
+              .setStatus(Status.ALREADY_EXISTS)
+              .setMessage("the entry is not a directory")
+              .build());
+    } else {
+      completeOrContinueAt(depth, reply);
+    }
   }
 
   private void completeOrContinueAt(int depth, ClientReply reply) {

@@ -42,6 +42,9 @@ final class Create extends MutationTask {
     Name name = getEntryName(path);
     CachedEntry existing = driver.reader.lookUp(this, parent, name);
     Attributes replaced = existing.exists() ? existing.getAttributes() : null;
+    if (type == EntryType.DIRECTORY) {
+      existingAttributes = existing.getEncoded();
+    }
     if (replaced == null) {
       Permissions.requireAccess(principal, parent, Permissions.WRITE);
     } else {

@@ -16,6 +16,9 @@ abstract class MutationTask extends ClientTask {
   /** Set by {@link #apply} if the caller is a writer of the file's contents. */
   @Nullable ContentReply contentReply;
 
+  /** Set by {@link #apply} if an {@code ALREADY_EXISTS} reply describes the entry. */
+  ByteString existingAttributes = ByteString.EMPTY;
+
   MutationTask(ClientCall call) {
     super(call);
   }
@@ -45,9 +48,8 @@ abstract class MutationTask extends ClientTask {
         throw e;
       }
       reply = createError(e.status, e.detail);
-      if (Statuses.isRetryable(e.status)) {
-        // Not an outcome: if it were stored, every later attempt would get it too.
-        return reply;
+      if (e.status == Status.ALREADY_EXISTS) {
+        reply.setAttributes(StoredAttributes.removeContent(existingAttributes));
       }
     }
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
