@@ -11,7 +11,7 @@ set -eu
 root=$(dirname "$(dirname "$(readlink -f "$0")")")
 spate="$root/bin/spate"
 pattern=${1:-.*}
-: "${DURATION:=8s}" "${WARMUP:=3s}" "${JIT_WARMUP:=30s}"
+: "${DURATION:=8s}" "${WARMUP:=3s}" "${JIT_WARMUP:=30s}" "${COLD_NAMESPACE:=files=20000000}"
 : "${REPORT_DIRECTORY:=$root/bench/target/single-machine}"
 core_count=$(nproc)
 : "${INSTANCE_COUNT:=$(((core_count + 2) / 3))}" "${THREAD_COUNT:=$(((core_count + 5) / 6))}"
@@ -53,8 +53,7 @@ record_row() {
   report="$REPORT_DIRECTORY/$1.json"
   shift
   rm -f "$report"
-  "$@" --duration "$DURATION" --threads "$THREAD_COUNT" --quiet --report "$report" >/dev/null ||
-    exit_status=1
+  "$@" --threads "$THREAD_COUNT" --quiet --report "$report" >/dev/null || exit_status=1
   [ ! -f "$report" ] || printf '%s\0' "$report" >>"$data_directory/reports"
 }
 
@@ -64,7 +63,34 @@ run_spate() {
   name=$1
   ensure_cluster "$2"
   shift 2
-  record_row "$name" "$spate" bench run "$@" --warmup "$warmup"
+  record_row "$name" "$spate" bench run "$@" --warmup "$warmup" --duration "$DURATION"
+}
+
+# run_unloaded WORKLOAD. One client takes long to make enough calls for the JIT compiler.
+run_unloaded() {
+  is_selected "unloaded-$1" || return 0
+  ensure_cluster 1
+  record_row "unloaded-$1" "$spate" bench run "$1" --workers 1 --warmup "$JIT_WARMUP" \
+    --duration "$DURATION"
+}
+
+# run_cold WORKLOAD. Reads an imported namespace through empty namenode caches.
+run_cold() {
+  is_selected "$1-cold" || return 0
+  remove_cluster
+  "$spate" cluster up --dir "$cluster" --store-only >/dev/null
+  "$spate" import --bulk --synthetic "$COLD_NAMESPACE" /archive >/dev/null 2>&1
+  "$spate" cluster up --dir "$cluster" --instances "$INSTANCE_COUNT" >/dev/null
+  record_row "$1-cold" "$spate" bench run "$1" --cold-fraction 1 \
+    --cold-namespace "$COLD_NAMESPACE" --warmup "$JIT_WARMUP" --duration "$DURATION"
+}
+
+# run_trace SHAPE OPERATION_COUNT
+run_trace() {
+  is_selected "trace-$1" || return 0
+  ensure_cluster "$INSTANCE_COUNT"
+  "$root/bench/generate-trace.py" "$1" --operations "$2" >"$data_directory/trace.jsonl"
+  record_row "trace-$1" "$spate" bench replay "$data_directory/trace.jsonl" --closed-loop
 }
 
 # run_hdfs NAME WORKLOAD OPTION...
@@ -74,7 +100,7 @@ run_hdfs() {
   shift
   remove_cluster
   record_row "$name" "$root/bench-hdfs/run.sh" "$@" --warmup "$JIT_WARMUP" --workers 1024 \
-    --dir "$data_directory"
+    --duration "$DURATION" --dir "$data_directory"
 }
 
 many=$INSTANCE_COUNT
@@ -94,12 +120,20 @@ for workload in stat setattr; do
 done
 run_spate stat-huge "$many" stat --directories 1 --files 1000000
 run_spate list-huge "$many" list --directories 1 --files 1000000 --workers 1
+run_trace deep-trees 60000
+for shape in existing-mkdirs moved-trees spool changing-listing lock-file ancestor-chmod \
+  missing-paths empty-directories; do
+  run_trace "$shape" 400000
+done
+run_cold stat
+run_cold list
 
 # One core against the bare transport, and one unloaded client against the round trip and fsync.
 run_spate core-pipelined 1 stat --workers 1024
 run_spate core-unpipelined 1 stat --workers 64 --clients separate
-run_spate unloaded-stat 1 stat --workers 1
-run_spate unloaded-create 1 create --workers 1
+run_spate core-create 1 create --workers 64
+run_unloaded stat
+run_unloaded create
 
 # HDFS needs the least CPU time when it is pinned to a few cores.
 few_cores="0-$((core_count < 6 ? core_count - 1 : 5))"

@@ -10,6 +10,8 @@ import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -46,6 +48,12 @@ public final class HdfsBenchCommand implements Callable<Integer> {
           "Pins all servers to these cores, such as 0-3, which lowers their CPU time per operation.")
   private @Nullable String cpuList;
 
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Sets a Hadoop property of the NameNode.")
+  private Map<String, String> properties = new LinkedHashMap<>();
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new HdfsBenchCommand())
@@ -60,7 +68,7 @@ public final class HdfsBenchCommand implements Callable<Integer> {
     LoadPlan plan =
         workloadOptions.createPlan(workloadOptions.createWorkload(clientPlan), clientPlan);
     try (HdfsCluster cluster = new HdfsCluster(parentDirectory, cpuList)) {
-      cluster.start(handlerCount);
+      cluster.start(handlerCount, properties);
       try (Target target = new HdfsTarget(cluster)) {
         return clientOptions.publishReport(
             workloadOptions.runWorkload(

@@ -54,7 +54,8 @@ final class HdfsCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  void start(int handlerCount) throws IOException, InterruptedException {
+  void start(int handlerCount, Map<String, String> properties)
+      throws IOException, InterruptedException {
     // The servers need these on the class path, and the Maven artifacts lack them.
     for (String webApplication : List.of("hdfs", "journal", "static")) {
       Files.createDirectories(directory.resolve("webapps").resolve(webApplication));
@@ -81,18 +82,20 @@ final class HdfsCluster implements AutoCloseable {
             .map(port -> HOST + ":" + port)
             .collect(Collectors.joining(";"));
     List<String> options =
-        List.of(
-            "-Dfs.defaultFS=hdfs://" + HOST + ":" + nameNodePort,
-            "-Ddfs.namenode.http-address=" + HOST + ":" + freePorts.next(),
-            "-Ddfs.namenode.name.dir=" + directory.resolve("name").toUri(),
-            "-Ddfs.namenode.edits.dir=qjournal://" + quorum + "/bench",
-            // The check counts local edit directories, and there is none.
-            "-Ddfs.namenode.resource.checked.volumes.minimum=0",
-            "-Ddfs.namenode.fs-limits.max-directory-items=6400000",
-            "-Ddfs.namenode.handler.count=" + handlerCount,
-            "-Ddfs.namenode.edits.asynclogging=true",
-            "-Ddfs.namenode.fslock.fair=false",
-            "-Ddfs.namenode.top.enabled=false");
+        new ArrayList<>(
+            List.of(
+                "-Dfs.defaultFS=hdfs://" + HOST + ":" + nameNodePort,
+                "-Ddfs.namenode.http-address=" + HOST + ":" + freePorts.next(),
+                "-Ddfs.namenode.name.dir=" + directory.resolve("name").toUri(),
+                "-Ddfs.namenode.edits.dir=qjournal://" + quorum + "/bench",
+                // The check counts local edit directories, and there is none.
+                "-Ddfs.namenode.resource.checked.volumes.minimum=0",
+                "-Ddfs.namenode.fs-limits.max-directory-items=6400000",
+                "-Ddfs.namenode.handler.count=" + handlerCount,
+                "-Ddfs.namenode.edits.asynclogging=true",
+                "-Ddfs.namenode.fslock.fair=false",
+                "-Ddfs.namenode.top.enabled=false"));
+    properties.forEach((key, value) -> options.add("-D" + key + "=" + value));
     Server format =
         startServer(
             NameNode.class,

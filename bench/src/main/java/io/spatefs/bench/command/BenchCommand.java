@@ -56,12 +56,12 @@ public final class BenchCommand {
   void printTable(@Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> reportFiles)
       throws IOException {
     System.out.println(
-        "run                       ops/s  CPU us read p50    p99 write p50    p99 errors");
+        "run                        ops/s  CPU us read p50    p99 write p50    p99 commit errors");
     for (Path file : reportFiles) {
       Report report = ReportFiles.read(file);
       System.out.printf(
           Locale.ROOT,
-          "%-22s %8.0f %7.1f %8.2f %6.1f %9.2f %6.1f %6d%n",
+          "%-23s %8.0f %7.1f %8.3f %6.1f %9.3f %6.1f %6s %6d%n",
           MoreFiles.getNameWithoutExtension(file),
           report.operationsPerSecond(),
           Objects.requireNonNullElse(report.serverCpuUsPerOperation(), Double.NaN),
@@ -69,6 +69,7 @@ public final class BenchCommand {
           report.worstWindowReadP99Ms(),
           report.writes().p50Ms(),
           report.worstWindowWriteP99Ms(),
+          report.conditions().getOrDefault("store_commit_ms", "-"),
           report.wrongAnswerCount() + report.unfinishedCount());
     }
   }
