@@ -41,6 +41,10 @@ final class LightRouter implements Router {
       core.discovery.removeAddress(standby.getAddress());
       closeStandby();
     } else if (recordFailure()) {
+      if (standby != null && selectEstablishedLink() == standby) {
+        // The only link that answers must not be the one that is replaced.
+        swapLinks();
+      }
       closeStandby();
     }
     if (standby == null) {

@@ -228,6 +228,22 @@ class SessionTest {
   }
 
   @Test
+  void lightSessionKeepsItsOnlyResponsiveLink() {
+    Session session = core.openSession(ClientMode.LIGHT);
+    createFile(session);
+    cluster.advanceMillis(1_000);
+    String relayAddress = getLastAttempt().address();
+    cluster.frozenAddresses.addAll(ScriptedCluster.NAMENODES);
+    cluster.frozenAddresses.remove(relayAddress);
+    cluster.script = attempt -> attempt.reply(Status.OVERLOADED);
+    createFile(session);
+    for (int step = 0; step < 2_000; step++) {
+      cluster.advanceMillis(10);
+      assertThat(cluster.openConnections).contains(relayAddress);
+    }
+  }
+
+  @Test
   void lightSessionLeavesARelayWithoutALease() {
     Session session = core.openSession(ClientMode.LIGHT);
     createFile(session);
