@@ -97,7 +97,7 @@ abstract class NamespaceFixture {
   }
 
   /** Returns connected light sessions with sockets of their own. They end with {@code runtime}. */
-  List<SpateClient> openLightSessions(NettyRuntime runtime, int sessionCount) throws IOException {
+  List<SpateClient> openLightSessions(NettyRuntime runtime, int sessionCount) throws Exception {
     Settings settings = loadLightSettings();
     List<SpateClient> sessions =
         Stream.generate(() -> new SpateClient(AsyncSpateClient.connect(settings, runtime)))
