@@ -12,7 +12,6 @@ import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.IsolationMonitor;
 import io.spatefs.namenode.ownership.Ownership;
-import io.spatefs.namenode.ownership.Preconnector;
 import io.spatefs.namenode.warmup.JoinPreparation;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
@@ -224,7 +223,9 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     preparation.onRoutingChange();
     ownership.reconcile();
     ownership.queryOrphanedIntents(previous);
-    Preconnector.connectToAddedInstances(instance, previous.getTable());
+    if (instance.getGeneration() == null && instance.isGivenWork()) {
+      instance.lease.activate();
+    }
   }
 
   @Override

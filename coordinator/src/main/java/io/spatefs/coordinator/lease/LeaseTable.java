@@ -120,7 +120,7 @@ public final class LeaseTable {
     if (holderList == null) {
       HolderList.Builder list = HolderList.newBuilder().setRegistrationId(registrationId);
       registrations.values().stream()
-          .filter(registration -> !registration.exited)
+          .filter(registration -> !registration.exited && registration.holder.getGeneration() > 0)
           .forEach(registration -> list.addHolders(registration.holder));
       holderList = list.build();
     }

@@ -62,8 +62,7 @@ public final class CoordinatorLease implements Lease {
       links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
     }
     queries = new QuorumQueries(loop, links);
-    Holder holder =
-        Holder.newBuilder().setInstanceId(instanceId).setGeneration(1).setAddress(address).build();
+    Holder holder = Holder.newBuilder().setInstanceId(instanceId).setAddress(address).build();
     generation = new Generation(loop, holder, links.size());
   }
 
@@ -72,6 +71,13 @@ public final class CoordinatorLease implements Lease {
     this.listener = listener;
     nextReportNanos = loop.getMonotonicNanos();
     loop.execute(this::renewPeriodically);
+  }
+
+  @Override
+  public void activate() {
+    if (generation.getHolder().getGeneration() == 0) {
+      advanceGeneration();
+    }
   }
 
   @Override
@@ -199,6 +205,9 @@ public final class CoordinatorLease implements Lease {
       grant.getDropPartitionsList().forEach(getListener()::onDropPartition);
       scheduleExtraRenewal();
     }
+    if (generation.getHolder().getGeneration() == 0) {
+      return;
+    }
     boolean wasStarted = generation.isStarted();
     boolean wasValid = generation.isValid();
     generation.addGrant(coordinatorIndex, renewal, grant, lastSequence);
@@ -207,16 +216,18 @@ public final class CoordinatorLease implements Lease {
     } else if (!wasValid && generation.isValid()) {
       getListener().onResume();
     } else if (generation.mustEnd(renewal, grant)) {
-      Holder ended = generation.getHolder();
-      generation =
-          new Generation(
-              loop,
-              ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(),
-              links.size());
+      advanceGeneration();
       getListener().onGenerationEnd();
-      scheduleExtraRenewal();
     }
     completeConfirmations();
+  }
+
+  private void advanceGeneration() {
+    Holder ended = generation.getHolder();
+    generation =
+        new Generation(
+            loop, ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(), links.size());
+    scheduleExtraRenewal();
   }
 
   private void completeConfirmations() {

@@ -15,8 +15,14 @@ import java.util.function.Consumer;
  * inline, and requests are retried until they complete, across generations too.
  */
 public interface Lease {
-  /** Starts renewing. */
+  /**
+   * Starts renewing as generation 0. That is never valid, so no takeover waits for an instance that
+   * is still starting.
+   */
   void start(Listener listener);
+
+  /** Moves on to generation 1. Later calls have no effect. */
+  void activate();
 
   /** Reads the clocks and returns whether a generation is valid now. Has no side effect. */
   boolean isValid();

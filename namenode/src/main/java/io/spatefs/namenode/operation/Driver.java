@@ -66,7 +66,7 @@ public final class Driver implements Ownership.Listener {
     this.records = new PendingRecords(this, instance);
     this.writer = new NamespaceWriter(instance, records);
     this.outcomes = new Outcomes(instance);
-    this.forwarder = new Forwarder(instance);
+    this.forwarder = new Forwarder(instance, ownership);
   }
 
   public void start() {

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PeerMessage;
@@ -14,12 +15,14 @@ final class Forwarder {
   private static final int MAX_HOP_COUNT = 5;
 
   private final Instance instance;
+  private final Ownership ownership;
   private final IndirectRoutes routes;
 
   /** Bounded per address, so that one frozen peer cannot exhaust this instance. */
   private final Map<String, Integer> pendingCounts = new HashMap<>();
 
-  Forwarder(Instance instance) {
+  Forwarder(Instance instance, Ownership ownership) {
+    this.ownership = ownership;
     this.instance = instance;
     this.routes = new IndirectRoutes(instance);
   }
@@ -32,6 +35,10 @@ final class Forwarder {
   <R> void forward(Task<R> task, String ownerAddress) {
     String address = routes.selectNextHop(ownerAddress);
     PartitionRequest.Builder request = task.encodeRequest();
+    if (request.getHopCount() > 1) {
+      // The previous owner may have dropped the partition, and be sending its requests back.
+      ownership.expediteHandoff(task.partitionIndex);
+    }
     if (request.getHopCount() >= MAX_HOP_COUNT) {
       task.responder.accept(task.createError(Status.NOT_OWNER, ""));
       return;

@@ -48,6 +48,14 @@ final class HandoffReceiver {
     acquisition.markQueued();
   }
 
+  void expedite(Acquisition acquisition) {
+    for (Deque<Acquisition> queue : queues.values()) {
+      if (queue.remove(acquisition)) {
+        queue.addFirst(acquisition);
+      }
+    }
+  }
+
   private void sendRequest(Holder owner, Deque<Acquisition> queue, int maxPartitionCount) {
     queue.removeIf(Acquisition::isCancelled);
     if (queue.isEmpty()) {
@@ -107,7 +115,7 @@ final class HandoffReceiver {
       }
     }
     // Follow the rate at which the owner releases: a requested partition's requests wait here.
-    int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, reply.getReleasedCount() + 1);
+    int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, 2 * reply.getReleasedCount() + 1);
     int intervalCount = reply.getReleasedCount() > 0 ? 1 : 1 + instance.loop.getRandom().nextInt(8);
     instance.loop.schedule(
         REQUEST_INTERVAL.multipliedBy(intervalCount), () -> sendRequest(owner, queue, nextCount));

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What every component of a namenode shares: identity, environment and current routing table. */
@@ -127,6 +128,12 @@ public final class Instance {
 
   public boolean isAssigned(int partition) {
     return isSelf(routing.getOwner(partition));
+  }
+
+  /** Returns whether the routing table makes this instance an owner or a read replica. */
+  public boolean isGivenWork() {
+    return !replicatedPartitions.isEmpty()
+        || IntStream.range(0, options.partitionCount()).anyMatch(this::isAssigned);
   }
 
   public boolean isReadReplica(int partition) {

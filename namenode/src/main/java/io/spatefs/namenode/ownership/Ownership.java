@@ -110,6 +110,14 @@ public final class Ownership {
         : assigned.getAddress();
   }
 
+  /** If {@code partition} is queued for a handoff to this instance, requests it next. */
+  public void expediteHandoff(int partition) {
+    Acquisition acquisition = acquisitions.get(partition);
+    if (acquisition != null) {
+      handoffs.expedite(acquisition);
+    }
+  }
+
   /** Wakes {@code waiter} when the route of {@code partition} may have changed. */
   public void awaitRoute(int partition, Waiter waiter) {
     routeWaiters.computeIfAbsent(partition, _ -> new WaitList()).add(waiter);

@@ -2,12 +2,12 @@ package io.spatefs.namenode.warmup;
 
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Prepares an instance that has a lease but no partitions yet: it compiles the operations, and
@@ -40,7 +40,7 @@ public final class JoinPreparation {
     if (finished || !instance.isListed(instance.id)) {
       return;
     }
-    if (IntStream.range(0, instance.options.partitionCount()).anyMatch(instance::isAssigned)) {
+    if (instance.isGivenWork()) {
       finish();
     } else if (!started) {
       started = true;
@@ -48,7 +48,11 @@ public final class JoinPreparation {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: serving instances go first.
   private void start() {
+    // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
+    instance.lease.listHolders(_ -> {});
+    instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
     for (RoutedInstance peer : instance.getRouting().getTable().getInstancesList()) {
       addPing(peer.getAddress());
     }
@@ -64,6 +68,7 @@ public final class JoinPreparation {
     Thread.ofPlatform()
         .name("spate-warm-up")
         .daemon()
+        .priority(Thread.MIN_PRIORITY)
         .start(
             () -> {
               WarmUp.runRounds(round -> round < CALL_COUNT && !finished);

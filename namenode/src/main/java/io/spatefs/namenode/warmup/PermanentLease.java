@@ -22,6 +22,9 @@ final class PermanentLease implements Lease {
   }
 
   @Override
+  public void activate() {}
+
+  @Override
   public boolean isValid() {
     return true;
   }

@@ -56,6 +56,9 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:ArchiveRelocationMode=0",
         // A method that has a profile in the AOT cache goes straight to the optimizing compiler.
         "-XX:+SkipTier2IfPossible",
+        // On a busy machine, compilers yield to the event loops. The value is a Linux nice level.
+        "-XX:ThreadPriorityPolicy=1",
+        "-XX:CompilerThreadPriority=7",
         // Less inlining halves the compiler's CPU time, and the code is as fast.
         "-XX:MaxInlineLevel=6",
         "-XX:FreqInlineSize=100",

@@ -144,7 +144,11 @@ final class ControlPlane implements FunctionPlatform {
     LeaseHolder holder = new LeaseHolder(instanceId, process, lease, () -> load);
     holders.add(holder);
     process.addCrashListener(() -> holders.remove(holder));
-    process.execute(() -> lease.start(holder));
+    process.execute(
+        () -> {
+          lease.start(holder);
+          lease.activate();
+        });
     return true;
   }
 
