@@ -176,6 +176,9 @@ public final class Call {
       followRedirect(reply.getRedirectPartition(), nowNanos);
     } else {
       core.retryPolicy.recordCompletion(nowNanos);
+      if (router instanceof LightRouter light) {
+        light.timeouts.recordLatency(startNanos, nowNanos);
+      }
       updateHints(reply);
       complete(reply);
     }
@@ -235,8 +238,8 @@ public final class Call {
       endAttempt(link.getRefusal() == null);
       scheduleResend(nowNanos, 0);
     } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS || !link.isHealthy()) {
-      if (router instanceof LightRouter) {
-        checkRelay(link, nowNanos);
+      if (router instanceof LightRouter light) {
+        checkRelay(link, light.timeouts.getFactor(startNanos), nowNanos);
       } else {
         checkTimeout(link, false, nowNanos);
       }
@@ -244,10 +247,10 @@ public final class Call {
   }
 
   /** Pings a light session's relay, to tell a frozen relay from a stalled owner behind it. */
-  private void checkRelay(Link relay, long nowNanos) {
+  private void checkRelay(Link relay, double timeoutFactor, long nowNanos) {
     long ageNanos = nowNanos - attemptStartNanos;
     if (pingAgeNanos == 0) {
-      if (ageNanos >= RetryPolicy.PING_DELAY_NANOS) {
+      if (ageNanos >= timeoutFactor * RetryPolicy.PING_DELAY_NANOS) {
         pingAgeNanos = ageNanos;
         relay.sendPing();
       }
@@ -256,17 +259,21 @@ public final class Call {
     // Counted from the ping, or a pause of this process would look like the relay's silence.
     long sincePingNanos = ageNanos - pingAgeNanos;
     if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
-      if (sincePingNanos >= RetryPolicy.PING_TIMEOUT_NANOS * (relay.hasAnswered() ? 1 : 2)) {
+      if (sincePingNanos
+          >= timeoutFactor * RetryPolicy.PING_TIMEOUT_NANOS * (relay.hasAnswered() ? 1 : 2)) {
         checkTimeout(relay, false, nowNanos);
       }
-    } else if (relay.isLeaseLapsed() || nowNanos - startNanos >= RetryPolicy.TAKEOVER_NANOS) {
+    } else if (relay.isLeaseLapsed()
+        || nowNanos - startNanos >= timeoutFactor * RetryPolicy.TAKEOVER_NANOS) {
       checkTimeout(relay, !relay.isLeaseLapsed(), nowNanos);
     }
   }
 
   /** The failure is probably the owner's, and another relay would cost a handshake. */
   private void keepLiveRelay(long nowNanos) {
-    if (router instanceof LightRouter && nowNanos - startNanos < RetryPolicy.RELAY_TIMEOUT_NANOS) {
+    if (router instanceof LightRouter light
+        && nowNanos - startNanos
+            < light.timeouts.getFactor(startNanos) * RetryPolicy.RELAY_TIMEOUT_NANOS) {
       failedLink = null;
     }
   }

@@ -13,6 +13,8 @@ final class LightRouter implements Router {
   /** In an outage no namenode is better, so the interval doubles up to this. */
   private static final long MAX_REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
 
+  final TimeoutScale timeouts = new TimeoutScale();
+
   private final ClientCore core;
   private @Nullable Link primary;
   private @Nullable Link standby;

@@ -30,7 +30,6 @@ final class ScriptedCluster implements EventLoop, Network {
   static final long SERVER_EPOCH_MICROS = 1_800_000_000_000_000L;
   static final String COORDINATOR = "coordinator:1";
   static final List<String> NAMENODES = List.of("namenode:1", "namenode:2", "namenode:3");
-  private static final Duration LATENCY = Duration.ofMillis(1);
 
   final List<Attempt> attempts = new ArrayList<>();
   final List<String> openConnections = new ArrayList<>();
@@ -39,6 +38,7 @@ final class ScriptedCluster implements EventLoop, Network {
   final Set<String> lapsedAddresses = new HashSet<>();
   Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
   @Nullable String refusal;
+  Duration latency = Duration.ofMillis(1);
   int coordinatorQueryCount;
   long clockErrorMicros;
 
@@ -148,7 +148,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
     @Override
     public void send(Envelope envelope) {
-      schedule(LATENCY, () -> serveRequest(envelope));
+      schedule(latency, () -> serveRequest(envelope));
     }
 
     private void serveRequest(Envelope request) {
@@ -174,7 +174,7 @@ final class ScriptedCluster implements EventLoop, Network {
 
     private void deliverReply(Envelope.Builder reply) {
       schedule(
-          LATENCY,
+          latency,
           () -> {
             if (!closed && !frozenAddresses.contains(address)) {
               handler.onMessage(this, reply.build());

@@ -244,6 +244,36 @@ class SessionTest {
   }
 
   @Test
+  void lightSessionStopsResendingOnACongestedNetworkAndRecovers() {
+    Session session = core.openSession(ClientMode.LIGHT);
+    createFilesInSequence(session, 1);
+    cluster.latency = Duration.ofMillis(200);
+    createFilesInSequence(session, 5);
+    cluster.attempts.clear();
+    createFilesInSequence(session, 50);
+    assertThat(cluster.attempts).hasSize(50);
+
+    cluster.latency = Duration.ofMillis(1);
+    createFilesInSequence(session, 50);
+    cluster.frozenAddresses.add(getLastAttempt().address());
+    outcomes.clear();
+    createFile(session);
+    cluster.advanceMillis(300);
+    assertThat(outcomes).containsExactly(Status.OK);
+  }
+
+  private void createFilesInSequence(Session session, int fileCount) {
+    for (int index = 0; index < fileCount; index++) {
+      outcomes.clear();
+      createFile(session);
+      while (outcomes.isEmpty()) {
+        cluster.advanceMillis(1);
+      }
+      assertThat(outcomes).containsExactly(Status.OK);
+    }
+  }
+
+  @Test
   void lightSessionLeavesARelayWithoutALease() {
     Session session = core.openSession(ClientMode.LIGHT);
     createFile(session);
