@@ -12,7 +12,8 @@ pattern switches. So plain `mvn` on 17 skips the format check, and only that. Er
 in the forked compiler.
 
 The standard Maven wrapper always downloads Maven and cannot choose the JDK, so `mvnw` is a short script
-of our own that prefers the installed Maven.
+of our own that runs the installed Maven. It once downloaded Maven if there was none, from a fixed address that
+ignored the user's mirror; no test ran that path, and it was removed.
 
 **Layout.** The product is a directory of plain jars. `spate.jar` names the others in its manifest, so every
 command line has one short class path entry, and a jar left from an earlier build is never loaded, as it would
