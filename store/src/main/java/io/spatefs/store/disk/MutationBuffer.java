@@ -22,14 +22,17 @@ final class MutationBuffer {
   private final RocksDB database;
   private final byte columnFamilyId;
   private final int partition;
-  private final int capacityBytes;
-  private ByteBuffer records = ByteBuffer.allocate(0);
+  private final ByteBuffer storage;
 
-  MutationBuffer(RocksDB database, ColumnFamilyHandle table, int partition, int capacityBytes) {
+  /** The storage, or a larger buffer while a commit does not fit. */
+  private ByteBuffer records;
+
+  MutationBuffer(RocksDB database, ColumnFamilyHandle table, int partition, ByteBuffer storage) {
     this.database = database;
     this.columnFamilyId = (byte) table.getID();
     this.partition = partition;
-    this.capacityBytes = capacityBytes;
+    this.storage = storage;
+    this.records = storage;
   }
 
   /** Adds the mutations that {@code commit} has for {@code table}. They are written atomically. */
@@ -41,7 +44,8 @@ final class MutationBuffer {
       }
     }
     // Write now if another such commit would not fit.
-    if (2 * records.position() - previousSize > capacityBytes) {
+    if (2 * records.position() - previousSize > storage.capacity()
+        || records.capacity() > storage.capacity()) {
       writeToDatabase();
     }
   }
@@ -53,8 +57,7 @@ final class MutationBuffer {
     }
     int requiredBytes = records.position() + WriteBatchFormat.getMaxRecordBytes(mutation);
     if (requiredBytes > records.capacity()) {
-      int baseBytes = Math.max(requiredBytes, Math.min(4 * requiredBytes, capacityBytes));
-      records = ByteBuffer.allocate(baseBytes + baseBytes / 4).put(records.flip());
+      records = ByteBuffer.allocate(requiredBytes + requiredBytes / 4).put(records.flip());
     }
     WriteBatchFormat.putRecord(records, columnFamilyId, partition, mutation);
   }
@@ -62,10 +65,12 @@ final class MutationBuffer {
   /** Must precede every read of this table and partition. */
   synchronized void writeToDatabase() throws RocksDBException {
     if (records.position() > 0) {
-      try (WriteBatch batch = WriteBatchFormat.createBatch(records.array(), records.position())) {
+      try (WriteBatch batch =
+          WriteBatchFormat.createBatch(
+              records.array(), records.arrayOffset(), records.position())) {
         database.write(WRITE_OPTIONS, batch);
       }
-      records = records.capacity() > 2 * capacityBytes ? ByteBuffer.allocate(0) : records.clear();
+      records = storage.clear();
     }
   }
 }

@@ -58,8 +58,8 @@ final class WriteBatchFormat {
    * deletion, it is sorted and has only the last record of each key, which makes it cheaper to
    * insert and flush.
    */
-  static WriteBatch createBatch(byte[] bytes, int length) {
-    ByteBuffer records = ByteBuffer.wrap(bytes, 0, length);
+  static WriteBatch createBatch(byte[] bytes, int offset, int length) {
+    ByteBuffer records = ByteBuffer.wrap(bytes, offset, length);
     List<Span> spans = new ArrayList<>();
     boolean reorderable = true;
     while (records.hasRemaining()) {
@@ -73,7 +73,7 @@ final class WriteBatchFormat {
     if (reorderable) {
       spans.sort(keyOrder);
     }
-    ByteBuffer batch = ByteBuffer.allocate(HEADER_BYTES + records.limit()).position(HEADER_BYTES);
+    ByteBuffer batch = ByteBuffer.allocate(HEADER_BYTES + length).position(HEADER_BYTES);
     int recordCount = 0;
     for (int i = 0; i < spans.size(); i++) {
       Span span = spans.get(i);
