@@ -139,6 +139,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     } else if (message.hasPing()) {
       responder.accept(reply.setAcknowledgedBy(instance.id));
 
+    } else if (message.hasJoiningAddress()) {
+      instance.pingPeer(
+          message.getJoiningAddress(),
+          JoinPreparation.CALL_TIMEOUT,
+          _ -> responder.accept(reply.setAcknowledgedBy(instance.id)));
     } else if (message.hasProbePartition()) {
       isolation.handleProbeRequest(
           message.getProbePartition(),

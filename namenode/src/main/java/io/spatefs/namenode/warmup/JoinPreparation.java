@@ -2,7 +2,9 @@ package io.spatefs.namenode.warmup;
 
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,15 +13,15 @@ import java.util.function.Consumer;
 
 /**
  * Prepares an instance that has a lease but no partitions yet: it compiles the operations, and
- * opens the connections to the store and to every peer. A busy fleet's assigner waits for that, so
- * that no request does. The first assigned partition ends the preparation.
+ * opens the connections to the store and to and from every peer. A busy fleet's assigner waits for
+ * that, so that no request does. The first assigned partition ends the preparation.
  */
 public final class JoinPreparation {
   /** The JVM compiles a method after about 200 calls. */
   private static final int CALL_COUNT = 400;
 
   private static final int MAX_PENDING_CALL_COUNT = 8;
-  private static final Duration CALL_TIMEOUT = Duration.ofMillis(300);
+  public static final Duration CALL_TIMEOUT = Duration.ofMillis(300);
 
   private final Instance instance;
   private final Deque<Consumer<Runnable>> unsentCalls = new ArrayDeque<>();
@@ -54,12 +56,12 @@ public final class JoinPreparation {
     instance.lease.listHolders(_ -> {});
     instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
     for (RoutedInstance peer : instance.getRouting().getTable().getInstancesList()) {
-      addPing(peer.getAddress());
+      addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(instance.address));
     }
     for (int index = 0; index < CALL_COUNT; index++) {
       int partition = instance.loop.getRandom().nextInt(instance.options.partitionCount());
       unsentCalls.add(callback -> instance.store.readState(partition, _ -> callback.run()));
-      addPing(instance.address);
+      addCall(instance.address, PeerMessage.newBuilder().setPing(true));
     }
     Runnable countDown = Waiter.createCountDown(MAX_PENDING_CALL_COUNT + 1, this::finish);
     for (int index = 0; index < MAX_PENDING_CALL_COUNT; index++) {
@@ -76,8 +78,14 @@ public final class JoinPreparation {
             });
   }
 
-  private void addPing(String address) {
-    unsentCalls.add(callback -> instance.pingPeer(address, CALL_TIMEOUT, _ -> callback.run()));
+  private void addCall(String address, PeerMessage.Builder message) {
+    unsentCalls.add(
+        callback ->
+            instance.rpc.call(
+                address,
+                Envelope.newBuilder().setPeer(message),
+                CALL_TIMEOUT,
+                _ -> callback.run()));
   }
 
   private void sendNextCall(Runnable onEnd) {

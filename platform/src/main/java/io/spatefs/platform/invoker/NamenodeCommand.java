@@ -16,6 +16,9 @@ final class NamenodeCommand implements InstanceCommand {
   /** Heap beyond the cache: pending operations, connections and the collector's reserve. */
   private static final int BASE_HEAP_MEBIBYTES = 512;
 
+  /** Up to this rate per instance, the optimizing compiler costs more CPU time than it saves. */
+  private static final int MAX_UNOPTIMIZED_RATE = 1_000;
+
   private final Path configFile;
   private final List<String> jvmCommand = new ArrayList<>();
   private final Optional<AotCache> aotCache;
@@ -66,6 +69,9 @@ final class NamenodeCommand implements InstanceCommand {
         "-Dio.netty.jfr.enabled=false",
         "-Dio.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
+    if (settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE) <= MAX_UNOPTIMIZED_RATE) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     List<String> configured =
         settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
             ? List.of(settings.getString(Setting.INSTANCE_JVM_OPTIONS).split("\\s+"))

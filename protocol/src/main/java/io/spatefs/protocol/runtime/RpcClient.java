@@ -72,6 +72,10 @@ public final class RpcClient {
     }
   }
 
+  public int getLinkCount() {
+    return links.size();
+  }
+
   private Link getLink(String address) {
     return links.computeIfAbsent(address, Link::new);
   }
