@@ -134,7 +134,14 @@ public final class RoleProcess {
         "-XX:-UsePerfData");
     command.addAll(
         role == Role.STORE
-            ? List.of("-XX:+UseG1GC", "-Xms1g", "-Xmx2g", "-Xmn384m", "-XX:MetaspaceSize=128m")
+            ? List.of(
+                "-XX:+UseG1GC",
+                "-Xms640m",
+                "-Xmx2g",
+                "-Xmn384m",
+                "-XX:MetaspaceSize=128m",
+                "-XX:MaxTenuringThreshold=1",
+                "-XX:+AlwaysPreTouch")
             : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     if (role == Role.STORE && Files.isDirectory(TRANSPARENT_HUGE_PAGES)) {
       command.add("-XX:+UseTransparentHugePages");
