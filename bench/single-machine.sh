@@ -78,7 +78,7 @@ run_unloaded() {
 run_cold() {
   is_selected "$1-cold" || return 0
   remove_cluster
-  "$spate" cluster up --dir "$cluster" --store-only >/dev/null
+  "$spate" cluster up --dir "$cluster" --instances "$INSTANCE_COUNT" --store-only >/dev/null
   "$spate" import --bulk --synthetic "$COLD_NAMESPACE" /archive >/dev/null 2>&1
   "$spate" cluster up --dir "$cluster" --instances "$INSTANCE_COUNT" >/dev/null
   record_row "$1-cold" "$spate" bench run "$1" --cold-fraction 1 \
