@@ -25,6 +25,8 @@ final class Assigner {
   /** Limits the rate of routing changes. A failed instance is replaced without this delay. */
   private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration TAKEOVER_DURATION = Duration.ofMillis(500);
+
   /** A fleet that starts together is awaited, or its first instance would claim every partition. */
   private static final Duration FIRST_TABLE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -101,7 +103,7 @@ final class Assigner {
         ownerIds.isEmpty()
             ? controller.countStartingInstances() == 0
                 || clock.hasElapsed(lastServedNanos, FIRST_TABLE_TIMEOUT)
-            : clock.hasElapsed(lastRebalanceNanos, REBALANCE_INTERVAL);
+            : clock.hasElapsed(lastRebalanceNanos, getRebalanceInterval());
     if (due) {
       lastRebalanceNanos = lastSampleNanos;
       partitions.rebalance();
@@ -116,6 +118,12 @@ final class Assigner {
       lastFailureNanos = clock.getNanos();
       replaceLostInstances();
     }
+  }
+
+  /** A partition that is handed on during its takeover needs a second broadcast. */
+  private Duration getRebalanceInterval() {
+    return REBALANCE_INTERVAL.multipliedBy(
+        clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION) ? 1 : 2);
   }
 
   private void replaceLostInstances() {

@@ -214,8 +214,10 @@ public final class Coordinator {
     CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
     switch (message.getBodyCase()) {
       case RENEWAL -> handleRenewal(connection, message.getRenewal(), respond);
-      case EXPEL_REQUEST ->
-          respond.accept(reply.setExpelReply(leases.expel(message.getExpelRequest())));
+      case EXPEL_REQUEST -> {
+        fleet.recordExpulsion(message.getExpelRequest().getTarget().getInstanceId());
+        respond.accept(reply.setExpelReply(leases.expel(message.getExpelRequest())));
+      }
       case LIST_HOLDERS -> respond.accept(reply.setHolderList(leases.listHolders()));
       case TABLE -> publisher.adoptTable(message.getTable());
       case HEARTBEAT -> respond.accept(reply.setHeartbeat(answerHeartbeat(message.getHeartbeat())));

@@ -73,15 +73,16 @@ final class Assignment {
   }
 
   /**
-   * Gives members that the base table omits their partitions of {@code earlier}. After a brief
-   * silence they still own most of them.
+   * Gives members that the base table omits their partitions of {@code earlier}. An expelled one
+   * has lost them already, and interrupting their takeover would stall them twice.
    */
   void restoreAddedOwners(RoutingView earlier) {
     int firstAddedIndex = getFirstAddedIndex();
     for (int partition = 0; partition < owners.length; partition++) {
       RoutedInstance owner = earlier.getOwner(partition);
-      if (owner != null && getIndex(owner.getInstanceId()) >= firstAddedIndex) {
-        owners[partition] = getIndex(owner.getInstanceId());
+      int index = owner == null ? Balancer.UNASSIGNED : getIndex(owner.getInstanceId());
+      if (index >= firstAddedIndex && !instances.get(index).isExpelled()) {
+        owners[partition] = index;
       }
     }
   }

@@ -104,6 +104,13 @@ public final class Fleet {
     }
   }
 
+  public void recordExpulsion(long instanceId) {
+    Instance instance = instances.get(instanceId);
+    if (instance != null) {
+      instance.recordExpulsion();
+    }
+  }
+
   public LoadReport getTotals() {
     return totals.build();
   }

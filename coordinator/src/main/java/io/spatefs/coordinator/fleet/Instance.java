@@ -23,6 +23,7 @@ public final class Instance {
   private InstanceLoad load = InstanceLoad.NONE;
   private long lastRenewalNanos;
   private boolean exited;
+  private boolean expelled;
   private long preparationNanos;
   private InstanceState state = InstanceState.SILENT;
   private long stateChangeNanos;
@@ -110,6 +111,7 @@ public final class Instance {
       recentLapseCount =
           nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount + 1 : 1;
       lastLapseNanos = nowNanos;
+      expelled = false;
     }
     if (newState == InstanceState.ACTIVE
         && (state == InstanceState.SILENT || state == InstanceState.PROBATION)
@@ -134,6 +136,15 @@ public final class Instance {
     if (isPreparing()) {
       preparationNanos = getUptime().toNanos();
     }
+  }
+
+  /** Returns whether a peer has asked for its expulsion since it last became silent. */
+  public boolean isExpelled() {
+    return expelled;
+  }
+
+  void recordExpulsion() {
+    expelled = true;
   }
 
   boolean hasExited() {

@@ -40,7 +40,6 @@ public final class Invoker implements AutoCloseable {
   /** A starting JVM saturates a core. More of them at once would starve the running instances. */
   private static final int CORES_PER_CONCURRENT_START = 3;
 
-  private static final int MIN_CONCURRENT_STARTS = 2;
   private static final Duration START_INTERVAL = Duration.ofMillis(10);
 
   private final EventLoop loop;
@@ -121,8 +120,7 @@ public final class Invoker implements AutoCloseable {
     starting = !queuedIds.isEmpty();
     if (starting) {
       long instanceId = queuedIds.getFirst();
-      int maxStartingCount =
-          Math.max(MIN_CONCURRENT_STARTS, coreCount / CORES_PER_CONCURRENT_START);
+      int maxStartingCount = Math.max(1, coreCount / CORES_PER_CONCURRENT_START);
       runProcessTask(
           () -> {
             boolean postponed = processes.countStartingProcesses() >= maxStartingCount;
