@@ -15,6 +15,7 @@ final class TimeoutScale {
 
   private double factor = 1;
   private long sampleNanos;
+  private long increaseNanos;
 
   /** Returns the factor for the timeouts of an operation that began at {@code startNanos}. */
   double getFactor(long startNanos) {
@@ -24,6 +25,13 @@ final class TimeoutScale {
 
   void recordLatency(long startNanos, long endNanos) {
     boolean slow = endNanos - startNanos > getFactor(startNanos) * RetryPolicy.PING_DELAY_NANOS;
+    if (slow) {
+      if (factor > 1 && startNanos - increaseNanos < 0) {
+        // One failover stalls all operations in flight, so they count as one.
+        return;
+      }
+      increaseNanos = endNanos;
+    }
     double updated = getRecentFactor(startNanos) * (slow ? INCREASE : DECREASE);
     factor = Math.max(1, Math.min(INCREASE * MAX_FACTOR, updated));
     sampleNanos = endNanos;
