@@ -37,5 +37,3 @@ A class data archive for the roles was not tried.
 - The ignore rule `target/` hid the source package `bench.target`, and main did not compile.
 - Maven does not recompile when only compiler options change. After `-Dquick`, the checkers see a module only
   once a source changes, or after `clean`.
-- A systemd unit and the launcher each named a collector, and the JVM refused to start. `systemd-analyze verify`
-  cannot see that; running the units' command lines did. The user's collector now replaces the default.

@@ -1,0 +1,26 @@
+# Edge cases at full size
+
+**Problem.** The edge-case tests used thousands of files, and their "clients" were threads on two sessions. `-DfullSize` now runs
+the same code with millions of files, and with a session and sockets for each client.
+
+**Ten thousand clients never finished.** Each makes a directory, creates a file and renames it into one directory. With 10,000 light
+clients on one event loop, operations ran into their two-minute deadline, while no server logged a fault. 5,000 clients finished in 5 s.
+
+The first guess was the limit of 20,000 open files. The process had 1,521 open, down from 10,146 at the start. There were two causes:
+
+1. Under overload a light session opens a second link, and replaces one of its two if failures go on. It closed the standby,
+   which by then was the link that answered. 9,000 sessions lost their only connection within a second.
+2. A loop starts six connections per iteration, and 10,000 timers made iterations long. The queue grew longer than the time after which
+   a client gives up on a link. In arrival order, every attempt had been abandoned by its turn, and its retry joined the back.
+
+| Variant | Time for the 30,000 operations |
+|---|---|
+| Before | No progress after 9,543 |
+| Newest queued connection first, abandoned ones dropped | 22 s and 32 s |
+| That, and a session keeps its only responsive link | 4 s and 4 s |
+
+The second change was not measured alone. More connections per iteration was not tried: that bound protects a namenode's lease. The runs
+used 14 shared cores of a 32-core AMD EPYC machine and three namenodes.
+
+**Left.** A client's first operation takes 12 ms, most of it the wait for the 10 ms timer after the routing reply. Each `SpateClient` has its own
+timer, so for thousands of sessions in a process, one `ClientCore` is much cheaper.
