@@ -101,7 +101,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
               envelope.getClientRequest(),
               connection.getPrincipal(),
               reply -> {
-                clients.addReconnectAddress(connection, reply);
+                clients.addAdvice(connection, reply);
                 connection.reply(callId, Envelope.newBuilder().setClientReply(reply));
               });
       case ROUTING_REQUEST ->

@@ -22,6 +22,9 @@ final class LightRouter implements Router {
   /** The standby is where a namenode asked this session to move. */
   private boolean moving;
 
+  /** Named by the latest reply, and so more likely to be running than one of an old sample. */
+  private String advisedAddress = "";
+
   private boolean failing;
   private long failingSinceNanos;
   private long replacementIntervalNanos;
@@ -47,17 +50,28 @@ final class LightRouter implements Router {
         // The only link that answers must not be the one that is replaced.
         swapLinks();
       }
+      if (standby != null && !standby.hasAnswered()) {
+        core.discovery.removeAddress(standby.getAddress());
+      }
       closeStandby();
     }
     if (standby == null) {
-      String address =
-          core.discovery.drawAddress(this, primary == null ? "" : primary.getAddress());
+      String address = selectAddress();
       standby = address == null ? null : new Link(core, address);
     }
     if (standby != null || (primary != null && primary.isClosed())) {
       swapLinks();
     }
     return primary;
+  }
+
+  private @Nullable String selectAddress() {
+    String excludedAddress = primary == null ? "" : primary.getAddress();
+    String advised = advisedAddress;
+    advisedAddress = "";
+    return advised.isEmpty() || advised.equals(excludedAddress)
+        ? core.discovery.drawAddress(this, excludedAddress)
+        : advised;
   }
 
   /** A slow link is kept, because replacing it would add handshakes to an overloaded fleet. */
@@ -99,6 +113,9 @@ final class LightRouter implements Router {
   @Override
   public void applyAdvice(Link link, ClientReply reply) {
     failing &= Statuses.isRetryable(reply.getStatus());
+    if (!reply.getStandbyAddress().isEmpty()) {
+      advisedAddress = reply.getStandbyAddress();
+    }
     String address = reply.getReconnectAddress();
     if (address.isEmpty() || link != primary || address.equals(link.getAddress())) {
       return;

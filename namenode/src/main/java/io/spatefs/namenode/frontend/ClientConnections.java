@@ -85,8 +85,14 @@ public final class ClientConnections {
     }
   }
 
-  /** Asks the client to move {@code connection}, if it should. */
-  public void addReconnectAddress(Connection connection, ClientReply.Builder reply) {
+  /** Names a standby to a relayed client, and asks it to move {@code connection} if it should. */
+  public void addAdvice(Connection connection, ClientReply.Builder reply) {
+    if (reply.getRoutingVersion() != 0 && activeAddresses.size() > 1) {
+      String address =
+          activeAddresses.get(instance.loop.getRandom().nextInt(activeAddresses.size() - 1));
+      reply.setStandbyAddress(
+          address.equals(instance.address) ? activeAddresses.getLast() : address);
+    }
     Move move = pendingMoves.isEmpty() ? null : pendingMoves.get(connection);
     if (move == null && retired) {
       String address =
