@@ -194,6 +194,8 @@ public final class InvokerPool implements FunctionPlatform {
         listedIds.clear();
         state.getInstancesList().forEach(instance -> listedIds.add(instance.getInstanceId()));
       } else if (envelope.getInvoker().hasExitedInstanceId()) {
+        // The replacement is started before the next state arrives, and belongs on this machine.
+        listedIds.remove(envelope.getInvoker().getExitedInstanceId());
         exitListeners.forEach(
             listener -> listener.accept(envelope.getInvoker().getExitedInstanceId()));
       } else {
