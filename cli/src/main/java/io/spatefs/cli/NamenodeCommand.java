@@ -4,6 +4,7 @@ import io.spatefs.namenode.NamenodeMain;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.transport.NettyRuntime;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,7 +27,7 @@ final class NamenodeCommand implements Callable<Integer> {
       names = "--id",
       paramLabel = "ID",
       description = "A positive instance id that was never used before. Default: random.")
-  long instanceId = new java.security.SecureRandom().nextLong(1, Long.MAX_VALUE);
+  long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
 
   @Override
   public Integer call() throws IOException, InterruptedException {

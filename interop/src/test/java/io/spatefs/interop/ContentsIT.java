@@ -294,17 +294,7 @@ class ContentsIT {
     String blob = findBlobs(alice.client.stat(path).getId()).get(0).toString();
     String script =
         "exec 2>/dev/null; cat $0 && ! ls ${0%/*} && ! ls ${0%/*/*} && ! (echo >>$0) && ! rm -f $0 && ! mv $0 $0.moved";
-    assertThat(
-            TestCluster.runCommand(
-                "setpriv",
-                "--reuid=65534",
-                "--regid=65534",
-                "--clear-groups",
-                "sh",
-                "-c",
-                script,
-                blob))
-        .isEqualTo("bytes");
+    assertThat(TestCluster.runScriptAsNobody(script, blob)).isEqualTo("bytes");
   }
 
   @Test

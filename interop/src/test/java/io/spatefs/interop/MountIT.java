@@ -63,17 +63,7 @@ class MountIT {
   @Test
   void refusesOtherLocalUsers() {
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
-    assertThatThrownBy(
-            () ->
-                TestCluster.runCommand(
-                    "setpriv",
-                    "--reuid=65534",
-                    "--regid=65534",
-                    "--clear-groups",
-                    "sh",
-                    "-c",
-                    "! ls ${0%/*} || ls $0",
-                    userMount))
+    assertThatThrownBy(() -> TestCluster.runScriptAsNobody("! ls ${0%/*} || ls $0", userMount))
         .hasMessageContaining("Permission denied");
   }
 }

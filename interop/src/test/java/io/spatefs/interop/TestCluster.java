@@ -128,6 +128,19 @@ public final class TestCluster {
             .toArray(String[]::new));
   }
 
+  /** Passes {@code argument} as {@code $0}. Only root can change its user id. */
+  static String runScriptAsNobody(String script, String argument) throws IOException {
+    return runCommand(
+        "setpriv",
+        "--reuid=65534",
+        "--regid=65534",
+        "--clear-groups",
+        "sh",
+        "-c",
+        script,
+        argument);
+  }
+
   /** Returns the output and error streams of a command that must succeed. */
   static String runCommand(String... command) throws IOException {
     Path outputFile = Files.createTempFile("spate-interop", ".log");

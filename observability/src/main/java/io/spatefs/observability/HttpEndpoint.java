@@ -1,5 +1,6 @@
 package io.spatefs.observability;
 
+import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -44,7 +45,7 @@ final class HttpEndpoint {
     if (!address.matches(".+:\\d{1,5}")) {
       throw new ConfigurationException("address is '" + address + "'; expected host:port");
     }
-    int serverPort = com.google.common.net.HostAndPort.fromString(address).getPort();
+    int serverPort = HostAndPort.fromString(address).getPort();
     int offset = settings.getInt(Setting.HTTP_PORT_OFFSET, 0, MAX_PORT - serverPort);
     return offset == 0 ? Optional.empty() : Optional.of(serverPort + offset);
   }

@@ -1,9 +1,9 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.runtime.Connection;
-import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
@@ -14,18 +14,14 @@ import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual time, one coordinator and namenodes whose replies a test chooses. */
-final class ScriptedCluster implements EventLoop, Network {
+final class ScriptedCluster extends VirtualTimeLoop implements Network {
   static final int PARTITION_COUNT = 64;
   static final long SERVER_EPOCH_MICROS = 1_800_000_000_000_000L;
   static final String COORDINATOR = "coordinator:1";
@@ -42,15 +38,7 @@ final class ScriptedCluster implements EventLoop, Network {
   int coordinatorQueryCount;
   long clockErrorMicros;
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
-  private final RandomGenerator random = new SplittableRandom(1);
-  private long nowNanos;
-  private long eventCount;
   private int ownerIndex;
-
-  private record Event(long nanos, long sequence, Runnable task) {}
 
   record Attempt(String address, ClientRequest request, Consumer<ClientReply.Builder> responder) {
     void reply(Status status) {
@@ -68,41 +56,13 @@ final class ScriptedCluster implements EventLoop, Network {
   }
 
   void advanceMillis(long millis) {
-    long endNanos = nowNanos + millis * 1_000_000;
-    while (!events.isEmpty() && events.element().nanos <= endNanos) {
-      Event event = events.remove();
-      nowNanos = event.nanos;
-      event.task.run();
-    }
-    nowNanos = endNanos;
-  }
-
-  @Override
-  public long getMonotonicNanos() {
-    return nowNanos;
+    runUntil(() -> false, millis * 1_000_000);
   }
 
   /** Is years behind the servers. */
   @Override
   public long getWallClockMicros() {
-    return SERVER_EPOCH_MICROS / 2 + nowNanos / 1_000;
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return random;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    schedule(Duration.ZERO, task);
-  }
-
-  @Override
-  public Timer schedule(Duration delay, Runnable task) {
-    Event event = new Event(nowNanos + delay.toNanos(), eventCount++, task);
-    events.add(event);
-    return () -> events.remove(event);
+    return SERVER_EPOCH_MICROS / 2 + getMonotonicNanos() / 1_000;
   }
 
   @Override
@@ -120,7 +80,8 @@ final class ScriptedCluster implements EventLoop, Network {
     var reply =
         RoutingReply.newBuilder()
             .setPartitionCount(PARTITION_COUNT)
-            .setTimestampMicros(SERVER_EPOCH_MICROS + clockErrorMicros + nowNanos / 1_000);
+            .setTimestampMicros(
+                SERVER_EPOCH_MICROS + clockErrorMicros + getMonotonicNanos() / 1_000);
     if (request.getAddressCount() > 0) {
       return reply.addAllAddresses(NAMENODES);
     }

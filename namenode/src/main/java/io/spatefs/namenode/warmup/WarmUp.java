@@ -10,6 +10,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
+import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;

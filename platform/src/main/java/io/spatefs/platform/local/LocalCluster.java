@@ -1,5 +1,7 @@
 package io.spatefs.platform.local;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -21,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,11 +148,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Deletes {@code directory} with its contents, without following symbolic links. */
   public static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 

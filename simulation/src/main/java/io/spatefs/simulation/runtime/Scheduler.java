@@ -1,9 +1,9 @@
 package io.spatefs.simulation.runtime;
 
+import io.spatefs.protocol.runtime.VirtualTimeLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -18,18 +18,7 @@ public final class Scheduler {
 
   private final SplittableRandom random;
   private final @Nullable Consumer<String> traceSink;
-  private final Queue<Event> events = new PriorityQueue<>();
-  private long nowNanos;
-  private long eventCount;
-
-  private record Event(long timeNanos, long sequence, Runnable action)
-      implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      int order = Long.compare(timeNanos, other.timeNanos);
-      return order != 0 ? order : Long.compare(sequence, other.sequence);
-    }
-  }
+  private final VirtualTimeLoop loop = new VirtualTimeLoop();
 
   public Scheduler(long seed, @Nullable Consumer<String> traceSink) {
     this.random = new SplittableRandom(seed);
@@ -37,11 +26,11 @@ public final class Scheduler {
   }
 
   public long getNanos() {
-    return nowNanos;
+    return loop.getMonotonicNanos();
   }
 
   public long getEventCount() {
-    return eventCount;
+    return loop.getTaskCount();
   }
 
   public RandomGenerator getRandom() {
@@ -62,7 +51,7 @@ public final class Scheduler {
   }
 
   public void schedule(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + Math.max(0, delayNanos), eventCount++, action));
+    loop.schedule(Duration.ofNanos(Math.max(0, delayNanos)), action);
   }
 
   public void runFor(long durationNanos) {
@@ -71,23 +60,13 @@ public final class Scheduler {
 
   /** Returns whether {@code condition} held in time. May be called from within an event. */
   public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
-    long deadlineNanos = nowNanos + timeoutNanos;
-    while (!condition.getAsBoolean()) {
-      if (events.isEmpty() || events.element().timeNanos > deadlineNanos) {
-        nowNanos = Math.max(nowNanos, deadlineNanos);
-        return false;
-      }
-      Event event = events.remove();
-      nowNanos = event.timeNanos;
-      event.action.run();
-    }
-    return true;
+    return loop.runUntil(condition, timeoutNanos);
   }
 
   /** Adds a line to the trace, if there is one. {@code line} must have no side effect. */
   public void traceEvent(Supplier<String> line) {
     if (traceSink != null) {
-      traceSink.accept(String.format(Locale.ROOT, "%10.3f %s", nowNanos / 1e6, line.get()));
+      traceSink.accept(String.format(Locale.ROOT, "%10.3f %s", getNanos() / 1e6, line.get()));
     }
   }
 }

@@ -1,14 +1,14 @@
-package io.spatefs.namenode.warmup;
+package io.spatefs.protocol.runtime;
 
-import io.spatefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** An event loop on the caller's thread that skips to the next timer instead of waiting. */
-final class VirtualTimeLoop implements EventLoop {
+public class VirtualTimeLoop implements EventLoop {
   /** Any instant that is later than the outcome retention. */
   private static final long START_MICROS = Duration.ofDays(20_000).toMillis() * 1000;
 
@@ -27,7 +27,25 @@ final class VirtualTimeLoop implements EventLoop {
     }
   }
 
-  void runNextTask() {
+  /** Returns the number of tasks that were ever scheduled. */
+  public long getTaskCount() {
+    return lastSequence;
+  }
+
+  /** Returns whether {@code condition} held in time. May be called from within a task. */
+  public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
+    long deadlineNanos = nowNanos + timeoutNanos;
+    while (!condition.getAsBoolean()) {
+      if (tasks.isEmpty() || tasks.element().dueNanos > deadlineNanos) {
+        nowNanos = Math.max(nowNanos, deadlineNanos);
+        return false;
+      }
+      runNextTask();
+    }
+    return true;
+  }
+
+  public void runNextTask() {
     ScheduledTask task = tasks.remove();
     nowNanos = task.dueNanos;
     task.action.run();
