@@ -235,6 +235,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   @Override
   public LoadReport.Builder collectLoadReport() {
+    instance.cache.updateClock();
     return isolation
         .addFindings(instance.meter.collectReport())
         .setPreparing(!preparation.isFinished())

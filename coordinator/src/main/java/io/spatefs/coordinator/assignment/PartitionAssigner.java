@@ -1,8 +1,10 @@
 package io.spatefs.coordinator.assignment;
 
 import io.spatefs.coordinator.RunningClock;
+import io.spatefs.coordinator.autoscaler.Autoscaler;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.fleet.InstanceLoad;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.Setting;
@@ -35,9 +37,12 @@ public final class PartitionAssigner {
   private static final double UNIFORM_SHARE = 0.25;
 
   /** A new instance takes these shares of its load, each for one step. Draining mirrors them. */
-  private static final double[] WARM_UP_CAPACITIES = {0.05, 0.15, 0.3, 0.5, 0.75, 1};
+  private static final double[] WARM_UP_CAPACITIES = {
+    0.05, 0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.62, 0.75, 0.87, 1
+  };
 
-  private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
+  private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
+  private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(40);
   private static final Duration WARM_SUCCESSOR_AGE = Duration.ofSeconds(15);
 
   /** The number of partitions of an instance, and the deployment of its median one, or -1. */
@@ -72,7 +77,26 @@ public final class PartitionAssigner {
   /** Called twice a second. */
   public void sampleLoad() {
     rates.addSample(listMembers());
-    speeds.addSample(fleet.listInstances(InstanceState.ACTIVE));
+    List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
+    speeds.addSample(active);
+    delayBusyWarmUps(active);
+  }
+
+  /** A new instance takes no further load while its uncompiled code keeps it busier than others. */
+  private void delayBusyWarmUps(List<Instance> active) {
+    double medianUtilization =
+        InstanceLoad.computeMedian(
+            active.stream().mapToDouble(instance -> instance.getLoad().utilization()));
+    double maxUtilization = Math.max(0.5, medianUtilization + 0.05);
+    long lastStepNanos = WARM_UP_STEP.toNanos() * (WARM_UP_CAPACITIES.length - 1);
+    for (Instance instance : active) {
+      if (!instance.isPreparing()
+          && instance.getUptime().compareTo(MAX_WARM_UP_DURATION) < 0
+          && instance.getWarmUpNanos(clock.getNanos()) < lastStepNanos
+          && instance.getLoad().utilization() > maxUtilization) {
+        instance.delayWarmUp(Autoscaler.SAMPLE_INTERVAL);
+      }
+    }
   }
 
   /** Moves only the partitions of instances that have become silent, or have just returned. */

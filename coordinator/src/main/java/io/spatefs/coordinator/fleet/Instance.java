@@ -25,6 +25,7 @@ public final class Instance {
   private boolean exited;
   private boolean expelled;
   private long preparationNanos;
+  private long warmUpDelayNanos;
   private InstanceState state = InstanceState.SILENT;
   private long stateChangeNanos;
   private int recentLapseCount;
@@ -81,7 +82,11 @@ public final class Instance {
   public long getWarmUpNanos(long nowNanos) {
     return rejoinNanos.isPresent()
         ? nowNanos - rejoinNanos.getAsLong()
-        : getUptime().toNanos() - preparationNanos / 2;
+        : getUptime().toNanos() - preparationNanos / 2 - warmUpDelayNanos;
+  }
+
+  public void delayWarmUp(Duration delay) {
+    warmUpDelayNanos += delay.toNanos();
   }
 
   public long getLastRenewalNanos() {

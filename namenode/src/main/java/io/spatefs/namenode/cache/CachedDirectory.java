@@ -45,6 +45,7 @@ public final class CachedDirectory {
   private long byteCount;
   private int reportedEntryCount;
   private int pathHash;
+  private int lastUseSeconds;
   private int pinCount;
   private int missCount;
   private boolean referenced;
@@ -233,7 +234,8 @@ public final class CachedDirectory {
     pinCount--;
   }
 
-  void touch(long knownBirthMicros) {
+  void touch(long knownBirthMicros, int nowSeconds) {
+    lastUseSeconds = nowSeconds;
     referenced = true;
     birthMicros = Math.max(birthMicros, knownBirthMicros);
   }
@@ -245,8 +247,8 @@ public final class CachedDirectory {
     return wasReferenced;
   }
 
-  boolean isReferenced() {
-    return referenced;
+  int getLastUseSeconds() {
+    return lastUseSeconds;
   }
 
   boolean isEvictable() {

@@ -31,6 +31,7 @@ public final class MetadataCache {
 
   private long byteCount;
   private long entryCount;
+  private int seconds;
   private boolean evictionScheduled;
 
   public MetadataCache(EventLoop loop, int partitionCount, long maxBytes) {
@@ -67,6 +68,15 @@ public final class MetadataCache {
 
   public long getEntryCount() {
     return entryCount;
+  }
+
+  /** Called about every second, which spares each lookup a clock read. */
+  public void updateClock() {
+    seconds = (int) (loop.getMonotonicNanos() / 1_000_000_000);
+  }
+
+  int getSeconds() {
+    return seconds;
   }
 
   void onAdd(CachedDirectory directory) {

@@ -2,18 +2,28 @@ package io.spatefs.namenode.cache;
 
 import io.spatefs.protocol.wire.DirectorySnapshot;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.PartitionHandoff;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cached directories of one partition: either all owned, or all shared copies. */
 public final class PartitionCache {
+  private static final int MAX_SNAPSHOT_ENTRY_COUNT = 8192;
+
+  /** Idle directories only fill a small snapshot: a new instance restores entries slowly. */
+  private static final int MAX_IDLE_SNAPSHOT_ENTRY_COUNT = 128;
+
+  private static final int IDLE_SECONDS = 15;
+
   private final MetadataCache cache;
   private final LongSupplier durableSequence;
 
@@ -26,6 +36,9 @@ public final class PartitionCache {
       new Int2ObjectOpenHashMap<>(0);
 
   private @Nullable Prefetches prefetches;
+
+  /** If owned: a directory that was born later and is not cached has never had a child. */
+  private long uncachedBirthMicros;
 
   PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
     this.cache = cache;
@@ -44,7 +57,7 @@ public final class PartitionCache {
       directories.put(id, directory);
       cache.onAdd(directory);
     }
-    directory.touch(birthMicros);
+    directory.touch(birthMicros, cache.getSeconds());
     return directory;
   }
 
@@ -83,40 +96,68 @@ public final class PartitionCache {
     }
   }
 
-  /** Returns the number of cached entries and directories. */
-  public int countEntries() {
-    return directories.values().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum();
+  /** Returns about how many entries and directories {@link #addSnapshot} would add. */
+  public int countSnapshotEntries() {
+    return Math.min(
+        MAX_SNAPSHOT_ENTRY_COUNT,
+        selectForSnapshot().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum());
   }
 
-  /**
-   * Returns about {@code maxEntryCount} entries for a successor; recently used directories first.
-   */
-  public List<DirectorySnapshot> takeSnapshot(int maxEntryCount) {
-    List<CachedDirectory> candidates = new ArrayList<>(directories.values());
-    Collections.reverse(candidates);
-    candidates.sort(
-        Comparator.comparing((CachedDirectory directory) -> !directory.isReferenced())
-            .thenComparing(directory -> directory.getEntryCount() > maxEntryCount / 2));
+  /** Adds the directories that a successor is most likely to need. */
+  public void addSnapshot(PartitionHandoff.Builder handoff) {
+    SequencedSet<CachedDirectory> selected = selectForSnapshot();
     List<DirectorySnapshot> snapshots = new ArrayList<>();
-    int remaining = maxEntryCount;
-    for (CachedDirectory directory : candidates) {
-      if (remaining <= 0) {
-        break;
-      }
+    int remaining = MAX_SNAPSHOT_ENTRY_COUNT;
+    for (CachedDirectory directory : selected) {
       snapshots.add(directory.takeSnapshot(remaining));
       remaining -= 1 + directory.getEntryCount();
     }
-    return snapshots.reversed();
+    handoff
+        .addAllDirectories(snapshots.reversed())
+        .setUncachedBirthMicros(
+            directories.values().stream()
+                .filter(directory -> !selected.contains(directory))
+                .mapToLong(CachedDirectory::getBirthMicros)
+                .reduce(uncachedBirthMicros, Math::max));
   }
 
-  public void restoreSnapshot(List<DirectorySnapshot> snapshots) {
-    for (DirectorySnapshot snapshot : snapshots) {
+  private SequencedSet<CachedDirectory> selectForSnapshot() {
+    List<CachedDirectory> candidates = new ArrayList<>(directories.values());
+    Collections.reverse(candidates);
+    candidates.sort(
+        Comparator.comparing(
+                (CachedDirectory directory) ->
+                    directory.getEntryCount() > MAX_SNAPSHOT_ENTRY_COUNT / 2)
+            .thenComparingInt(directory -> -directory.getLastUseSeconds()));
+    SequencedSet<CachedDirectory> selected = new LinkedHashSet<>();
+    int entryCount = 0;
+    for (CachedDirectory directory : candidates) {
+      boolean idle = cache.getSeconds() - directory.getLastUseSeconds() > IDLE_SECONDS;
+      if (entryCount < (idle ? MAX_IDLE_SNAPSHOT_ENTRY_COUNT : MAX_SNAPSHOT_ENTRY_COUNT)) {
+        selected.add(directory);
+        entryCount += 1 + directory.getEntryCount();
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * Starts the cache of an owned partition, whose stored header has {@code birthWatermarkMicros}.
+   */
+  public void restoreSnapshot(PartitionHandoff handoff, long birthWatermarkMicros) {
+    uncachedBirthMicros =
+        handoff.hasUncachedBirthMicros() ? handoff.getUncachedBirthMicros() : birthWatermarkMicros;
+    for (DirectorySnapshot snapshot : handoff.getDirectoriesList()) {
       ListingPage page = snapshot.getEntries();
       CachedDirectory directory =
           openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false);
       directory.setPathHash(snapshot.getPathHash());
       directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
     }
+  }
+
+  public long getUncachedBirthMicros() {
+    return uncachedBirthMicros;
   }
 
   long getDurableSequence() {
@@ -142,6 +183,7 @@ public final class PartitionCache {
   }
 
   void remove(CachedDirectory directory) {
+    uncachedBirthMicros = Math.max(uncachedBirthMicros, directory.getBirthMicros());
     directories.remove(directory.getId());
     cache.onRemove(directory);
   }

@@ -23,11 +23,22 @@ final class HandoffReceiver {
 
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
 
+  /** With both, handoffs from many owners take a fraction of a new instance's loop. */
+  private static final long NANOS_PER_REQUEST = 2_000_000;
+
+  private static final long NANOS_PER_REPLY_BYTE = 200;
+
+  /** A dead owner is noticed only by the next request. */
+  private static final long MAX_DELAY_NANOS = 100_000_000;
+
   private final Instance instance;
   private final Map<Holder, Deque<Acquisition>> queues = new HashMap<>();
 
+  private long nextRequestNanos;
+
   HandoffReceiver(Instance instance) {
     this.instance = instance;
+    nextRequestNanos = instance.loop.getMonotonicNanos();
   }
 
   void request(Holder owner, Acquisition acquisition) {
@@ -117,7 +128,15 @@ final class HandoffReceiver {
     // Follow the rate at which the owner releases: a requested partition's requests wait here.
     int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, 2 * reply.getReleasedCount() + 1);
     int intervalCount = reply.getReleasedCount() > 0 ? 1 : 1 + instance.loop.getRandom().nextInt(8);
+    long nowNanos = instance.loop.getMonotonicNanos();
+    long delayNanos = Math.clamp(nextRequestNanos - nowNanos, 0, MAX_DELAY_NANOS);
+    nextRequestNanos =
+        nowNanos
+            + delayNanos
+            + NANOS_PER_REQUEST
+            + NANOS_PER_REPLY_BYTE * reply.getSerializedSize();
     instance.loop.schedule(
-        REQUEST_INTERVAL.multipliedBy(intervalCount), () -> sendRequest(owner, queue, nextCount));
+        REQUEST_INTERVAL.multipliedBy(intervalCount).plusNanos(delayNanos),
+        () -> sendRequest(owner, queue, nextCount));
   }
 }

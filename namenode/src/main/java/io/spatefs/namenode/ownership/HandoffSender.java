@@ -13,10 +13,9 @@ import java.util.function.Consumer;
 /** Drains partitions and passes their sharers and cached entries to a successor (C6). */
 public final class HandoffSender {
   private static final int MAX_SHARED_KEY_COUNT = 16_384;
-  private static final int MAX_SNAPSHOT_ENTRY_COUNT = 8192;
 
   /** A reply takes no further partition once it has this many cached entries. */
-  private static final int TARGET_REPLY_ENTRY_COUNT = 2048;
+  private static final int TARGET_REPLY_ENTRY_COUNT = 512;
 
   /** Leaves room in the 16 MiB frame, which long link targets could otherwise exceed. */
   private static final int MAX_REPLY_BYTES = 8 << 20;
@@ -54,8 +53,7 @@ public final class HandoffSender {
       } else if (owned.isServing()
           && entryCount < TARGET_REPLY_ENTRY_COUNT
           && entryBudget.hasTokens()) {
-        int snapshotEntryCount =
-            Math.min(MAX_SNAPSHOT_ENTRY_COUNT, owned.getCache().countEntries());
+        int snapshotEntryCount = owned.getCache().countSnapshotEntries();
         entryCount += snapshotEntryCount;
         entryBudget.consume(snapshotEntryCount);
         ownership.beginDrain(owned);
@@ -90,10 +88,8 @@ public final class HandoffSender {
       var handoff = PartitionHandoff.newBuilder().setPartition(partition.getIndex());
       PartitionHandoff withoutState = handoff.build();
       partition.getSharers().export(handoff, MAX_SHARED_KEY_COUNT);
-      PartitionHandoff withState =
-          handoff
-              .addAllDirectories(partition.getCache().takeSnapshot(MAX_SNAPSHOT_ENTRY_COUNT))
-              .build();
+      partition.getCache().addSnapshot(handoff);
+      PartitionHandoff withState = handoff.build();
       byteCount += withState.getSerializedSize();
       reply.addReleased(byteCount <= MAX_REPLY_BYTES ? withState : withoutState);
       ownership.releaseTo(partition.getIndex(), request);

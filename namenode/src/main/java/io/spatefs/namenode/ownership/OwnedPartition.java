@@ -69,8 +69,9 @@ public final class OwnedPartition {
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
   public CachedDirectory openDirectory(Attributes directory) {
     long birthMicros = directory.getBirthMicros();
-    return cache.openDirectory(
-        directory.getId(), birthMicros, birthMicros > log.getHeader().getBirthWatermarkMicros());
+    long watermarkMicros =
+        Math.min(cache.getUncachedBirthMicros(), log.getHeader().getBirthWatermarkMicros());
+    return cache.openDirectory(directory.getId(), birthMicros, birthMicros > watermarkMicros);
   }
 
   public PartitionCache getCache() {

@@ -206,7 +206,7 @@ public final class Ownership {
     // Timestamps and outcome horizons that were stored under a fast clock outlive that clock.
     instance.lease.advanceFleetTime(log.getHeader().getFleetTimeMicros());
     PartitionCache cache = instance.cache.resetPartition(index, log::getDurableSequence);
-    cache.restoreSnapshot(handoff.getDirectoriesList());
+    cache.restoreSnapshot(handoff, log.getHeader().getBirthWatermarkMicros());
     OwnedPartition partition =
         new OwnedPartition(index, log, cache, instance.sharers.createTable(index));
     partition.getSharers().restore(handoff, instance.id, acquisition.getBroadcast());

@@ -43,7 +43,7 @@ public enum Setting {
   MIN_INSTANCES("autoscaler.instances.min", "10", "Smallest number of namenodes."),
   MAX_INSTANCES("autoscaler.instances.max", "600", "Largest number of namenodes."),
   TARGET_RATE("autoscaler.target.rate", "20000", "Operations per second of one namenode."),
-  TARGET_CPU_PERCENT("autoscaler.target.cpu.percent", "75", "Utilization of a namenode's core."),
+  TARGET_CPU_PERCENT("autoscaler.target.cpu.percent", "60", "Utilization of a namenode's core."),
   TARGET_CONNECTIONS("autoscaler.target.connections", "8000", "Connections of one namenode."),
   SCALE_IN_DELAY("autoscaler.scale-in.delay", "20s", "Duration of low demand before scale-in."),
   MAX_COMMIT_LATENCY("autoscaler.commit.latency.max", "100ms", "A slower store stops scale-out."),
