@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -27,6 +26,7 @@ final class LogSegment implements AutoCloseable {
   static final String SUFFIX = ".log";
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int LOAD_CHUNK_BYTES = 256 << 10;
 
   /** Blocks are written ahead with zeros, so that most syncs need no file system journal commit. */
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(512 << 10);
@@ -71,13 +71,37 @@ final class LogSegment implements AutoCloseable {
 
   /** Opens {@code file} and passes each payload before its first invalid record to the visitor. */
   static LogSegment load(Path file, Consumer<ByteBuffer> payloadVisitor) throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     LogSegment segment = new LogSegment(file);
-    for (ByteBuffer payload; (payload = segment.decodeRecord(content)) != null; ) {
-      segment.addOffset(payload.remaining());
-      payloadVisitor.accept(payload);
+    try {
+      segment.indexRecords(payloadVisitor);
+    } catch (IOException e) {
+      segment.close();
+      throw e;
     }
     return segment;
+  }
+
+  /** Reuses one buffer, because touching new memory is slower than reading the file. */
+  private void indexRecords(Consumer<ByteBuffer> payloadVisitor) throws IOException {
+    ByteBuffer chunk = ByteBuffer.allocate(LOAD_CHUNK_BYTES);
+    for (int previousCount = -1;
+        recordCount > previousCount && fileBytes - getUsedBytes() > HEADER_BYTES; ) {
+      previousCount = recordCount;
+      reader.seek(getUsedBytes());
+      long firstRecordBytes = HEADER_BYTES + (long) reader.readInt();
+      int chunkBytes =
+          (int) Math.min(fileBytes - getUsedBytes(), Math.max(chunk.capacity(), firstRecordBytes));
+      if (chunkBytes > chunk.capacity()) {
+        chunk = ByteBuffer.allocate(chunkBytes);
+      }
+      reader.seek(getUsedBytes());
+      reader.readFully(chunk.array(), 0, chunkBytes);
+      chunk.clear().limit(chunkBytes);
+      for (ByteBuffer payload; (payload = decodeRecord(chunk)) != null; ) {
+        addOffset(payload.remaining());
+        payloadVisitor.accept(payload);
+      }
+    }
   }
 
   /** Appends {@code payloads} durably. */

@@ -91,6 +91,21 @@ class SegmentLogStorageTest {
   }
 
   @Test
+  void restartLoadsEntriesThatSpanOrExceedItsReadBuffer() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<LogEntry> entries =
+        IntStream.rangeClosed(1, 40).mapToObj(index -> createEntry(index, 1)).toList();
+    entries.forEach(entry -> entry.setData(ByteBuffer.allocate(1 << random.nextInt(12, 21))));
+    SegmentLogStorage log = openLog();
+    log.appendEntries(entries);
+    log.shutdown();
+
+    log = openLog();
+    assertThat(IntStream.rangeClosed(1, 40).mapToObj(log::getEntry)).isEqualTo(entries);
+    log.shutdown();
+  }
+
+  @Test
   void restartFindsTheConfigurationEntries() throws IOException {
     LogEntry configuration = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     configuration.setId(new LogId(2, 1));
