@@ -136,9 +136,9 @@ public final class RoleProcess {
         role == Role.STORE
             ? List.of(
                 "-XX:+UseG1GC",
-                "-Xms640m",
+                "-Xms448m",
                 "-Xmx2g",
-                "-Xmn384m",
+                "-Xmn256m",
                 "-XX:MetaspaceSize=128m",
                 "-XX:MaxTenuringThreshold=1",
                 "-XX:+AlwaysPreTouch")
