@@ -31,9 +31,10 @@ final class Coverage {
 
   /** Returns whether {@code name}, which is not cached, is known to be absent. */
   boolean isAbsent(Name name) {
-    if (complete || (ranges != null && ranges.contains(name))) {
-      return true;
-    }
+    return complete || wasNeverEvicted(name) || (ranges != null && ranges.contains(name));
+  }
+
+  private boolean wasNeverEvicted(Name name) {
     if (evictedNames == null) {
       return false;
     }

@@ -1,27 +1,31 @@
 package io.spatefs.namenode.cache;
 
+import com.google.common.collect.AbstractIterator;
 import java.util.Iterator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached entries of one directory in name order: a two-level B-tree. Unlike a {@code TreeMap}
- * it needs no node or key object per entry, which saves a third of the cache's memory.
+ * The cached entries of one directory in name order: a B+ tree that removes only empty nodes.
+ * Unlike a {@code TreeMap} it needs no node or key object per entry, which saves a third of the
+ * cache's memory.
  */
 final class EntryIndex implements Iterable<CachedEntry> {
-  private static final int MAX_LEAF_SIZE = 256;
+  /** An insertion moves half of a node's references, each through the collector's barriers. */
+  private static final int MAX_NODE_SIZE = 64;
 
-  /** Leaf 0, the only one that may be empty. */
-  private NameOrderedList<CachedEntry> firstLeaf = new NameOrderedList<>();
-
-  /** Null until the first split, which most directories never have. */
-  private @Nullable NameOrderedList<Leaf> laterLeaves;
-
+  private Node root = new Node();
   private int size;
 
-  /** The entries from {@code start} up to the next leaf's start. */
-  private record Leaf(Name start, NameOrderedList<CachedEntry> entries)
+  /** A leaf lists entries. An inner node lists its children after the first. */
+  private static final class Node extends NameOrderedList<NameOrderedList.Named>
       implements NameOrderedList.Named {
+    /** The lower bound of the names below this node, unless it is a first child. */
+    Name start = Name.MIN;
+
+    /** Null in a leaf. Its bound would shorten the common prefix of the list. */
+    @Nullable Node firstChild;
+
     @Override
     public Name getName() {
       return start;
@@ -31,6 +35,39 @@ final class EntryIndex implements Iterable<CachedEntry> {
     public int compareName(Name other) {
       return start.compareTo(other);
     }
+
+    boolean isLeaf() {
+      return firstChild == null;
+    }
+
+    Node getChild(int index) {
+      return index == 0 ? Objects.requireNonNull(firstChild) : (Node) get(index - 1);
+    }
+
+    int findChildIndex(Name name) {
+      int found = search(name);
+      return found < 0 ? ~found : found + 1;
+    }
+
+    void splitChild(int index) {
+      Node child = getChild(index);
+      Node upper = new Node();
+      child.moveUpperHalf(upper);
+      upper.start = upper.get(0).getName();
+      if (!child.isLeaf()) {
+        upper.firstChild = (Node) upper.remove(0);
+      }
+      add(index, upper.start, upper);
+    }
+
+    /** A node that loses its last child becomes an empty leaf. */
+    void removeChild(int index) {
+      if (index > 0) {
+        remove(index - 1);
+      } else {
+        firstChild = size() == 0 ? null : (Node) remove(0);
+      }
+    }
   }
 
   int size() {
@@ -38,48 +75,36 @@ final class EntryIndex implements Iterable<CachedEntry> {
   }
 
   void clear() {
-    firstLeaf = new NameOrderedList<>();
-    laterLeaves = null;
+    root = new Node();
     size = 0;
   }
 
   @Nullable CachedEntry get(Name name) {
-    NameOrderedList<CachedEntry> leaf = getLeaf(findLeaf(name));
-    int index = leaf.search(name);
-    return index < 0 ? null : leaf.get(index);
+    Node node = root;
+    while (!node.isLeaf()) {
+      node = node.getChild(node.findChildIndex(name));
+    }
+    int index = node.search(name);
+    return index < 0 ? null : (CachedEntry) node.get(index);
   }
 
   /** Adds {@code entry}, which has {@code name}, and returns the one that it replaces. */
   @Nullable CachedEntry put(Name name, CachedEntry entry) {
-    int leafIndex = findLeaf(name);
-    NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
-    int index = leaf.search(name);
-    if (index >= 0) {
-      return leaf.set(index, entry);
+    CachedEntry replaced = putBelow(root, name, entry);
+    if (root.size() > MAX_NODE_SIZE) {
+      Node parent = new Node();
+      parent.firstChild = root;
+      parent.splitChild(0);
+      root = parent;
     }
-    leaf.add(~index, name, entry);
-    size++;
-    if (leaf.size() > MAX_LEAF_SIZE) {
-      NameOrderedList<CachedEntry> upper = leaf.splitUpperHalf();
-      Name start = upper.get(0).getName();
-      laterLeaves = Objects.requireNonNullElseGet(laterLeaves, NameOrderedList::new);
-      laterLeaves.add(leafIndex, start, new Leaf(start, upper));
-    }
-    return null;
+    size += replaced == null ? 1 : 0;
+    return replaced;
   }
 
   @Nullable CachedEntry remove(Name name) {
-    int leafIndex = findLeaf(name);
-    NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
-    int index = leaf.search(name);
-    if (index < 0) {
-      return null;
-    }
-    size--;
-    if (leafIndex > 0 && leaf.size() == 1) {
-      Objects.requireNonNull(laterLeaves).remove(leafIndex - 1);
-    }
-    return leaf.remove(index);
+    CachedEntry removed = removeBelow(root, name);
+    size -= removed == null ? 0 : 1;
+    return removed;
   }
 
   @Override
@@ -89,38 +114,67 @@ final class EntryIndex implements Iterable<CachedEntry> {
 
   /** The index must not change during the iteration. */
   Iterator<CachedEntry> iterateFrom(Name start) {
-    int startLeafIndex = findLeaf(start);
-    int found = getLeaf(startLeafIndex).search(start);
-    return new Iterator<>() {
-      private int leafIndex = startLeafIndex;
-      private NameOrderedList<CachedEntry> leaf = getLeaf(leafIndex);
-      private int index = found < 0 ? ~found : found;
+    return new AbstractIterator<>() {
+      private Node leaf = root;
+      private int index = root.size();
+      private @Nullable Name nextLeafStart = start;
 
       @Override
-      public boolean hasNext() {
-        return index < leaf.size() || (laterLeaves != null && leafIndex < laterLeaves.size());
+      protected @Nullable CachedEntry computeNext() {
+        while (index == leaf.size()) {
+          if (nextLeafStart == null) {
+            return endOfData();
+          }
+          seekName(nextLeafStart);
+        }
+        return (CachedEntry) leaf.get(index++);
       }
 
-      @Override
-      public CachedEntry next() {
-        if (index == leaf.size()) {
-          leaf = getLeaf(++leafIndex);
-          index = 0;
+      private void seekName(Name name) {
+        nextLeafStart = null;
+        leaf = root;
+        while (!leaf.isLeaf()) {
+          int childIndex = leaf.findChildIndex(name);
+          if (childIndex < leaf.size()) {
+            nextLeafStart = leaf.getChild(childIndex + 1).start;
+          }
+          leaf = leaf.getChild(childIndex);
         }
-        return leaf.get(index++);
+        int found = leaf.search(name);
+        index = found < 0 ? ~found : found;
       }
     };
   }
 
-  private NameOrderedList<CachedEntry> getLeaf(int leafIndex) {
-    return leafIndex == 0
-        ? firstLeaf
-        : Objects.requireNonNull(laterLeaves).get(leafIndex - 1).entries;
+  private static @Nullable CachedEntry putBelow(Node node, Name name, CachedEntry entry) {
+    if (node.isLeaf()) {
+      int index = node.search(name);
+      if (index >= 0) {
+        return (CachedEntry) node.set(index, entry);
+      }
+      node.add(~index, name, entry);
+      return null;
+    }
+    int childIndex = node.findChildIndex(name);
+    Node child = node.getChild(childIndex);
+    CachedEntry replaced = putBelow(child, name, entry);
+    if (child.size() > MAX_NODE_SIZE) {
+      node.splitChild(childIndex);
+    }
+    return replaced;
   }
 
-  /** Returns the index of the last leaf whose start is at most {@code name}. */
-  private int findLeaf(Name name) {
-    int found = laterLeaves == null ? ~0 : laterLeaves.search(name);
-    return found < 0 ? ~found : found + 1;
+  private static @Nullable CachedEntry removeBelow(Node node, Name name) {
+    if (node.isLeaf()) {
+      int index = node.search(name);
+      return index < 0 ? null : (CachedEntry) node.remove(index);
+    }
+    int childIndex = node.findChildIndex(name);
+    Node child = node.getChild(childIndex);
+    CachedEntry removed = removeBelow(child, name);
+    if (child.isLeaf() && child.size() == 0) {
+      node.removeChild(childIndex);
+    }
+    return removed;
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A list in name order with abbreviated keys: the 8 bytes of each name that follow the prefix
  * common to all. A search compares those, which are contiguous, and reads an element only on a tie.
  */
-final class NameOrderedList<T extends NameOrderedList.Named> {
+class NameOrderedList<T extends NameOrderedList.Named> {
   private static final Object[] NO_ELEMENTS = {};
   private static final long[] NO_KEYS = {};
 
@@ -102,12 +102,10 @@ final class NameOrderedList<T extends NameOrderedList.Named> {
     return removed;
   }
 
-  /** Moves the upper half of at least four elements to a new list. */
-  NameOrderedList<T> splitUpperHalf() {
-    NameOrderedList<T> upper = new NameOrderedList<>();
+  /** Moves the upper half of at least four elements to the empty list {@code upper}. */
+  void moveUpperHalf(NameOrderedList<T> upper) {
     upper.assignRange(this, size / 2, size);
     assignRange(this, 0, size / 2);
-    return upper;
   }
 
   private void assignRange(NameOrderedList<T> source, int startIndex, int endIndex) {

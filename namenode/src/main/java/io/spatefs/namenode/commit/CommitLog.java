@@ -115,8 +115,10 @@ public final class CommitLog {
   /** Returns the sequence of the commit that will store {@code mutation}. */
   public long append(Mutation.Builder mutation) {
     Batch batch = getOpenBatch();
-    batch.commit.addMutations(mutation);
-    batch.byteCount += mutation.getKey().size() + mutation.getValue().size();
+    Mutation built = mutation.build();
+    batch.commit.addMutations(built);
+    // The size is memoized, and cheaper to compute while the mutation is in the processor's cache.
+    batch.byteCount += built.getSerializedSize();
     return batch.commit.getSequence();
   }
 

@@ -20,6 +20,11 @@ public final class HybridClock {
     return lastMicros;
   }
 
+  /** Like {@link #readMicros}, but reads no clock, and so may lag by any amount. */
+  public long getLastMicros() {
+    return lastMicros;
+  }
+
   /** Returns a time that is later than any that was issued or observed. */
   public long issueMicros() {
     lastMicros++;

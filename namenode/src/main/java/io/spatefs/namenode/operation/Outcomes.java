@@ -104,7 +104,8 @@ final class Outcomes {
   private Lookup register(MutationTask task, CommitLog log) {
     ClientRequest request = task.request;
     long timestampMicros = request.getTimestampMicros();
-    if (timestampMicros > instance.clock.readMicros() + retentionMicros) {
+    if (timestampMicros > instance.clock.getLastMicros() + retentionMicros
+        && timestampMicros > instance.clock.readMicros() + retentionMicros) {
       throw new OperationException(Status.UNAVAILABLE, "timestamp_micros is in the future");
     }
     PartitionHeader.Builder header = log.getHeader();
@@ -157,7 +158,7 @@ final class Outcomes {
 
   private void expire(CommitLog log, int partition) {
     long previousHorizon = log.getHeader().getOutcomeHorizonMicros();
-    long horizon = instance.clock.readMicros() - retentionMicros;
+    long horizon = instance.clock.getLastMicros() - retentionMicros;
     // Range deletions are costly, so they are rare, and spread over the partitions.
     long interval = retentionMicros / 128 * (64 + partition % 64);
     if (horizon - previousHorizon > interval) {

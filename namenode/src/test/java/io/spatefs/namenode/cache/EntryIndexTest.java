@@ -12,19 +12,20 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class EntryIndexTest {
-  @Property(tries = 10, seed = "11")
+  @Property(tries = 4, seed = "11")
   void matchesTreeMapWhileGrowingAndShrinking(@ForAll long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     EntryIndex index = new EntryIndex();
     NavigableMap<Name, CachedEntry> expected = new TreeMap<>();
-    for (int step = 0; step < 20_000; step++) {
+    for (int step = 0; step < 150_000; step++) {
       // Long runs of one character give distinct names equal abbreviated keys.
-      String digits = Integer.toString(random.nextInt(1000), 4);
+      String digits = Integer.toString(random.nextInt(8000), 4);
       Name name =
           Name.decode(
               ByteString.copyFromUtf8(
                   "é" + digits.replace("1", "1".repeat(9)).replace("3", "é").replace('0', '\0')));
-      if (step % 12_000 < 3000) {
+      // The tree grows to three levels, becomes nearly empty, and does both again.
+      if (step % 100_000 < 24_000) {
         CachedEntry entry = CachedEntry.createDurable(name, ByteString.EMPTY);
         assertThat(index.put(name, entry)).isSameAs(expected.put(name, entry));
       } else {
@@ -32,7 +33,7 @@ class EntryIndexTest {
       }
       assertThat(index.get(name)).isSameAs(expected.get(name));
       assertThat(index.size()).isEqualTo(expected.size());
-      if (step % 500 == 0) {
+      if (step % 2000 == 0) {
         assertThat(index.iterateFrom(name))
             .toIterable()
             .isEqualTo(List.copyOf(expected.tailMap(name).values()));
