@@ -34,6 +34,12 @@ public enum Setting {
       "transport.send.interval",
       "1ms",
       "Time between a busy process's sends to other machines; 0ms disables the batching."),
+  // Saves a sixth of the namenodes' CPU time in a one-machine burst, but adds up to an interval per
+  // hop. Turn it on if that machine is short of cores; see journal/speed.md.
+  SEND_PACE_LOCAL(
+      "transport.send.pace.local",
+      "false",
+      "Apply the send interval within a machine too: less CPU, more latency."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 

@@ -86,9 +86,7 @@ final class ConnectionSet {
     while (!unflushed.isEmpty()) {
       NettyConnection connection = unflushed.remove();
       connection.flush();
-      if (connection.isRemote()) {
-        pacer.recordRemoteWrite(connection);
-      }
+      pacer.recordWrite(connection);
     }
   }
 

@@ -77,7 +77,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
     connections =
-        new ConnectionSet(loop, new SendPacer(settings.getDuration(Setting.SEND_INTERVAL)));
+        new ConnectionSet(
+            loop,
+            new SendPacer(
+                settings.getDuration(Setting.SEND_INTERVAL),
+                settings.getBoolean(Setting.SEND_PACE_LOCAL)));
     scheduleRepeating(CREDENTIAL_CHECK_INTERVAL, connections::checkAll);
     scheduleCredentialReload();
   }

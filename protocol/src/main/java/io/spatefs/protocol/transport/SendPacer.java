@@ -8,21 +8,23 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Lets a loop that writes to many other machines run once per interval, so that each packet carries
  * more messages. A packet costs several times what a cached operation does. A loop with few active
- * connections, or with local ones only, is never delayed.
+ * connections, or by default with local ones only, is never delayed.
  */
 final class SendPacer {
   private static final int MIN_CONNECTION_COUNT = 6;
 
   private final long intervalNanos;
+  private final boolean pacesLocal;
   private final Set<NettyConnection> written = new HashSet<>();
   private long intervalStartNanos = System.nanoTime();
 
-  SendPacer(Duration interval) {
+  SendPacer(Duration interval, boolean pacesLocal) {
+    this.pacesLocal = pacesLocal;
     intervalNanos = interval.toNanos();
   }
 
-  void recordRemoteWrite(NettyConnection connection) {
-    if (written.size() < MIN_CONNECTION_COUNT) {
+  void recordWrite(NettyConnection connection) {
+    if ((pacesLocal || connection.isRemote()) && written.size() < MIN_CONNECTION_COUNT) {
       written.add(connection);
     }
   }
