@@ -57,12 +57,12 @@ final class ModelStep {
   static @Nullable ModelNode applyOperation(
       ModelNode root, Operation operation, Set<Long> acknowledgedIds) {
     ClientReply reply = operation.reply();
+    ModelStep step = new ModelStep(root, operation, acknowledgedIds);
     try {
-      ModelStep step = new ModelStep(root, operation, acknowledgedIds);
       step.executeRequest();
       return reply == null || reply.getStatus() == Status.OK ? step.root : null;
     } catch (StepFailure failure) {
-      return reply == null || reply.getStatus() == failure.status ? root : null;
+      return reply == null || reply.getStatus() == failure.status ? step.root : null;
     }
   }
 
@@ -124,6 +124,13 @@ final class ModelStep {
   private void createEntry(List<ByteString> path, EntryType type, int defaultMode)
       throws StepFailure {
     ModelNode existing = findNode(path);
+    ClientReply reply = operation.reply();
+    if (existing != null
+        && reply != null
+        && reply.getStatus() == Status.ALREADY_EXISTS
+        && !reply.getAttributes().isEmpty()) {
+      putNode(path, matchReply(existing));
+    }
     require(
         existing == null || (request.getReplace() && type == EntryType.FILE),
         Status.ALREADY_EXISTS);
