@@ -237,6 +237,10 @@ public final class Call {
       lastFailure = "the connection to " + link.getAddress() + " was closed";
       endAttempt(link.getRefusal() == null);
       scheduleResend(nowNanos, 0);
+    } else if (router instanceof LightRouter light && light.hasReplaced(link)) {
+      lastFailure = "no reply from " + link.getAddress();
+      endAttempt(true);
+      sendAttempt(nowNanos);
     } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS || !link.isHealthy()) {
       if (router instanceof LightRouter light) {
         checkRelay(link, light.timeouts.getFactor(startNanos), nowNanos);

@@ -65,6 +65,11 @@ final class LightRouter implements Router {
     return primary;
   }
 
+  /** Returns whether {@code link} has failed, and the session now has a relay that answers. */
+  boolean hasReplaced(Link link) {
+    return link.isFailing() && primary != null && primary.isEstablished() && !primary.isFailing();
+  }
+
   private @Nullable String selectAddress() {
     String excludedAddress = primary == null ? "" : primary.getAddress();
     String advised = advisedAddress;

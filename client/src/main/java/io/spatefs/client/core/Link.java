@@ -83,6 +83,11 @@ final class Link implements Network.Handler {
     return leaseLapsed;
   }
 
+  /** Returns whether the server has been silent, or has reported that it is cut off. */
+  boolean isFailing() {
+    return suspect || leaseLapsed;
+  }
+
   boolean isHealthy() {
     return !suspect && !closed && !draining;
   }

@@ -56,11 +56,16 @@ public final class Invalidator {
     final int partition;
     final Consumer<Invalidation.Builder> content;
     final Runnable countDown;
+    final List<Holder> expelled = new ArrayList<>(0);
 
-    Broadcast(int partition, Consumer<Invalidation.Builder> content, Runnable countDown) {
+    Broadcast(
+        int partition,
+        Consumer<Invalidation.Builder> content,
+        int sharerCount,
+        Consumer<List<Holder>> callback) {
       this.partition = partition;
       this.content = content;
-      this.countDown = countDown;
+      this.countDown = Waiter.createCountDown(sharerCount, () -> callback.accept(expelled));
     }
   }
 
@@ -84,7 +89,7 @@ public final class Invalidator {
     broadcast(
         sharers,
         partition,
-        callback,
+        _ -> callback.run(),
         message ->
             message
                 .addPartitions(partition)
@@ -92,8 +97,11 @@ public final class Invalidator {
                 .addNames(key.name().encode()));
   }
 
-  /** Runs {@code callback} once each of {@code sharers} has replied or been expelled (C4). */
-  void ping(List<Holder> sharers, int partition, Runnable callback) {
+  /**
+   * Passes {@code callback} the expelled ones of {@code sharers}, once all others have replied
+   * (C4).
+   */
+  void ping(List<Holder> sharers, int partition, Consumer<List<Holder>> callback) {
     broadcast(sharers, partition, callback, _ -> {});
   }
 
@@ -110,24 +118,23 @@ public final class Invalidator {
                         holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
                     .toList(),
                 partition,
-                callback,
+                _ -> callback.run(),
                 message -> message.addWholePartitions(partition)));
   }
 
   private void broadcast(
       List<Holder> sharers,
       int partition,
-      Runnable callback,
+      Consumer<List<Holder>> callback,
       Consumer<Invalidation.Builder> content) {
     if (sharers.isEmpty()) {
-      loop.execute(callback);
+      loop.execute(() -> callback.accept(List.of()));
       return;
     }
     if (unsent.isEmpty()) {
       loop.execute(this::sendAll);
     }
-    var broadcast =
-        new Broadcast(partition, content, Waiter.createCountDown(sharers.size(), callback));
+    var broadcast = new Broadcast(partition, content, sharers.size(), callback);
     sharers.forEach(
         sharer -> unsent.computeIfAbsent(sharer, _ -> new ArrayList<>(1)).add(broadcast));
   }
@@ -235,9 +242,13 @@ public final class Invalidator {
     }
 
     private void onExpelled(int index) {
-      if (!completed.get(index) && suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
+      if (completed.get(index)) {
+        return;
+      }
+      if (suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
         suspects.removeFirst();
       }
+      broadcasts.get(index).expelled.add(sharer);
       complete(index);
     }
 

@@ -40,6 +40,7 @@ public final class SharerTable {
     @Nullable Round invalidation;
     @Nullable WaitList pingWaiters;
     boolean pinged;
+    boolean sharedDuringPing;
     long pingNanos;
     long registrationNanos;
   }
@@ -68,6 +69,7 @@ public final class SharerTable {
       registrations.put(key, registration);
     }
     registration.registrationNanos = registry.getNanos();
+    registration.sharedDuringPing = true;
     Holder interned = registry.intern(sharer);
     for (Holder existing : registration.sharers) {
       if (existing == interned) {
@@ -97,12 +99,14 @@ public final class SharerTable {
     if (registration.pingWaiters == null) {
       WaitList waiters = new WaitList();
       registration.pingWaiters = waiters;
+      registration.sharedDuringPing = false;
       registry
           .getInvalidator()
           .ping(
               registration.sharers,
               partition,
-              () -> {
+              expelled -> {
+                removeExpelledSharers(key, registration, expelled);
                 registration.pingWaiters = null;
                 registration.pinged = true;
                 registration.pingNanos = registry.getNanos();
@@ -110,6 +114,18 @@ public final class SharerTable {
               });
     }
     return registration.pingWaiters;
+  }
+
+  /** Saves their second expulsion. One that has fetched the key since may have a new copy. */
+  private void removeExpelledSharers(
+      EntryKey key, Registration registration, List<Holder> expelled) {
+    if (!registration.sharedDuringPing
+        && registrations.get(key) == registration
+        && expelled.size() < registration.sharers.size()) {
+      long previousBytes = measure(key, registration);
+      registration.sharers.removeAll(expelled);
+      registry.onResize(this, measure(key, registration) - previousBytes);
+    }
   }
 
   /** Invalidates the copies of {@code key}. Returns the list in which to wait, or null if none. */
