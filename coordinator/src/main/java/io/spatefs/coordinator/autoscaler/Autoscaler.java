@@ -186,13 +186,20 @@ public final class Autoscaler {
     double utilization = computeWindowMedian(0, FleetSample::utilization);
     // The cost per operation falls as batches grow, so it is not projected far beyond the present.
     double busyCores = Math.min(projectedRate * cpuCost, 1.5 * utilization * instanceCount);
+    // An underused loop spends much of its time on wake-ups, which fewer instances would not
+    // repeat.
+    double fixedUtilization =
+        busyCores < targetUtilization * instanceCount ? targetUtilization / 3 : 0;
     String rates = Math.round(rate) + " ops/s, projected " + Math.round(projectedRate);
     List<Demand> demands = new ArrayList<>();
     demands.add(
         new Demand(projectedRate / targetRate, rates + ", at " + targetRate + " per instance"));
     demands.add(
         new Demand(
-            Math.min(coreCount, busyCores / targetUtilization),
+            Math.min(
+                coreCount,
+                (busyCores - fixedUtilization * instanceCount)
+                    / (targetUtilization - fixedUtilization)),
             rates + ", at " + Math.round(100 * busyCores) + "% CPU"));
     demands.add(
         new Demand(

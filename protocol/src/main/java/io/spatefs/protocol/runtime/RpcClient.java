@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Request and reply over one lazily opened connection per address. Never resends. */
@@ -22,6 +24,10 @@ public final class RpcClient {
   private final EventLoop loop;
   private final Network network;
   private final Map<String, Link> links = new LinkedHashMap<>();
+
+  /** The links that have had a call since the last timeout check: few, in a large fleet. */
+  private final Set<Link> busyLinks = new LinkedHashSet<>();
+
   private long lastCallId;
   private boolean timeoutCheckScheduled;
 
@@ -47,6 +53,7 @@ public final class RpcClient {
       link.nextDeadlineNanos = call.deadlineNanos;
     }
     link.calls.put(call.id, call);
+    busyLinks.add(link);
     link.connection.send(request.setCallId(call.id).build());
     scheduleTimeoutCheck();
   }
@@ -72,10 +79,6 @@ public final class RpcClient {
     }
   }
 
-  public int getLinkCount() {
-    return links.size();
-  }
-
   private Link getLink(String address) {
     return links.computeIfAbsent(address, Link::new);
   }
@@ -91,12 +94,11 @@ public final class RpcClient {
     timeoutCheckScheduled = false;
     long nowNanos = loop.getMonotonicNanos();
     List<Call> expired = new ArrayList<>();
-    for (Link link : links.values()) {
-      if (!link.calls.isEmpty()) {
-        scheduleTimeoutCheck();
-        if (link.nextDeadlineNanos - nowNanos <= 0) {
-          link.removeExpiredCalls(nowNanos, expired);
-        }
+    busyLinks.removeIf(link -> link.calls.isEmpty());
+    for (Link link : busyLinks) {
+      scheduleTimeoutCheck();
+      if (link.nextDeadlineNanos - nowNanos <= 0) {
+        link.removeExpiredCalls(nowNanos, expired);
       }
     }
     expired.forEach(call -> call.callback.onReply(null));
