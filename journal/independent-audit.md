@@ -71,11 +71,11 @@ Passes 1 and 4 without the overlapping faults, at about 10,000 operations/s. A s
 | 5 | `27b8718` reduced the `random` scenario's scale-out from 100% to 33% after a run degraded. | Restored in `47029bc`. |
 | 6 | Conflicting renames waited for the 1.5 s peer timeout. The probable cause: a lock holder that waited for a fetch wounded only once. | Addressed in `bf5a1af`. It was too rare for a retest to confirm that. |
 | 7 | Recovery after a restart of all store nodes misses 5 s. JVM start takes 2 s; the rest is probably log replay. | Open; documented. |
-| 8 | A namenode that kept its lease but could not reach the store, or its peers, stalled operations for the whole cut. | Reduced by `97a437e`: 5.5 s and 8.4 s in cuts of 15 s. |
-| 9 | An owner that is lost together with the assigner stalls operations for 3.2 s. The new assigner takes 2.2 s. | Open; documented. |
-| 10 | After the restart in finding 1, server time steps back by 8 minutes, so later files are older. | Open; documented. |
+| 8 | A namenode that kept its lease but could not reach the store, or its peers, stalled operations for the whole cut. | Reduced by `97a437e`: 5.5 s and 8.4 s in cuts of 15 s. Then to under 2 s; see [isolation.md](isolation.md). |
+| 9 | An owner that is lost together with the assigner stalls operations for 3.2 s. The new assigner takes 2.2 s. | Fixed in `45d956b`; see [takeover.md](takeover.md). |
+| 10 | After the restart in finding 1, server time steps back by 8 minutes, so later files are older. | Fixed in `be9693b`: partitions store the time. |
 | 11 | In pass 4, after a power loss of all store nodes, five of eight shards had no leader until 53 to 55 s after the restart, and operations took up to 61 s. All five had a replica on the node that `store replace` had filled. It logged nothing for 48 s, and its peers waited for it (S3). Recovery was unaided. | Open. Seen once in three such power losses. The cause, in the process or in its machine, is not known. |
-| 12 | During the overlapping faults, operations took up to 15.8 s after a 6 s cut of a minority (coordinator, store node, namenodes), and 8.4 s after another store node lost power 10 s later. | Open; not diagnosed. |
+| 12 | During the overlapping faults, operations took up to 15.8 s after a 6 s cut of a minority (coordinator, store node, namenodes), and 8.4 s after another store node lost power 10 s later. | Some links stayed cut. Addressed in `be9693b`; see [isolation.md](isolation.md). |
 
 ## Changes to fault tests
 

@@ -28,6 +28,32 @@ Now an instance that reaches none of its peers is not counted as a reporter.
 
 `IsolationScenarioTest`, simulated time, 2 to 8 instances: the same write takes 3.0 to 3.5 s after a cut from the store, and 3.0 s
 after a cut from the peers. No epoch changes during a store outage, a shard outage, a store round trip of 0.5 s or 4 s, a cut between two
-peers, or a cut between all. No cut was measured on real machines.
+peers, or a cut between all.
 
 The tests that expect no move first failed with the mechanism disabled too: the fleet was still balancing after its start. They now wait for that.
+
+## From seconds to one second
+
+On real machines the audit then measured 5.5 and 8.4 s. The checks ran with the load report and were read with the autoscaler's sample, each twice a second,
+and a direct client did not refresh its routes while the old owner still answered reads. Now the checks run every 200 ms, a change is reported with the next renewal, and the assigner
+reads it at its next tick. A peer that has never answered gets 1.2 s more.
+
+## A cut between two peers
+
+The audit's 15.8 s stall followed a partition of a minority. The first guess was TCP's retransmission backoff, and it was wrong: sockets already have a 4 s user timeout, and
+the store's logs show that some links stayed down for new processes too. The slow operations were those of light sessions, and began when two instances of the minority
+returned. Those were draining, and only active instances could be isolated; they were demoted half a second after a resize made them active.
+
+A cut between only some namenodes reproduced a stall of that kind: no instance is isolated, so operations waited for the whole cut. Moving partitions cannot help there, so an instance now pings a peer
+that leaves its requests unanswered, and after 600 ms sends them through a third instance. Invalidations already have another route, the coordinators.
+
+Median longest operation, under the simulated load of [takeover.md](takeover.md), and single cuts on its machines:
+
+| Cut | Before | After | Real machines |
+|---|---|---|---|
+| An instance from the store | 6.0 s | 1.5 s | 1.5 s |
+| An instance from its peers | 3.4 s | 1.1 s | 1.8 s |
+| Some instances from some others, for 15 s (10 s on real machines) | 15.8 s | 1.2 s | 1.6 s, four times during the cut |
+| A minority with a coordinator, for 6 s | 2.8 s | 0.6 s | 0.5 and 0.6 s |
+
+In the last case a light session can draw a second cut-off relay: the longest of 40 seeds was 2.8 s.

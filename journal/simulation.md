@@ -44,6 +44,7 @@ Reading the path memo for that fix showed that a task could memoize a path throu
 - The model lacked the permission check of `mtime_now`, and reported 13 false violations in 750 seeds.
 - When the reply with a child change time gained the directory's attributes, the model ignored them. A client then knew an id
   that the model did not: one false violation in 69,000 seeds. The model now checks them.
+  The same happened when `ALREADY_EXISTS` gained attributes, at seed 5,712.
 
 ## Spin
 
