@@ -224,7 +224,7 @@ class FaultIT extends NamespaceFixture {
 
   @Test
   void sessionsResumeOnColdGrowingFleetWithUniqueIds() throws Exception {
-    int instanceCount = TestSize.select(5, 100);
+    int instanceCount = Integer.getInteger("instanceCount", TestSize.select(5, 100));
     int directoryCount = TestSize.select(20, 2_000);
     try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
       List<SpateClient> sessions = openLightSessions(runtime, TestSize.select(200, 6_000));
