@@ -99,7 +99,7 @@ run_hdfs() {
   name=$1
   shift
   remove_cluster
-  record_row "$name" "$root/bench-hdfs/run.sh" "$@" --warmup "$JIT_WARMUP" --workers 1024 \
+  record_row "$name" "$root/bench-hdfs/run.sh" "$@" --warmup "$JIT_WARMUP" \
     --duration "$DURATION" --dir "$data_directory"
 }
 
@@ -128,6 +128,9 @@ done
 run_cold stat
 run_cold list
 
+# Fewer instances get larger batches, so this is the counterpart of the pinned HDFS below.
+run_spate pipeline-small 4 pipeline
+
 # One core against the bare transport, and one unloaded client against the round trip and fsync.
 run_spate core-pipelined 1 stat --workers 1024
 run_spate core-unpipelined 1 stat --workers 64 --clients separate
@@ -136,10 +139,10 @@ run_unloaded stat
 run_unloaded create
 
 # HDFS needs the least CPU time when it is pinned to a few cores.
-few_cores="0-$((core_count < 6 ? core_count - 1 : 5))"
-run_hdfs hdfs-pipeline pipeline --cpu-list "$few_cores"
-run_hdfs hdfs-pipeline-unpinned pipeline
-run_hdfs hdfs-spotify spotify --cpu-list "$few_cores"
+few_cores="0-$((core_count < 4 ? core_count - 1 : 3))"
+run_hdfs hdfs-pipeline pipeline --workers 256 --cpu-list "$few_cores"
+run_hdfs hdfs-pipeline-unpinned pipeline --workers 1024
+run_hdfs hdfs-spotify spotify --workers 256 --cpu-list "$few_cores"
 
 remove_cluster
 if is_selected probes; then

@@ -3,6 +3,7 @@ package io.spatefs.bench.hdfs;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.spatefs.bench.target.ServerSample;
+import io.spatefs.bench.target.SpateTarget;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,6 +95,10 @@ final class HdfsCluster implements AutoCloseable {
                 "-Ddfs.namenode.handler.count=" + handlerCount,
                 "-Ddfs.namenode.edits.asynclogging=true",
                 "-Ddfs.namenode.fslock.fair=false",
+                // For a user without groups, every permission check throws and catches an
+                // exception.
+                "-Dhadoop.user.group.static.mapping.overrides=%1$s=%1$s"
+                    .formatted(SpateTarget.DEFAULT_USER),
                 "-Ddfs.namenode.top.enabled=false"));
     properties.forEach((key, value) -> options.add("-D" + key + "=" + value));
     Server format =
