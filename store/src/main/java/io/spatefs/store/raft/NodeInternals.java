@@ -96,6 +96,10 @@ final class NodeInternals {
     return stateMachineCaller.getLastAppliedIndex();
   }
 
+  boolean isApplying() {
+    return stateMachineCaller.getLastCommittedIndex() > getAppliedIndex();
+  }
+
   long getTerm() {
     return readLocked(() -> readField("currTerm", Long.class));
   }

@@ -273,6 +273,11 @@ public final class RaftNode implements AutoCloseable {
     return node.isLeader(false);
   }
 
+  /** Returns whether the state machine is in a batch of committed entries. */
+  public boolean isApplying() {
+    return internals.isApplying();
+  }
+
   public boolean isRecovered() {
     if (!gate.isRecovered()) {
       gate.observeProgress(internals.getLastLogId(), internals.getAppliedIndex());

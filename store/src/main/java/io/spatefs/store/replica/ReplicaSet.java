@@ -120,7 +120,7 @@ public final class ReplicaSet implements AutoCloseable {
     ShardReplica replica = replicas.get(shard);
     while (replica != null
         && !replica.getRaftNode().isElected()
-        && replicas.values().stream().anyMatch(ShardReplica::isStartingToLead)) {
+        && replicas.values().stream().anyMatch(ShardReplica::isReplayingAsLeader)) {
       Uninterruptibles.sleepUninterruptibly(YIELD_INTERVAL);
     }
   }

@@ -224,9 +224,12 @@ public final class ShardReplica implements AutoCloseable {
     return stateMachine.getFailure();
   }
 
-  /** Returns whether the shard's writes wait for this replica to apply its log. */
-  boolean isStartingToLead() {
-    return raft.isElected() && !stateMachine.getLeadership().local() && getFailure() == null;
+  /** Returns whether the shard's writes wait only for this replica to apply its log. */
+  boolean isReplayingAsLeader() {
+    return raft.isElected()
+        && raft.isApplying()
+        && !stateMachine.getLeadership().local()
+        && getFailure() == null;
   }
 
   boolean isRecovering() {
