@@ -46,7 +46,7 @@ The last three rows do not differ beyond the noise. Timelines from temporary log
 - **Every takeover waited for every new instance.** The broadcast opened the first TLS connection to a process that could not have a copy, for up to 400 ms.
 - **A freeze of about 300 ms was the worst fault.** The instance woke during the takeover and got its partitions back, without their cache. Requests went back
   and forth between it and the successors until the handoff queue reached them: the 1,524 ms above.
-- Every stall above 600 ms in the last three runs came within 11 s of a resize that doubled the fleet, while machines with three or four instances had no idle CPU.
+- Every stall above 600 ms in the last three runs came within 12 s of a resize that doubled the fleet. Where CPU was sampled, the slower machines were then about 95% busy.
 - The assigner learns of a kill 60 to 160 ms after the controller begins it. That includes the controller's calls and the kernel's teardown of the process.
 
 ## Options not taken
@@ -68,3 +68,15 @@ The last three rows do not differ beyond the noise. Timelines from temporary log
 The assigner's 1.5 s heartbeat timeout is long on purpose (see [assignment.md](assignment.md)). It now drops to 250 ms only while the table lists an instance that has
 stopped renewing. In the simulator, freezing both went from 1,953 to 312 ms. The same rule removes a cut-off assigner before it reassigns the majority's partitions to its own side, which the
 audit's logs showed it doing after 1 s.
+
+## Can the checks fail?
+
+Each shortcut that safety depends on was broken in turn, against 3,000 seeds.
+
+| Mutation | Caught by |
+|---|---|
+| A closed connection counts as an exit | Seed 63 |
+| A listing omits generation 1 too | Seed 20 |
+| A sharer that fetched again during the ping is forgotten with its expulsion | Seed 2,110 |
+| The broadcast starts before the expulsion has completed | No seed; now `takeoverDropsACopyFetchedJustBeforeTheExpulsion` |
+| A failed claim's broadcast is reused for a later claim | No seed. Each claim now takes its broadcast as an argument. |

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -16,6 +17,7 @@ import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,37 @@ class IsolationScenarioTest {
 
     assertThat(stall).isLessThan(MAX_STALL);
     ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void takeoverDropsACopyFetchedJustBeforeTheExpulsion() {
+    Scenario scenario = createScenario(8);
+    SpatePath file = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("f");
+    runSuccessfully(scenario.first, createFile(file));
+    SimulatedProcess sharer = scenario.getOwner(file.getParent());
+    // The old owner keeps serving, and the sharer keeps fetching from it.
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) ->
+                envelope.getCoordinator().hasExpelRequest()
+                    || (sender.getPeer().getProcess().equals(sharer)
+                        && (envelope.getCoordinator().hasTable()
+                            || envelope.getCoordinator().hasTableDelta())));
+    scenario
+        .cluster
+        .getStore()
+        .startOutage(_ -> true, scenario.getOwner(SpatePath.ROOT)::equals, FAULT_NANOS);
+    Supplier<ClientReply> stalledWrite = scenario.startOperation(createFile(SpatePath.parse("/g")));
+    scenario.scheduler.runFor(3 * Scheduler.SECOND);
+    assertThat(scenario.getStatStatus(file)).isEqualTo(Status.OK);
+
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    assertThat(stalledWrite.get().getStatus()).isEqualTo(Status.OK);
+    runSuccessfully(scenario.first, Requests.rename(file.getParent(), TOP, false));
+
+    assertThat(scenario.getStatStatus(file)).isEqualTo(Status.NOT_FOUND);
   }
 
   @Test

@@ -34,7 +34,7 @@ final class Acquisition {
   private final Holder generation;
   private PartitionState recorded = PartitionState.getDefaultInstance();
 
-  /** Valid only for the claim of the epoch after the recorded one. */
+  /** Belongs to the latest claim. */
   private @Nullable TakeoverBroadcast broadcast;
 
   private Phase phase = Phase.READING;
@@ -125,14 +125,20 @@ final class Acquisition {
         () -> {
           if (!isCancelled()) {
             // If the claim succeeds, no instance has shared an entry since the expulsion.
-            broadcast = TakeoverBroadcast.start(instance.sharers, partition, owner);
-            claim(PartitionHandoff.getDefaultInstance());
+            claim(
+                PartitionHandoff.getDefaultInstance(),
+                TakeoverBroadcast.start(instance.sharers, partition, owner));
           }
         });
   }
 
   /** Claims the epoch after the recorded one, whose owner no longer serves it. */
   void claim(PartitionHandoff handoff) {
+    claim(handoff, null);
+  }
+
+  private void claim(PartitionHandoff handoff, @Nullable TakeoverBroadcast started) {
+    broadcast = started;
     markTransferring();
     long epoch = recorded.getEpoch() + 1;
     boolean firstAttempt = ownership.recordClaimAttempt(partition, epoch);
@@ -157,7 +163,6 @@ final class Acquisition {
 
   /** Starts again after a conflict with another claimant, if the partition is still assigned. */
   void restart() {
-    broadcast = null;
     phase = Phase.READING;
     instance.loop.schedule(
         CONFLICT_DELAY,
