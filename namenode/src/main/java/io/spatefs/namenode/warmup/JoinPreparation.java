@@ -55,8 +55,12 @@ public final class JoinPreparation {
     // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
     instance.lease.listHolders(_ -> {});
     instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
+    String hostPrefix = instance.address.substring(0, instance.address.lastIndexOf(':') + 1);
     for (RoutedInstance peer : instance.getRouting().getTable().getInstancesList()) {
-      addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(instance.address));
+      // A connection within the machine opens quickly, and may never be needed.
+      if (!peer.getAddress().startsWith(hostPrefix)) {
+        addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(instance.address));
+      }
     }
     for (int index = 0; index < CALL_COUNT; index++) {
       int partition = instance.loop.getRandom().nextInt(instance.options.partitionCount());

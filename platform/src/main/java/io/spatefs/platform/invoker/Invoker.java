@@ -37,9 +37,6 @@ public final class Invoker implements AutoCloseable {
   /** The resident memory of a lightly loaded instance, for the default capacity. */
   private static final long INSTANCE_BYTES = 200L << 20;
 
-  /** A starting JVM saturates a core. More of them at once would starve the running instances. */
-  private static final int CORES_PER_CONCURRENT_START = 3;
-
   private static final Duration START_INTERVAL = Duration.ofMillis(10);
 
   private final EventLoop loop;
@@ -48,6 +45,11 @@ public final class Invoker implements AutoCloseable {
   private final InstanceProcesses processes;
   private final int capacity;
   private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final StartLimiter startLimiter =
+      new StartLimiter(
+          coreCount,
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
+          System.nanoTime());
   private final ExecutorService processExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("spate-processes").daemon().factory());
@@ -120,10 +122,12 @@ public final class Invoker implements AutoCloseable {
     starting = !queuedIds.isEmpty();
     if (starting) {
       long instanceId = queuedIds.getFirst();
-      int maxStartingCount = Math.max(1, coreCount / CORES_PER_CONCURRENT_START);
+      int runningCount = running.size();
       runProcessTask(
           () -> {
-            boolean postponed = processes.countStartingProcesses() >= maxStartingCount;
+            boolean postponed =
+                !startLimiter.tryStart(
+                    runningCount, processes.countStartingProcesses(), System.nanoTime());
             if (!postponed) {
               processes.startProcess(instanceId, () -> loop.execute(() -> publishExit(instanceId)));
             }
