@@ -64,6 +64,20 @@ class DistributionIT {
     assertThat(demo.waitFor()).isNotZero();
   }
 
+  /** A failure would go unnoticed, because store nodes only start more slowly without the cache. */
+  @Test
+  void storeTrainingRunSucceeds(@TempDir Path trainingDirectory) throws IOException {
+    ProcessBuilder training =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            installDirectory.resolve(NAME + "/lib/spate.jar").toString(),
+            "io.spatefs.cli.StoreTrainingRun",
+            trainingDirectory.toString());
+    assertThat(Cli.run(training.redirectErrorStream(true)).requireOutput())
+        .contains("Shard 0: leading");
+  }
+
   private ProcessBuilder createDemo() {
     ProcessBuilder builder =
         new ProcessBuilder(
