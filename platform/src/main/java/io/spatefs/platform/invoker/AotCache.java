@@ -58,7 +58,7 @@ final class AotCache {
     return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
   }
 
-  /** Blocks for several seconds. A failure only makes instances start more slowly. */
+  /** Blocks for about 20 s. A failure only makes instances start more slowly. */
   void createIfMissing() {
     try (FileChannel lockFile =
             FileChannel.open(
@@ -95,11 +95,12 @@ final class AotCache {
   private void runJvm(List<String> arguments) throws IOException, InterruptedException {
     Path log = invokerDirectory.resolve("training.log");
     Path record = invokerDirectory.resolve("training" + ProcessRecord.SUFFIX);
+    // The training saturates several cores, which the running instances may need.
+    List<String> command = new ArrayList<>(List.of("nice"));
+    command.addAll(jvmCommand);
+    command.addAll(arguments);
     Process process =
-        new ProcessBuilder(Stream.concat(jvmCommand.stream(), arguments.stream()).toList())
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
       ProcessRecord.write(record, process.toHandle());
       if (!process.waitFor(STEP_TIMEOUT) || process.exitValue() != 0) {
