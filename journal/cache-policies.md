@@ -22,6 +22,24 @@ No answer was wrong, and each commit passes 100 simulator seeds.
 | λFS, 3 instances per deployment | 103k, 167k, 132k | 90, 65, 73 | 351k, 695k, 592k | 17.6, 11.7, 13.3 |
 | HopsFS | 49k, 43k, 48k | 229, 188, 256 | 104k, 110k, 52k | 88, 100, 182 |
 
+## Why the HopsFS row is a valid bound
+
+That variant waits for the rows and then answers from the cache. It is not equal to a namenode without a cache, but all differences except one are in its favor:
+
+| Step | A namenode without a cache | The variant |
+|---|---|---|
+| Find each row's key | Looks up an inode hint per name. A stale hint costs sequential reads. | Looks up the cached entry per name, which is never stale. |
+| Read the path, and the target or listing | One parallel batch, before the operation runs | The same batch, also awaited |
+| Read a rename's destination | Yes | No |
+| Decide | Parses every returned row | Uses attributes that are already parsed |
+| Isolate | Row locks in the store, taken with the reads and released by another message | Invalidations, only for writes to shared entries |
+| Commit | One transaction per write | Spate's group commit |
+
+Invalidations and fetches of ancestors are the one cost
+that only the variant has. They are part of the first row of results, so subtracting that whole row bounds their effect: without a cache an operation
+still costs at least 191 µs on `pipeline` and 90 µs on `spotify`, which is 5 and 9 times as much. Our store has no row locks, so a variant
+that really answered from unlocked reads would not be linearizable.
+
 ## Decision
 
 Owners and sharers stay. By medians, λFS's policy costs 1.9 times the CPU on `pipeline` and 1.4 times on `spotify`, with only two other instances to invalidate;
