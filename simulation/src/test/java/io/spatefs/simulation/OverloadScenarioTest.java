@@ -3,6 +3,7 @@ package io.spatefs.simulation;
 import static io.spatefs.simulation.Scenario.createFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -38,6 +39,37 @@ class OverloadScenarioTest {
 
     assertThat(statuses).containsOnly(Status.OK);
     assertThat(Collections.max(renewalGapsNanos)).isLessThan(Scheduler.SECOND / 5);
+  }
+
+  @Test
+  void queueRefusesLargeRequestsAtItsByteBoundAndAcceptsASmallOne() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(1, 16));
+    SpatePath longPath = SpatePath.parse(("/" + "n".repeat(255)).repeat(63));
+    List<Status> refusals = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              if (envelope.getClientReply().getStatus() == Status.OVERLOADED) {
+                refusals.add(Status.OVERLOADED);
+              }
+              return false;
+            });
+    scenario.getOwner(SpatePath.ROOT).setClockReadNanos(20_000);
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < OPERATION_COUNT; index++) {
+      scenario.first.startOperation(
+          Requests.stat(longPath), reply -> statuses.add(reply.getStatus()));
+    }
+    scenario.first.startOperation(
+        Requests.stat(SpatePath.ROOT), reply -> statuses.add(reply.getStatus()));
+    scenario.waitUntil(() -> statuses.size() > OPERATION_COUNT);
+
+    assertThat(refusals).hasSizeGreaterThan(OPERATION_COUNT / 4);
+    assertThat(statuses).containsOnly(Status.NOT_FOUND, Status.OK);
+    // 32 MiB hold about 2,080 of the large requests.
+    assertThat(statuses.indexOf(Status.OK)).isLessThan(2_300);
   }
 
   /** Returns a list that receives the intervals between each instance's renewals. */
