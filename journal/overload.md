@@ -46,6 +46,54 @@ The machines of [the current figures](../docs/subtree-and-overload.md), 40,000 w
 A minimum of 1 ms, alternated with 3 ms every 10 s at 240,000/s, lowered the median second's read p99 of a light session from about 68 to about 44 ms.
 One generator's goodput was 35,100, 38,600 and 39,200/s against 39,500, 36,400 and 44,800/s. We kept 3 ms.
 
+## A light session's latency
+
+With those changes goodput was 82, 81 and 84% of capacity, and a light session had a read p50 of 17 to 20 ms and a worst-window p99 of 146 to 211 ms.
+Each of its steps waited for an iteration of 6 to 50 ms.
+
+Fixed short iterations, one 20 s run each, while CPU steal rose from 1% to as much as 29%:
+
+| Time for requests per iteration | Goodput | Light session's read p50 / p99 |
+|---|---|---|
+| 3 to 24 ms | 83,000/s | 17 / 143 ms |
+| 1 ms | 67,000/s | 6 / 47 ms |
+| 0.4 ms | 25,000/s | 5 / 33 ms |
+| 1 ms, retry delay of 1 s | 65,000/s | 6 / 44 ms |
+| The same with a queue of 2,000 | 30,000/s | 8 / 57 ms |
+
+Reading sockets is cheap, but every iteration also sent a packet on every connection. So we separated the two: the loop reads every 0.5 ms, defers its sends, and
+flushes early only for a light session. To cancel the noise, these variants alternated every 3 s, eight times each. Latencies are inside the busier instance.
+
+| Variant | Goodput | Light read p50 | Light write p50 | Median of each period's slowest write |
+|---|---|---|---|---|
+| 3 to 24 ms iterations | 63,200/s | 1.6 ms | 26 ms | 82 ms |
+| The same with a queue of 40,000 | 61,500/s | 1.4 ms | 22 ms | 95 ms |
+| Sends deferred 3 ms | 55,300/s | 0.4 ms | 10 ms | 38 ms |
+| Sends deferred 6 ms or more (chosen) | 58,600/s | 0.3 ms | 10 ms | 57 ms |
+| Sends deferred 12 ms | 60,800/s | 0.3 ms | 11 ms | 72 ms |
+
+The chosen variant costs 7% of saturated throughput on these machines.
+
+## Goodput
+
+| Build | Hosts | Capacity | Goodput | Light session's read p99 |
+|---|---|---|---|---|
+| 6d0268b | Up to 13% steal | 77,700, 77,800 and 83,200/s | 90, 72 and 74% | 74, 54 and 56 ms |
+| 64d4e19 | About 1% steal | 85,400, 94,000 and 84,300/s | 96, 79 and 80% | 24, 58 and 31 ms |
+
+In both series the best run was the first, which began with room in the cache. With a full cache up to 630 MiB of the 1 GiB heap survive a young collection. A comparison with a 2 GiB heap
+on one machine was inconclusive, because other load changed meanwhile.
+
+- **Wrong guess: refusals.** The larger queue cut them from 17,600 to 4,200 per second and gained nothing. It showed that the queue was not bounded in bytes:
+  40,000 renames with the longest paths are 1.3 GB. It now holds at most 32 MiB.
+- **The working set is the cause.** Capacity is measured with 4,000 workers and overload with 40,000. In profiles of both, refusals and system calls did not matter.
+  Path walks grew from 6% to 11 to 15% of the loop, and the collector's barriers from 4% to 8%, because entries now live for a minute instead of seconds.
+  Each new worker also begins with about six mkdirs, which count as three operations.
+- **The path memo was direct-mapped.** With 40,000 workers on one machine, 16 to 18% of its lookups missed. With eight ways and twice the slots, 6% do. The gain in throughput is below the noise.
+- **A ramp instead of two runs** (`--workers 40000 --profile 20000:15s,40000-100000:40s,270000:30s`) gave 80, 79 and 81% of the ramp's best 10 s. It has the same bias, because the
+  generator activates workers in proportion to the rate.
+- **Not tried:** serving the newest request first. It would shrink the working set by starving most workers.
+
 ## Recursive delete
 
 The permission check of a tree of 5 million files, as an ordinary user, one run each:
@@ -57,6 +105,16 @@ The permission check of a tree of 5 million files, as an ordinary user, one run 
 
 The reclaimer had 1,024 calls in flight per instance, and repeated each refused one after 100 ms. It now has a congestion window. That change came from reading the code; its gain was not measured.
 
-A flat directory is checked one page after another, at about 10 ms per 1,000 entries: 51 s and 5,200 store reads in the first run, whose longest rename took 92 ms.
+A flat directory was checked one page after another, at about 10 ms per 1,000 entries: 51 s and 5,200 store reads in the first run, whose longest rename took 92 ms.
 The second run took 93 s and 12,800 reads. The cause is unknown; the count suggests that the check restarted or read pages twice.
-Reading ahead, or a stored count of subdirectories, would shorten that. Neither was tried.
+
+The check needs only the subdirectories, unless the directory is sticky and another user's.
+
+| Option | Cost for 5 million files | Verdict |
+|---|---|---|
+| Read ahead | Still parses every file on the event loop, and evicts the cache | Not built |
+| A stored count or index of subdirectories | One read | Not built: it changes the store format and every mkdir, and existing or imported directories lack it. A namenode of an older version would leave it wrong, which weakens the check. |
+| The store omits rows without the bytes of `type = DIRECTORY` (chosen) | About 80 scans of 65,000 rows: 3.3 s and 2.6 s in two runs | The namenode parses what remains, so a false match, or a store that ignores the filter, costs only time. |
+
+Other traffic's read / write p99 was 47 / 77 ms before and 43 / 69 ms during the first of those deletes, on busy hosts, and 12 / 21 and 11 / 20 ms for the second.
+The scans are sequential. Parallel ranges could shorten the check further, but would occupy several of a store node's four cores; they were not tried.
