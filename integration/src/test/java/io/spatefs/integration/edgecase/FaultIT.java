@@ -22,7 +22,6 @@ import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.control.ControlClient;
-import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -226,8 +225,8 @@ class FaultIT extends NamespaceFixture {
   void sessionsResumeOnColdGrowingFleetWithUniqueIds() throws Exception {
     int instanceCount = Integer.getInteger("instanceCount", TestSize.select(5, 100));
     int directoryCount = TestSize.select(20, 2_000);
-    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
-      List<SpateClient> sessions = openLightSessions(runtime, TestSize.select(200, 6_000));
+    try {
+      List<SpateClient> sessions = openLightSessions(TestSize.select(200, 6_000));
       List<Long> ids =
           new ArrayList<>(
               runConcurrently(

@@ -25,7 +25,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +39,11 @@ abstract class NamespaceFixture {
   private static final AtomicInteger ROOT_COUNT = new AtomicInteger();
   private static final int BATCH_SIZE = 10_000;
   private static final int MAX_CHECKED_CHILD_COUNT = 50_000;
+
+  /** The timers of thousands of clients saturate a loop, which then throttles their reconnects. */
+  private static final int SESSIONS_PER_LOOP = 500;
+
+  private final List<NettyRuntime> runtimes = new ArrayList<>();
 
   SpateClient first;
   SpateClient second;
@@ -64,6 +68,8 @@ abstract class NamespaceFixture {
 
   @AfterEach
   void checkStatAgreesWithList() throws Exception {
+    runtimes.forEach(NettyRuntime::close);
+    runtimes.clear();
     try (SpateClient _ = first;
         SpateClient _ = second) {
       checkSubtree(root);
@@ -96,13 +102,16 @@ abstract class NamespaceFixture {
     return names;
   }
 
-  /** Returns connected light sessions with sockets of their own. They end with {@code runtime}. */
-  List<SpateClient> openLightSessions(NettyRuntime runtime, int sessionCount) throws Exception {
+  /** Returns connected light sessions with sockets of their own. They end with the test. */
+  List<SpateClient> openLightSessions(int sessionCount) throws Exception {
     Settings settings = loadLightSettings();
-    List<SpateClient> sessions =
-        Stream.generate(() -> new SpateClient(AsyncSpateClient.connect(settings, runtime)))
-            .limit(sessionCount)
-            .toList();
+    List<SpateClient> sessions = new ArrayList<>();
+    while (sessions.size() < sessionCount) {
+      if (sessions.size() % SESSIONS_PER_LOOP == 0) {
+        runtimes.add(NettyRuntime.createClient(settings));
+      }
+      sessions.add(new SpateClient(AsyncSpateClient.connect(settings, runtimes.getLast())));
+    }
     // A session's first operation also needs a socket to a coordinator.
     for (List<SpateClient> batch : Lists.partition(sessions, 100)) {
       runConcurrently(batch.size(), index -> batch.get(index).stat(root));

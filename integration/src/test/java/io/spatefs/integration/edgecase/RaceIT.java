@@ -6,10 +6,8 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.integration.TestSize;
-import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Status;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -87,45 +85,38 @@ class RaceIT extends NamespaceFixture {
   void allWorkersPublishIntoOneDirectory() throws Exception {
     first.mkdir(root + "/stage");
     first.mkdir(root + "/final");
-    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
-      List<SpateClient> sessions = openLightSessions(runtime, TestSize.select(100, 10_000));
-      List<Long> ids =
-          runConcurrently(
-              TestSize.select(2_000, 10_000),
-              index -> {
-                SpateClient client = sessions.get(index % sessions.size());
-                String directory = root + "/stage/" + index;
-                client.mkdir(directory);
-                client.create(directory + "/part");
-                return client
-                    .rename(directory + "/part", root + "/final/%05d".formatted(index))
-                    .getId();
-              });
-      assertThat(first.list(root + "/final"))
-          .extracting(entry -> entry.attributes().getId())
-          .isEqualTo(ids);
-    }
+    List<SpateClient> sessions = openLightSessions(TestSize.select(100, 10_000));
+    List<Long> ids =
+        runConcurrently(
+            TestSize.select(2_000, 10_000),
+            index -> {
+              SpateClient client = sessions.get(index % sessions.size());
+              String directory = root + "/stage/" + index;
+              client.mkdir(directory);
+              client.create(directory + "/part");
+              return client
+                  .rename(directory + "/part", root + "/final/%05d".formatted(index))
+                  .getId();
+            });
+    assertThat(first.list(root + "/final"))
+        .extracting(entry -> entry.attributes().getId())
+        .isEqualTo(ids);
   }
 
   @Test
   void everyMkdirsSucceedsAndOneExclusiveCreateWins() throws Exception {
-    try (NettyRuntime runtime = NettyRuntime.createClient(loadLightSettings())) {
-      List<SpateClient> clients =
-          new ArrayList<>(openLightSessions(runtime, TestSize.select(500, 1_000)));
-      clients.addAll(Collections.nCopies(500, first));
-      Collections.shuffle(clients, new Random(1));
-      List<Status> statuses =
-          runConcurrently(
-              clients.size(),
-              index -> {
-                SpateClient client = clients.get(index);
-                client.mkdirs(root + "/a/b/c");
-                return getStatus(() -> client.create(root + "/a/b/c/lock"));
-              });
-      assertThat(statuses)
-          .containsOnly(Status.OK, Status.ALREADY_EXISTS)
-          .containsOnlyOnce(Status.OK);
-    }
+    List<SpateClient> clients = openLightSessions(TestSize.select(500, 1_000));
+    clients.addAll(Collections.nCopies(500, first));
+    Collections.shuffle(clients, new Random(1));
+    List<Status> statuses =
+        runConcurrently(
+            clients.size(),
+            index -> {
+              SpateClient client = clients.get(index);
+              client.mkdirs(root + "/a/b/c");
+              return getStatus(() -> client.create(root + "/a/b/c/lock"));
+            });
+    assertThat(statuses).containsOnly(Status.OK, Status.ALREADY_EXISTS).containsOnlyOnce(Status.OK);
   }
 
   @Test
