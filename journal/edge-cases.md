@@ -22,5 +22,17 @@ The first guess was the limit of 20,000 open files. The process had 1,521 open, 
 The second change was not measured alone. More connections per iteration was not tried: that bound protects a namenode's lease. The runs
 used 14 shared cores of a 32-core AMD EPYC machine and three namenodes.
 
+**The growing fleet.** 6,000 clients lose all three namenodes while the fleet grows.
+
+| Instances | Client loops | Result |
+|---|---|---|
+| 100 | 1 | Failed twice. In the second run the 14 cores had no idle time for four minutes, and no coordinator stayed the assigner. Compilers used a third of the namenodes' CPU, and their event loops less than half |
+| 28 | 1 | Failed twice, on an oversubscribed machine. After two minutes a client was still trying a dead address |
+| 28 | 12 | Passed in 133 s, with hundreds of lapsed leases |
+
+We blamed the servers' CPU alone, and the failures at 28 showed a second limit in the test: one saturated client loop opens about 100 connections a second.
+With three instances, all 6,000 clients resumed in 42 s on one loop and in 18 s on twelve. The test now has a loop for each 500 clients.
+100 instances were not run again with it. Nothing stops an operator's minimum from starting more instances than the cores can carry.
+
 **Left.** A client's first operation takes 12 ms, most of it the wait for the 10 ms timer after the routing reply. Each `SpateClient` has its own
 timer, so for thousands of sessions in a process, one `ClientCore` is much cheaper.
