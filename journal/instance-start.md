@@ -42,7 +42,7 @@ Transparent huge pages had no effect. For hundreds of lightly loaded instances o
 | Serial, load average 75 | 1.23 s | 0.89 s | 100 MiB |
 
 Recording a real instance would give better profiles, but JDK 25 writes the recording at exit, so the first burst would have no cache. Recording at build time ties
-the archive to one JDK build. So the invoker runs `TrainingRun` once. It uses the in-memory store, so the store client's classes are not cached.
+the archive to one JDK build. So the invoker runs `TrainingRun` once. Its first version recorded a whole cluster in one JVM for 3 s, without the store client.
 
 ## Many starts at once
 
@@ -51,3 +51,37 @@ once, and starved the coordinators. Now a start waits until earlier ones listen.
 117 MiB resident (88 MiB proportional, so 600 need about 53 GiB), and draining back to 10 took 12 s.
 
 An idle instance uses about 3% of a core, in 120 wake-ups a second. A profile showed no single cause: renewals, the deferred-commit timer and system calls.
+
+## Second pass, on a machine that ran nothing else
+
+One run per row. Six instances are killed, and 5 s later their successors get `pipeline` at 60,000 ops/s after a 3 s ramp.
+CPU time is one instance's, over 6 s. Rows 3 to 6 also have `ArchiveRelocationMode=0` and `TrimNativeHeapInterval`.
+
+| | Read p99 in the first 3 s, ms | Later, ms | C2 early, s | Collector later, s | First reply, ms | Resident under load, MiB | Creates/s in one directory |
+|---|---|---|---|---|---|---|---|
+| 1. First training | 1,155, 346, 40 | 3–17 | 3.6 | 0.39 | | 396 | 101k |
+| 2. A real namenode process is recorded under `pipeline` for 10 s | 20, 5, 9 | 2–5 | 3.2 | 0.31 | 689 | 375 | 106k |
+| 3. **Also `SkipTier2IfPossible`, `ZTenuringThreshold=1`, `ZUncommitDelay=5`** | 12, 3, 4 | 2–4 | 2.4 | 0.14 | 652 | 351 | 123k |
+| 4. Generational Shenandoah, huge pages | 14, 2, 2 | 1–4 | 2.4 | 0.55 | 401 | 324 | 127k |
+| 5. G1, 8 MiB young, huge pages | 13, 9, 9 | 7–9 | 1.8 | 0.21 | 382 | 235 | 72k |
+| 6. Serial, 6 MiB young, huge pages | 8, 7, 7 | 5–6 | 2.1 | 0.20 | 422 | 163 | 57k |
+
+The host withheld 291 and 96 core-seconds in rows 1 and 2, and at most 15 afterwards, so the gains over those rows are overstated by an unknown amount.
+That may be the cost of a new virtual machine's first touch of its memory. Later experiments touched 48 GiB first, and still had starved runs.
+
+ZGC stays, for its pauses. It starts 250 ms later than the others: JDK 25 archives no heap objects for it, so about 400 lambda and method handle classes are generated
+at each start. Shenandoah's two control threads wake 1,800 times a second, which is 4% of a core in every idle instance.
+
+| Later attempt | Result |
+|---|---|
+| The warm-up runs in virtual time, beside Netty's initialization | First reply after 566 ms under load, against 652 ms idle. Kept. |
+| A minor cycle every 0.5 s, so that the heap grows less | Resident 205 against 341 MiB, but collector 0.59 against 0.15 s, and read p99 of 3–6 against 1–5 ms. Dropped. |
+| Default inlining again | Event loop 11% cheaper and a hot directory 10% faster, but C2 needs 5.7 s against 2.5, and the first second's p99 is 92 ms. Dropped. |
+
+### Idle cost
+
+- An idle owner of all 8,192 partitions used 9% of a core in its event loop. A fifth of an idle loop's samples were the deferred-commit timer, which visited every partition ten times a second.
+  It now runs only while a partition has an unsent commit.
+- That instance still woke 250 times a second. We suspected renewals, but it was not idle: the content collector sends a fleet 137 requests per second, whatever its size.
+- Of its 185 MiB, 84 were heap for 18 live: a takeover's garbage stayed committed for 30 s. It is now returned after 5 s. Without relocation,
+  about 12 MiB more of the AOT cache is shared with other instances, and trimming the C heap returns 6 MiB.
