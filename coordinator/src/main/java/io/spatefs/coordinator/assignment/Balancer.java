@@ -110,13 +110,14 @@ final class Balancer {
 
   /** Prefers the instances with the lowest sum of {@code takeoverCosts} and relative overload. */
   void assignUnowned(IntToDoubleFunction takeoverCosts) {
+    // A cost may depend on the time, and a sort needs keys that do not change.
+    double[] costs = IntStream.range(0, targets.length).mapToDouble(takeoverCosts).toArray();
     Iterator<Integer> receivers =
         listReceivers().stream()
             .sorted(
                 Comparator.comparingDouble(
                     instance ->
-                        takeoverCosts.applyAsDouble(instance)
-                            + Math.max(0, surpluses[instance] / targets[instance])))
+                        costs[instance] + Math.max(0, surpluses[instance] / targets[instance])))
             .iterator();
     int receiver = UNASSIGNED;
     double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
