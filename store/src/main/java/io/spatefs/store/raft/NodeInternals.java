@@ -76,6 +76,11 @@ final class NodeInternals {
     timer.start();
   }
 
+  /** Sets the cost of a split vote, which is otherwise another election timeout. */
+  void setVoteTimeout(int timeoutMillis) {
+    readField("voteTimer", RepeatedTimer.class).reset(timeoutMillis);
+  }
+
   /** Makes the election timeout end in {@code delayMillis}, unless a leader renews it. */
   void expireElectionTimeout(int delayMillis) {
     try {

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
@@ -88,6 +89,7 @@ public final class RaftNode implements AutoCloseable {
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
+    internals.setVoteTimeout(node.getOptions().getElectionTimeoutMs() / 2);
     internals.startElectionTimer(ELECTION_CHECK_MILLIS);
   }
 
@@ -233,7 +235,7 @@ public final class RaftNode implements AutoCloseable {
       case AppendEntriesRequest append when append.getPeerId().equals(self) ->
           node.handleAppendEntriesRequest(append, done);
       case RequestVoteRequest vote when vote.getPeerId().equals(self) ->
-          vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+          vote.getPreVote() ? handlePreVote(vote) : node.handleRequestVoteRequest(vote);
       case TimeoutNowRequest transfer when transfer.getPeerId().equals(self) ->
           node.handleTimeoutNowRequest(transfer, done);
       case InstallSnapshotRequest install when install.getPeerId().equals(self) ->
@@ -241,6 +243,14 @@ public final class RaftNode implements AutoCloseable {
       case GetFileRequest download -> readSnapshotChunk(download, done);
       default -> RaftCodec.createRefusal("the request is not for peer " + self);
     };
+  }
+
+  /** JRaft grants a pre-vote for the term in which it is a candidate, which splits the vote. */
+  private Message handlePreVote(RequestVoteRequest request) {
+    Message response = node.handlePreVoteRequest(request);
+    return node.getNodeState() == State.STATE_CANDIDATE && request.getTerm() == internals.getTerm()
+        ? RaftCodec.createRefusal("this replica is a candidate in term " + request.getTerm())
+        : response;
   }
 
   /** Cancels the download of a released snapshot, which JRaft would retry for 2 s per file. */
