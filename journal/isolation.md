@@ -57,3 +57,9 @@ Median longest operation, under the simulated load of [takeover.md](takeover.md)
 | A minority with a coordinator, for 6 s | 2.8 s | 0.6 s | 0.5 and 0.6 s |
 
 In the last case a light session can draw a second cut-off relay: the longest of 40 seeds was 2.8 s.
+
+## A host with several instances
+
+The audit then cut off a machine with three instances, which stalled operations for 6.1 s. They monitored each other, so they were demoted one after another.
+An instance now pings peers on other hosts, and its own report counts if it reaches none of them while they reach others. The first version of that rule failed
+`cutBetweenAllPeersMovesNothing`, because the first report arrived while all others still looked connected. Requiring a second report failed too, probably when the cut ended. The finding must now last 300 ms.

@@ -7,7 +7,11 @@ import io.spatefs.protocol.wire.RoutingReply;
 import io.spatefs.protocol.wire.RoutingRequest;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +45,34 @@ public final class RoutingView {
     return table;
   }
 
-  /** Returns the listed instances that follow {@code instanceId} in the ring of instance ids. */
-  public List<RoutedInstance> listMonitoredPeers(long instanceId) {
-    return getTable().getInstancesList().stream()
-        .filter(peer -> peer.getInstanceId() != instanceId)
-        .sorted(
-            Comparator.comparing(peer -> peer.getInstanceId() - instanceId, Long::compareUnsigned))
-        .limit(MONITORED_PEER_COUNT)
-        .toList();
+  /**
+   * Returns listed instances that follow {@code instanceId} in the ring of instance ids. Each is on
+   * another host if possible, because a cut usually isolates a whole host.
+   */
+  public List<RoutedInstance> listMonitoredPeers(long instanceId, String address) {
+    List<RoutedInstance> ring =
+        getTable().getInstancesList().stream()
+            .filter(peer -> peer.getInstanceId() != instanceId)
+            .sorted(
+                Comparator.comparing(
+                    peer -> peer.getInstanceId() - instanceId, Long::compareUnsigned))
+            .toList();
+    String ownHost = getHost(address);
+    Set<String> usedHosts = new HashSet<>(Set.of(ownHost));
+    Set<RoutedInstance> peers = new LinkedHashSet<>();
+    for (Predicate<String> eligible :
+        List.<Predicate<String>>of(usedHosts::add, host -> !host.equals(ownHost), host -> true)) {
+      for (int index = 0; index < ring.size() && peers.size() < MONITORED_PEER_COUNT; index++) {
+        if (eligible.test(getHost(ring.get(index).getAddress()))) {
+          peers.add(ring.get(index));
+        }
+      }
+    }
+    return List.copyOf(peers);
+  }
+
+  private static String getHost(String address) {
+    return address.substring(0, Math.max(0, address.lastIndexOf(':')));
   }
 
   public long getVersion() {

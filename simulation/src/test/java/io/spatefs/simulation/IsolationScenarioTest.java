@@ -164,6 +164,25 @@ class IsolationScenarioTest {
     assertThat(scenario.getStatStatus(file)).isEqualTo(Status.NOT_FOUND);
   }
 
+  @ParameterizedTest(name = "host={0}")
+  @ValueSource(strings = {"namenode0:", "namenode1:", "namenode2:", "namenode3:"})
+  void instancesOfAnIsolatedHostLoseTheirPartitionsTogether(String host) {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(12, 48));
+    scenario.cluster.getPlatform().setHostCount(4);
+    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    scenario.scheduler.runFor(INITIAL_BALANCING_NANOS);
+    Predicate<SimulatedProcess> inside = process -> process.toString().startsWith(host);
+    Predicate<SimulatedProcess> outside =
+        inside.negate().and(process -> process.toString().startsWith("namenode"));
+
+    scenario.cluster.getNetwork().cutLinks(inside, outside, FAULT_NANOS, true);
+    scenario.cluster.getNetwork().cutLinks(outside, inside, FAULT_NANOS, true);
+    scenario.scheduler.runFor(MAX_STALL.toNanos());
+
+    assertThat(IntStream.range(0, 48).mapToObj(scenario.cluster.getStore().getContents()::getState))
+        .noneMatch(state -> state.getOwner().getAddress().startsWith(host));
+  }
+
   @Test
   void cutBetweenAllPeersMovesNothing() {
     Scenario scenario = createScenario(4);

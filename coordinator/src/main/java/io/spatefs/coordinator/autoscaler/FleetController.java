@@ -61,6 +61,7 @@ public final class FleetController {
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
+  private final Isolation isolation;
   private final Duration lifetime;
   private Set<Long> expiredIds = Set.of();
 
@@ -73,6 +74,7 @@ public final class FleetController {
     this.clock = clock;
     this.fleet = fleet;
     this.platform = platform;
+    isolation = new Isolation(clock);
     processes = new ProcessTracker(loop, clock, fleet, platform);
     lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
     if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
@@ -147,7 +149,7 @@ public final class FleetController {
   /** Puts isolated instances on probation (L6), and returns whether there was one. */
   public boolean demoteIsolatedInstances() {
     boolean changed = false;
-    for (Instance instance : Isolation.listIsolatedInstances(fleet)) {
+    for (Instance instance : isolation.listIsolatedInstances(fleet)) {
       if (allowsAnotherProbation()) {
         fleet.changeState(instance, InstanceState.PROBATION);
         changed = true;

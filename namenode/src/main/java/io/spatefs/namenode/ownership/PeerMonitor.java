@@ -29,7 +29,8 @@ final class PeerMonitor {
 
   /** Called for each check. Returns the ids of the monitored peers that do not answer. */
   List<Long> pingPeers() {
-    List<RoutedInstance> peers = instance.getRouting().listMonitoredPeers(instance.id);
+    List<RoutedInstance> peers =
+        instance.getRouting().listMonitoredPeers(instance.id, instance.address);
     List<Long> peerIds = peers.stream().map(RoutedInstance::getInstanceId).toList();
     unansweredCounts.keySet().retainAll(peerIds);
     peers.forEach(this::sendPing);

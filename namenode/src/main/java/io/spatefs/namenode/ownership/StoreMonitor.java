@@ -74,7 +74,8 @@ final class StoreMonitor {
   }
 
   private void requestPeerProbe(int partition, Runnable onSuccess) {
-    List<RoutedInstance> peers = instance.getRouting().listMonitoredPeers(instance.id);
+    List<RoutedInstance> peers =
+        instance.getRouting().listMonitoredPeers(instance.id, instance.address);
     if (peers.isEmpty()) {
       return;
     }

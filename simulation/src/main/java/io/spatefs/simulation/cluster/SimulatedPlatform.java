@@ -30,6 +30,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
   private final BitSet usedPorts = new BitSet();
   private final List<LongConsumer> exitListeners = new ArrayList<>();
   private double exitReportLossProbability;
+  private int hostCount = 1;
   private int startCount;
 
   /** A namenode process that has not exited. */
@@ -56,7 +57,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
   public boolean startInstance(long instanceId) {
     int port = usedPorts.nextClearBit(1);
     usedPorts.set(port);
-    String address = "namenode:" + port;
+    String address = "namenode" + (hostCount == 1 ? "" : port % hostCount) + ":" + port;
     SimulatedProcess process =
         cluster.createProcess(address + "#" + ++startCount, Principal.SERVER);
     instances.put(instanceId, new Instance(instanceId, address, process));
@@ -91,6 +92,11 @@ public final class SimulatedPlatform implements FunctionPlatform {
   /** Sets the probability that a coordinator is not told of an exit. */
   public void setExitReportLossProbability(double probability) {
     exitReportLossProbability = probability;
+  }
+
+  /** Spreads the addresses of later instances over {@code count} hosts. */
+  public void setHostCount(int count) {
+    hostCount = count;
   }
 
   private void reportExit(long instanceId) {
