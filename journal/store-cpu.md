@@ -39,6 +39,5 @@ takes three fdatasync calls (19%) and passes through six thread pools. The first
 At full load 1,500 entries a second are an estimated third of the total, so a longer
 `store.batch.interval` should trade latency for CPU. An idle store uses 0.2–0.5 cores.
 
-Not tried: one log and one fsync for all shards of a node; running JRaft's replicator wake-up inline
-(10% of the cost of an entry); packing many outcomes into one RocksDB row. The runs are also too short
-to include the compaction of a large database.
+Not tried: one log and one fsync for all shards of a node; packing many outcomes into one RocksDB row. The runs are also too short
+to include the compaction of a large database. [store-latency.md](store-latency.md) continues from here.

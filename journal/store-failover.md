@@ -34,5 +34,27 @@ in 11 kills and 0.65–0.80 s in 5 freezes.
 
 `MembershipTest` timed out on an idle machine after all three nodes had been replaced and the leader stopped. By the code, a client learned
 replicas only from redirects and from the probes that follow a slow call. A leader that stays causes neither, so the client knew no live node. A client
-that is sending now asks for each shard's route every 200 ms, in the message that carries its operations. A client that is idle
-while every node that it knows is replaced still needs a new `store.addresses`.
+that is sending now asks for each shard's route every 200 ms, in the message that carries its operations.
+
+An idle client now asks for one shard's route every 500 ms. One live node is enough, because every node knows all routes.
+`idleClientFollowsTheShardAfterEveryConfiguredNodeIsReplaced` times out without it.
+
+## More slack
+
+On separate machines the audit measured 621 to 897 ms, and once 1.4 s. No store log of that case remains, so it was not diagnosed. Three changes, measured together:
+
+| | Before | After |
+|---|---|---|
+| Election timeout | 500 ms | 400 ms |
+| Check for a silent leader | 100–200 ms | 50–100 ms |
+| A store client's backoff, of which it may need three | up to 100 ms | up to 50 ms |
+
+Under `pipeline` at 10,000 operations/s on 4-core virtual machines, a node that led two shards was frozen, killed, killed and restarted at once, powered off, cut off,
+and cut off one way, twice each. The p99 of writes in the second of the fault was 455 to 578 ms, and the longest operation took 733 ms.
+
+TCP's retransmission backoff was suspected of the long stalls after a cut. But store clients and Raft already replace a connection after about a second of silence, and the
+logs show [links that stayed down](store-restart.md#the-55-s).
+
+The next audit saw an election that took two terms, and a stall of 1.15 s. By the code, the arbiter misses a better candidate that comes second, and JRaft grants its pre-vote even while it is a candidate in that term.
+A candidate now refuses it, and a split vote is retried after 200 ms instead of 400. On idle nodes over loopback the refusal made no measurable difference: 1 of 420 failovers took two terms, with and without it.
+Under load on separate machines, 24 freezes then caused 48 failovers with no split vote. The p99 was 418 to 578 ms and the longest operation 639 ms. A split vote should now stall about 0.9 s; none was timed.

@@ -21,7 +21,7 @@ Every quorum that included the replica also included one of any majority of the 
 highest term and newest log id are therefore floors for all that it may have promised. `RecoveryGate`
 drops all Raft requests until it has them. Afterwards it drops appends below the term floor, votes at
 or below it, and votes for a log below the log floor. It filters outbound requests too, because a
-candidate votes for itself. JRaft is unmodified, but five private fields are read by reflection.
+candidate votes for itself. JRaft is unmodified, but some private members are used by reflection.
 
 Details that reasoning about the rule turned up:
 
