@@ -65,4 +65,4 @@ A second long run, on later code, failed at seed 15,628 with no progress. An ass
 without having seen that table, and published a different one under the same version. A namenode applied the next deltas to the
 wrong base, and two namenodes forwarded one partition to each other for good. No answer was wrong. A version now includes an offset that is
 specific to the coordinator process. The offset comes from the clock and not from the seeded generator, so the seed replays the same faults, and it passes.
-With that fix, at e9138fa, seeds 1 to 100,005 pass.
+With that fix, at e9138fa, seeds 1 to 100,005 pass. After the changes of [takeover.md](takeover.md), at 2336d6b, seeds 1 to 100,000 pass: 66.7 million operations.
