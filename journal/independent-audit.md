@@ -1,8 +1,8 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited is `e3b9415`.
-In 19.5 million recorded operations on separate machines no answer was wrong and no acknowledged write was lost.
-Recovery from a restart of all store nodes misses its 5 s target, once by far (findings 7 and 11).
+A model that wrote none of Spate's code did this audit. The last commit audited is `2336d6b`.
+In 29.4 million recorded operations on separate machines, 6.9 million of them at that commit, no answer was wrong and no acknowledged write was lost.
+At that commit every stall and recovery target was met when faults did not overlap. Findings 13, 15 and 16 are open.
 
 ## Promises and their checks
 
@@ -28,19 +28,54 @@ The checker rejected 65 of 65 altered records, five for each of 13 defects (a lo
 create or delete, a reused id, a page that skips or repeats, and so on). It accepted the five unaltered controls.
 
 Hardware: 4-core virtual machines (3 coordinators, 4 store nodes and 2 spares, 7 for namenodes, 4 recorders), a round trip of about 2 ms, default server settings, TLS on.
+Passes 5 and 6 had 1 spare, 5 machines for 9 to 21 namenodes, and 2 recorders, with 31% writes. Their round trip was not measured again; CPU steal was up to 9% per machine.
+Pass 5 set `namenode.invalidations.direct.max=2`, because a fleet of that size otherwise relays no invalidation.
 
 | Pass | Commit | Faults | Operations | Writes | Directory renames | Resumed | Violations | fsck |
 |---|---|---|---|---|---|---|---|---|
-| 1 | `e091c1d` | All of the next table | 9,469,888 | 2,691,430 | 85,161 | 612 | 0 | clean |
+| 1 | `e091c1d` | All of the table for passes 1 and 4 | 9,469,888 | 2,691,430 | 85,161 | 612 | 0 | clean |
 | 2 | `2a8e78c` | 4 partitions; 60 faults of `chaos run random` | 3,460,302 | 1,021,689 | 29,533 | 348 | 0 | clean |
 | 3 | `2a8e78c` | None; a ramp to 63,000 operations/s with scale-out | 2,280,002 | 1,252,332 | 23,306 | 648 | 0 | not run |
-| 4 | `e3b9415` | Most of the next table; then 49 faults of `chaos run random`, overlapping 4 partitions and 2 power losses | 4,269,584 | 1,231,350 | 37,356 | 373 | 0 | clean |
+| 4 | `e3b9415` | Most of that table; then 49 faults of `chaos run random`, overlapping 4 partitions and 2 power losses | 4,269,584 | 1,231,350 | 37,356 | 373 | 0 | clean |
+| 5 | `ba010e2` | Kills and freezes, 4 partitions, 2 power losses; then 56 faults of `chaos run random` | 2,977,441 | 929,088 | 27,130 | 299 | 0 | clean |
+| 6 | `2336d6b` | All of the next table; 71 faults of `chaos run random`, overlapping 2 partitions and 2 power losses | 6,901,204 | 2,121,157 | 64,997 | 555 | 0 | clean |
+
+The checker has no rule for an outcome that stays unknown, so it rejected the two histories of finding 15 in pass 6. It accepts both if those two operations had no effect, which the promise allows.
 
 Local runs added `kill -9` of every process, a 1 MiB cache, corrupt table files and a clock 8 hours ahead. No completed history had a violation.
+One at `9c15b9b` combined that cache with 24 partitions, relayed invalidations, three replacements of the fleet and 21 faults, over 1,376,799 operations.
 
 ## Stalls and recovery
 
-Passes 1 and 4 without the overlapping faults, at about 10,000 operations/s. A stall is the longest operation of a default client. Recovery is the time from the end of a fault to 80% of the earlier rate.
+A stall is the longest operation of a default client. Recovery is the time from the end of a fault to 80% of the earlier rate, and includes the start of the JVMs.
+
+### Pass 6, at about 9,000 operations/s
+
+| Fault | Measured | Target |
+|---|---|---|
+| Namenode killed, 5 times | 186 to 246 ms | 600 ms |
+| Namenode frozen for 20 s, 5 times | 305 to 405 ms; once 451 ms after it woke | 600 ms |
+| A write to a widely shared directory during those freezes | at most 256 ms | 350 ms |
+| Store leader killed, frozen, cut off one way or powered off, 10 times | 527 to 755 ms | 1 s |
+| One coordinator or invoker killed or frozen, 6 times | none above the background of 0.2 s | none |
+| Two coordinators frozen for 30 s; killed for 30 s | recovery at once; in 2.0 s | 5 s |
+| All store nodes frozen for 30 s | recovery in 0.6 s | 5 s |
+| All store nodes killed for 30 s | recovery in 3.9 s | 5 s |
+| All store nodes powered off for 30 s, after a `store replace` | recovery in 4.6 s | 5 s |
+| The same for 6 s, 20 s later and during `chaos run random` | **last leader after 5.3 s, recovery in 8.9 s** | |
+| A namenode machine cut off from only the store | 1.7 s | |
+| A namenode machine cut off from only its peers, twice | 1.7 s and 3.1 s; finding 13 | |
+| A minority cut off (a coordinator, a store node and a namenode machine), with each coordinator in turn | 638 to 785 ms; 2.0 s during `chaos run random` | |
+| Replies of two namenode machines to clients lost, during `chaos run random` | 599 ms | |
+| All namenodes killed | 5.5 s | |
+| An old disk, or an empty one, returns while one replica lags and the current ones are frozen | writes wait; recovery in 1.7 s and 0.4 s | |
+| `store replace` of a dead node (10 s); `cluster replace-instances` (124 s), until the first cut | at most 268 ms | |
+| A coordinator 8 hours ahead for 8 s; then all coordinators, invokers and namenodes killed for 3 s | recovery in 9.1 s; no ctime out of order; finding 15 | |
+
+In pass 5 a killed namenode stalled operations for at most 277 ms, or 349 ms without its invoker, and a frozen one for 416 ms. A store leader took 569, 620 and **1,146 ms** (finding 14).
+Recovery from a power loss of all store nodes took at most 5.0 s.
+
+### Passes 1 and 4, without the overlapping faults, at about 10,000 operations/s
 
 | Fault | Measured | Target |
 |---|---|---|
@@ -70,16 +105,20 @@ Passes 1 and 4 without the overlapping faults, at about 10,000 operations/s. A s
 | 4 | store.md promised no loss while one disk survives, but no command can read a single surviving replica. | Document corrected. |
 | 5 | `27b8718` reduced the `random` scenario's scale-out from 100% to 33% after a run degraded. | Restored in `47029bc`. |
 | 6 | Conflicting renames waited for the 1.5 s peer timeout. The probable cause: a lock holder that waited for a fetch wounded only once. | Addressed in `bf5a1af`. It was too rare for a retest to confirm that. |
-| 7 | Recovery after a restart of all store nodes misses 5 s. JVM start takes 2 s; the rest is probably log replay. | Open; documented. |
-| 8 | A namenode that kept its lease but could not reach the store, or its peers, stalled operations for the whole cut. | Reduced by `97a437e`: 5.5 s and 8.4 s in cuts of 15 s. Then to under 2 s; see [isolation.md](isolation.md). |
-| 9 | An owner that is lost together with the assigner stalls operations for 3.2 s. The new assigner takes 2.2 s. | Fixed in `45d956b`; see [takeover.md](takeover.md). |
-| 10 | After the restart in finding 1, server time steps back by 8 minutes, so later files are older. | Fixed in `be9693b`: partitions store the time. |
-| 11 | In pass 4, after a power loss of all store nodes, five of eight shards had no leader until 53 to 55 s after the restart, and operations took up to 61 s. All five had a replica on the node that `store replace` had filled. It logged nothing for 48 s, and its peers waited for it (S3). Recovery was unaided. | Open. Seen once in three such power losses. The cause, in the process or in its machine, is not known. |
-| 12 | During the overlapping faults, operations took up to 15.8 s after a 6 s cut of a minority (coordinator, store node, namenodes), and 8.4 s after another store node lost power 10 s later. | Some links stayed cut. Addressed in `be9693b`; see [isolation.md](isolation.md). |
+| 7 | Recovery after a restart of all store nodes misses 5 s. JVM start takes 2 s; the rest is probably log replay. | Fixed; see [store-recovery.md](store-recovery.md). Retested: 3.9 s and 4.6 s. With overlapping faults, 8.9 s. |
+| 8 | A namenode that kept its lease but could not reach the store, or its peers, stalled operations for the whole cut. | Reduced by `97a437e` to 5.5 s and 8.4 s, and fixed in `be9693b`; see [isolation.md](isolation.md). Retested: 1.7 s each, but see finding 13. |
+| 9 | An owner that is lost together with the assigner stalls operations for 3.2 s. The new assigner takes 2.2 s. | Fixed in `45d956b`; see [takeover.md](takeover.md). Retested once: 701 ms, with a store node lost too. |
+| 10 | After the restart in finding 1, server time steps back by 8 minutes, so later files are older. | Fixed in `be9693b`: partitions store the time. Retested; see finding 15. |
+| 11 | In pass 4, after a power loss of all store nodes, five of eight shards had no leader until 53 to 55 s after the restart, and operations took up to 61 s. All five had a replica on the node that `store replace` had filled. It logged nothing for 48 s, and its peers waited for it (S3). Recovery was unaided. | The logs suggest that two links between machines had stayed cut. Addressed in `5ccaf97`. It did not recur in three power losses, two of them after a `store replace`; none had a cut link. |
+| 12 | During the overlapping faults, operations took up to 15.8 s after a 6 s cut of a minority (coordinator, store node, namenodes), and 8.4 s after another store node lost power 10 s later. | Some links stayed cut. Addressed in `be9693b`; see [isolation.md](isolation.md). Retested with links that healed: 2.0 s and 0.9 s. |
+| 13 | In pass 5 a machine with three namenodes was cut off from the other namenodes, and operations stalled for 6.1 s. The three answered each other's pings, so they were isolated in sequence. | Reduced by `2336d6b`: 1.7 s. Open for new instances: 3.1 s during `cluster replace-instances`, probably because a first contact is allowed six more pings. |
+| 14 | In pass 5 a frozen store leader stalled operations for 1,146 ms. One shard needed two terms, probably after a split vote. | Addressed in `971a70b`. Ten later faults took at most 755 ms, which is too few to confirm that. |
+| 15 | In pass 6, after the fast clock and the restart, two new mutations of light clients failed as "older than the retry history", also when resumed. Probably a client took its time from a server that had not learned the stored time yet. | Open. Neither answer was wrong, and later mutations succeeded. |
+| 16 | The growing fleet of `FaultIT` failed with `-DfullSize`. It passed after `17b0efb` allowed 28 instances in place of 100, and `b76f583` spread the 6,000 clients over 12 event loops. That is harder for the servers, but no longer tests so many clients on one runtime. | Open: it has not passed with 100 instances; see [edge-cases.md](edge-cases.md). The sizes of a normal build are unaffected. |
 
 ## Changes to fault tests
 
-The commits up to `e3b9415` that changed an existing fault test were reviewed. Findings 2 and 5 made a test weaker. These did not:
+The commits up to `2336d6b` that changed an existing fault test were reviewed. Findings 2, 5 and 16 made a test weaker. These did not:
 
 | Commit | Change | Why it is as strict |
 |---|---|---|
@@ -89,8 +128,29 @@ The commits up to `e3b9415` that changed an existing fault test were reviewed. F
 | `edba462` | Simulated faults end on time | Nested freezes had extended the stated 6 s. The checks are unchanged. |
 | `d6a95fc`, `7aa4b15`, `b20252e` | Three shards, no optimizing compiler, no second cluster beside the test | Same limits and assertions. |
 | `55bf44a` | `FaultIT` kills the owner that the store records | The old test could kill the wrong process. The assertion is equivalent. |
+| `4bb36ad` | The lost-owner test suppresses the new exit report | It still waits for the lease, within the same bound. |
+| `4bb36ad`, `cb15243` | The simulator loses exit reports and relays invalidations | Same seeds and checks, over more code paths. |
+| `be9693b`, `63c7e8d` | The isolation bound is 2 s in place of 7 s; ctime order and the attributes of `ALREADY_EXISTS` are checked | Stricter. |
+| `5ccaf97` | Extracts a helper in `MembershipTest` | Same steps. |
+| `cc2e07b`, `b76f583` | `FaultIT` and `RaceIT` take their sizes from a parameter, and use a session per client | A normal build has the same counts and timeouts, and one more round of kills. The publishing race now uses only light sessions. |
+| Several | `RestartIT` also checks `status` and `replace-instances`; `ControlPlane` activates its leases and decodes the assigner's index correctly | Assertions are only added, and faults hit the real assigner. |
+
+## Review of protocol changes
+
+These changes between `b0edf09` and `2336d6b` were read for a wrong answer or a loss. None was found.
+
+| Change | What its safety depends on |
+|---|---|
+| An exit report ends a lease | Each start has a new random id, the invoker's child is the JVM itself, and only a reaped child is reported. |
+| Generation 0 is omitted from broadcasts | It accepts no grant, so it is never valid and caches nothing. |
+| The takeover broadcast overlaps the claim | It starts after the expulsion, and counts only for a first claim of the very next epoch. |
+| Relayed invalidations | An acknowledgement names the instance, not its address. Any other sharer is contacted directly or expelled. |
+| Path prefetches | The reply names the directory's id, and any invalidation in the partition voids the prefetch. |
+| The in-memory birth watermark | A written directory is cached with its birth time, or has raised the watermark by eviction or handoff. A takeover starts from the stored value. |
+| Filtered scans in a recursive delete | Emptiness is decided on the first page, which is unfiltered and full unless it is the last. Under the sticky bit nothing is omitted. |
+| The store's append path, log loading and recovery polling | Proposals keep their order on one loop. Syncs, checksums and the recovery gate's rules are unchanged, and statuses are requested after the replica opened. |
 
 ## Not covered
 
 File contents, the adapters, PostgreSQL, backup, security, fleets above 23 instances, subtrees of millions of files, and sustained overload.
-Real-time order is checked among the eight clients of one machine, not between machines.
+Full disks and `store add` were not repeated after `e3b9415`. Real-time order is checked among the eight clients of one machine, not between machines.
