@@ -36,8 +36,8 @@ That variant waits for the rows and then answers from the cache. It is not equal
 | Commit | One transaction per write | Spate's group commit |
 
 Invalidations and fetches of ancestors are the one cost
-that only the variant has. They are part of the first row of results, so subtracting that whole row bounds their effect: without a cache an operation
-still costs at least 191 µs on `pipeline` and 90 µs on `spotify`, which is 5 and 9 times as much. Our store has no row locks, so a variant
+that only the variant has. They are part of the first row of results, so subtracting that whole row estimates their effect generously: without a cache an operation
+still costs about 191 µs on `pipeline` and 90 µs on `spotify`, which is 5 and 9 times as much. Our store has no row locks, so a variant
 that really answered from unlocked reads would not be linearizable.
 
 ## Decision

@@ -3,11 +3,10 @@
 32-core AMD EPYC virtual machines, 2027-01-08. "Quiet" ran nothing else, but its host did: the same optimizations gave 241k operations/s at 79 µs once, and 367–440k at 43–48 µs later.
 "Busy" had a load average of 30 to 57. Floors are in [roofline.md](roofline.md).
 
-## Against the baseline
+## First pass, against the baseline
 
 Quiet, alternately, 11 instances, each version with its own generator: `bench run pipeline --warmup 20s --duration 8s --threads 6`.
-The new version is 54f3b52 with the patch of 4e04654, plus a diagnostic thread per namenode that woke every 20 ms. The first table of docs/speed.md
-is from these runs; its bursts and instance rows are from 291ddf0.
+The new version is 54f3b52 with the patch of 4e04654, plus a diagnostic thread per namenode that woke every 20 ms.
 
 | | `baseline` (e127f6e) | New | Ratio of medians |
 |---|---|---|---|
@@ -47,7 +46,7 @@ iterations in the running of woken tasks, which 82a940c bounds. A successor now 
 | Pacing sends on loopback, as between machines | 56.6 against 56.7 µs at saturation. In a burst, 175 against 185 µs in namenodes. That burst escaped the cascade, which we did not follow up. Pacing would add up to 1 ms per hop for closed loops. |
 | Generational Shenandoah with huge pages in namenodes | 31.8 µs against ZGC's 30.6 |
 
-## What is left
+## What was left after the first pass
 
 1. `pipeline` is 5 times its floor of 9 µs. A namenode's profile is flat: a sixth is the collector, a quarter of the loop is system time, and the largest
    Java items are first touches of a directory, an entry or a task.
@@ -57,3 +56,57 @@ iterations in the running of woken tasks, which 82a940c bounds. A successor now 
 4. An unloaded create is 2.5 to 3 times its floor. Its run followed only 2 s of writes, so the store was still compiling. We did not time a bare commit beside it.
 5. An idle instance with all partitions is resident in 190 MiB. We did not separate the partitions' share from the warm-up's.
 6. HDFS rose from 20–22k to 23–24k operations/s after its generator got the same collector option, still below the 28–30k of an earlier driver. The cause is unknown.
+
+## Second pass, against the baseline
+
+Quiet, alternately, with the same command. The host withheld 66, 17 and 54 core-seconds from the baseline's runs of 40 s, and 133, 60 and 31 from the new version's,
+which took six minutes with their other rows.
+
+| | `baseline` (e127f6e) | 2336d6b | Ratio of medians |
+|---|---|---|---|
+| Operations/s | 195k, 211k, 214k | 243k, 407k, 434k | 1.93 |
+| Server CPU per operation | 94, 95, 91 µs | 65, 44, 41 µs | 0.47 |
+| Worst-window p99, reads | 62, 82, 57 ms | 65, 52, 35 ms | 0.84 |
+| Worst-window p99, writes | 165, 161, 145 ms | 159, 72, 63 ms | 0.45 |
+
+At saturation this is within the noise of the first pass. [instance-start.md](instance-start.md) has the changes to the JVM.
+
+| Change | Without | With | Conditions |
+|---|---|---|---|
+| A split keeps abbreviated keys that do not tie: creates/s in one directory | 123k | 128k | One run each, of 8 and 10 s. Recomputing them was 7% of the loop. |
+| A split-block Bloom filter instead of Guava's: the same, in the first 5 s of eviction | 107–118k | 112–143k | One run each |
+| A B+ tree with nodes of 64, the filter before the range set, two clock reads fewer: mkdirs/s in one directory for 18 s | 113k, 117k, 116k | 124k, 122k, 135k | Alternately; "with" also paced local sends. In a profile the tree only moved time from copying to searching. |
+| `ALREADY_EXISTS` carries the attributes: calls per `mkdirs` of an existing directory | 2 | 1 | Not timed by itself |
+
+### Three errors of measurement
+
+- **HDFS was handicapped.** Its user had no group, so each permission check built and caught an exception: 7% of the NameNode's samples. It also ran on 6 cores with
+  1,024 workers, at 119–130 µs, where 4 cores and 256 workers need 106. With a static group it reaches 28–31k operations/s at 81–87 µs, as the earlier driver did.
+  The first pass's "2.4 to 3.0 times less CPU" was therefore 1.8 to 2.0. Wrong guesses: a longer warm-up (23k), 4 handlers (22k), 3 reader threads (19k), and idle cores (24k with all kept busy).
+- **An unloaded stat was timed in a generator that was still compiling.** On one cluster, 2 s of warm-up gave 0.151 ms and a later 15 s gave 0.138, against an echo's 0.110.
+- **A create was compared with the hardware's floor and not with a commit.** Namenodes now report their median commit. The path outside the commit and the round trip is 0.03 to 0.05 ms.
+
+### CPU time at moderate load
+
+At 10,000 operations/s a warm namenode spends about 69 µs per operation in its loop, 3 to 7 in the compiler and 3 in the collector. The loop wakes 2,500 times a second.
+Its profile is flat and mostly cache misses; sending is a sixth. Another collector or huge pages changed the loop by at most 5%. Only fewer wake-ups help:
+
+| Alternately, three runs | Local sends at once | Paced at 1 ms |
+|---|---|---|
+| Burst to 200,000 operations/s: namenode CPU per operation | 113, 112, 116 µs | 102, 96, 97 µs |
+| Its read p50 | 0.90, 0.76, 0.75 ms | 2.99, 2.69, 2.69 ms |
+| Its worst-window read p99 | 49, 49, 112 ms | 90, 30, 59 ms |
+| 128 workers in a closed loop, operations/s | 67k, 68k, 68k | 47k, 48k, 48k |
+
+At a steady 60,000 operations/s, one run each, pacing gave 64 against 89 µs. It is `transport.send.pace.local`, and off, because it costs latency and gains no p99.
+
+### What is left to the roofline
+
+1. `pipeline` is 3.6 to 4 times its floor of 9 µs on 4 instances, and about 5 times on 11. The collector is 18% of a namenode. One run each with `-Xmx2g`
+   and `-XX:-ZProactive` gave 39 µs against 44. Both let the heap grow, and one run does not separate them from noise, so neither was adopted.
+2. In a burst to 100,000 operations/s with faults, namenodes still need 170 to 190 µs per operation.
+3. `mkdirs` is 6 times its floor for three levels, and the worst of the traces. One commit for all levels would put them in one partition, which costs every later
+   client a redirect and concentrates load. It was not tried.
+4. An unloaded create is 1.6 to 1.8 times its floor; nearly all of the excess is in the commit.
+5. One directory's writes take 7 to 8 µs of its loop, a third of that in the index, the filter and eviction once it outgrows the cache.
+6. Stats in a directory of a million files cost 6 times those in small ones. This was not profiled.
