@@ -28,6 +28,10 @@ operations are not counted. Garbage collection was the first guess, and wrong: s
 instance compiles its code anew. In the first ten minutes leases lapsed 771 times for 145 injected kills and freezes, and each lapse causes a takeover. So a
 saturated fleet stays correct but amplifies faults. The scenario was then limited to resizing by a third. The independent audit found that less strict, and doubling is back. The run predates the JIT tuning and the pacing of sends.
 
-**The second 30-minute run held its rate.** Its figures are in [the manual](../docs/chaos.md). It followed a 60 s trial on the same cluster, and its fault schedule was fixed
+**The second 30-minute run held its rate.** At add7ced it passed with 58.9 million operations and 626 faults; the p99 was 0.7 s, and the median and longest stalls were 571 ms and 3.2 s after a kill, and 658 ms and 4.4 s after a freeze. It followed a 60 s trial on the same cluster, and its fault schedule was fixed
 beforehand. It had newer code, 52 cores for namenodes and resizing limited to a third, so it does not show which of these mattered. It had no network partition or power loss.
 Several times the p99 of a second rose above 2 s, once to 5 s, and fell again unaided. The cause was not isolated.
+
+**The third run** followed the changes of [takeover.md](takeover.md), with doubling resizes. Its figures are in [the manual](../docs/chaos.md). It lost 4 of its 12 namenode machines after 5.5 minutes, to save machine time.
+Before that, none of 34 kills and 4 of 41 freezes delayed an operation by more than 600 ms, at most 836 ms. Afterwards 19 of 170 kills and 31 of 181 freezes did. This run had no timeline logging, so a lack of CPU
+is the likely cause and not a shown one. A trial of 2 minutes on all 12 machines had stalls of at most 363 ms in 8 kills and 538 ms in 19 freezes.
