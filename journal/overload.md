@@ -118,3 +118,8 @@ The check needs only the subdirectories, unless the directory is sticky and anot
 
 Other traffic's read / write p99 was 47 / 77 ms before and 43 / 69 ms during the first of those deletes, on busy hosts, and 12 / 21 and 11 / 20 ms for the second.
 The scans are sequential. Parallel ranges could shorten the check further, but would occupy several of a store node's four cores; they were not tried.
+
+## Another run, at 2336d6b
+
+Four instances served 118,000 operations/s to 2,700 closed-loop workers. Offered 180,000 by 27,000 workers, they served 118,000 over 25 s. That is 1.5 times
+the capacity, which we had underestimated, so it does not replace the runs at three times.

@@ -23,9 +23,33 @@ Where a step lists several changes, they were measured together: a run took thre
 - Short peer timeouts were needed to find a frozen owner's successor. The routing table already says when to look.
 - Counting peers' fetches as partition load would remove the stalls of step 7. It is right, but the stampede's p99 stayed at 0.9 s.
 
+## From e9138fa to 2336d6b
+
+[Joining](joining.md), [path prefetches](path-prefetch.md), relayed invalidations and faster takeovers, together. Single runs on different machines; the later ones lost less CPU time to other tenants.
+
+| Worst-window p99, reads / writes | Up to e9138fa | 2336d6b |
+|---|---|---|
+| `pipeline` | 330 / 446 ms and 1.3 / 1.4 s | 71 / 132 ms |
+| `write-heavy` | 0.9 / 1.0 s | 214 / 367 ms |
+| Separate clients | Saturated at 140,000 ops/s | 250,000 ops/s; 4.5 / 4.6 s |
+| A ramp of 5 s | 10.7 / 10.8 s | About 12 s |
+| 10% cold entries | 7.6 / 7.7 s on 24 store nodes, without faults | **Failed** on 20, with faults |
+| Stampede: p99 before and during | 34 → 934 ms | About 62 → at most 106 ms per second |
+
+**The failed cold run.** Read p99 was 70 ms even at 8,000 ops/s, and the store took 325 µs of CPU per operation against 105 when warm. Each node had about 10 GB of data, a
+3 GB block cache and its heap in 16 GiB, so we suspect disk reads. The read budget of 200,000 per second was above what the store could serve, and protected nothing.
+We did not measure the disks, and cannot exclude a regression, for example from more frequent snapshots.
+
+**The failed run with 600 instances.** In the ramp's last seconds, two instances of one machine lapsed. From then on the rate of all generators decayed together, to half within
+40 s, with few further lapses and nothing in the store's logs. That fits workers that accumulate behind a few partitions. Our guess is that the hottest results
+directory, about 4,000 ops/s, exceeded an instance that has no optimizing compiler and a share of a core. A partition that was never acquired would look similar, and the
+namenodes' logs were not kept. The autoscaler saw only the falling rate, and shrank the fleet to 408 during the backlog.
+
 ## What is left
 
-- **A lost owner of a hot ancestor** stalls everything below it for a lease period and the takeover. That sets the worst window.
+- **Those two failures.** In both, goodput fell to half or less once a part of the service was overloaded.
+- **A lost instance of a small fleet** stalls more than 1% of a window's operations.
 - **A cold path is resolved one name at a time**: four or five store reads and as many peer round trips. Ids do not follow from
   paths, so the reads cannot be parallel. Passing the request along the owners would halve the round trips.
-- **Peer links grow with the square of the fleet**, and nothing batches on them at 600 instances. A takeover's broadcast opens them all.
+- **Peer links grow with the square of the fleet**, and little is batched on them beyond 40 instances.
+- A report's server CPU and store reads become negative if all coordinators restart during the run.
