@@ -71,7 +71,8 @@ public final class RoutingView {
     return List.copyOf(peers);
   }
 
-  private static String getHost(String address) {
+  /** Returns the part of {@code address} before its port; empty if it has no port. */
+  public static String getHost(String address) {
     return address.substring(0, Math.max(0, address.lastIndexOf(':')));
   }
 

@@ -68,13 +68,12 @@ final class InstanceSpeeds {
                     instances.stream().mapToDouble(this::computeDelayMicros));
     Map<Long, Estimate> updated = new HashMap<>();
     for (Instance instance : instances) {
+      double delayMicros = computeDelayMicros(instance);
       boolean overloaded =
           instance.getLoad().utilization() > maxUtilization
               || instance.getReport().getPendingOperationCount() > maxPendingCount
-              || computeDelayMicros(instance) > maxDelayMicros;
-      updated.put(
-          instance.getId(),
-          getEstimate(instance).addSample(overloaded, computeDelayMicros(instance)));
+              || delayMicros > maxDelayMicros;
+      updated.put(instance.getId(), getEstimate(instance).addSample(overloaded, delayMicros));
     }
     estimates = updated;
   }

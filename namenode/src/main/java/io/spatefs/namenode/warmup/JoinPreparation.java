@@ -2,6 +2,7 @@ package io.spatefs.namenode.warmup;
 
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PeerMessage;
@@ -55,10 +56,10 @@ public final class JoinPreparation {
     // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
     instance.lease.listHolders(_ -> {});
     instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
-    String hostPrefix = instance.address.substring(0, instance.address.lastIndexOf(':') + 1);
+    String host = RoutingView.getHost(instance.address);
     for (RoutedInstance peer : instance.getRouting().getTable().getInstancesList()) {
       // A connection within the machine opens quickly, and may never be needed.
-      if (!peer.getAddress().startsWith(hostPrefix)) {
+      if (!RoutingView.getHost(peer.getAddress()).equals(host)) {
         addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(instance.address));
       }
     }
