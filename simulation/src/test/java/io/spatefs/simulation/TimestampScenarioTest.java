@@ -5,17 +5,22 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TimestampScenarioTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
@@ -48,8 +53,7 @@ class TimestampScenarioTest {
     runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
     Attributes before = runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
 
-    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
-    List.copyOf(scenario.cluster.getCoordinators()).forEach(SimulatedProcess::crash);
+    crashServers();
     scenario.scheduler.runFor(10 * Scheduler.SECOND);
 
     for (var client : List.of(scenario.first, scenario.second)) {
@@ -58,6 +62,41 @@ class TimestampScenarioTest {
       assertThat(after.getCtimeMicros()).isGreaterThan(before.getCtimeMicros());
       runSuccessfully(client, Requests.delete(SpatePath.parse("/after"), false));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void clientsThatStartDuringARestartWriteUnderTheStoredTime(ClientMode mode) {
+    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
+    runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
+    crashServers();
+    List<Status> statuses = new ArrayList<>();
+    int clientCount = 100;
+    for (int index = 0; index < clientCount; index++) {
+      scenario
+          .cluster
+          .addClient(Principal.SERVER, mode)
+          .startOperation(
+              createFile(SpatePath.parse("/f" + index)), reply -> statuses.add(reply.getStatus()));
+      scenario.scheduler.runFor(50 * Scheduler.MILLISECOND);
+    }
+    scenario.waitUntil(() -> statuses.size() == clientCount);
+    assertThat(statuses).containsOnly(Status.OK);
+  }
+
+  @Test
+  void firstWriteAfterAClockJumpSucceeds() {
+    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+    // The first create moves the outcome horizon past the second client's estimate.
+    runSuccessfully(scenario.first, createFile(SpatePath.parse("/first")));
+    runSuccessfully(scenario.second, createFile(SpatePath.parse("/second")));
+  }
+
+  private void crashServers() {
+    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    List.copyOf(scenario.cluster.getCoordinators()).forEach(SimulatedProcess::crash);
   }
 
   @Test

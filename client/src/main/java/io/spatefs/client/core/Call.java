@@ -40,6 +40,10 @@ public final class Call {
   private final long startNanos;
   private final Origin origin;
   private boolean prepared;
+
+  /** The read that asks the partition's owner for its time, before a mutation's first attempt. */
+  private @Nullable Call timeQuery;
+
   private long callId;
 
   /** The link of the latest attempt, while its reply is expected. */
@@ -111,15 +115,11 @@ public final class Call {
     sendAttempt(startNanos);
   }
 
-  /** Fixes the partition and the timestamp. Returns false if that needs a routing reply first. */
+  /** Fixes the partition and the timestamp. Returns false if that needs a reply first. */
   private boolean prepare(long nowNanos) {
     int partitionCount = core.discovery.getPartitionCount();
-    boolean needsTimestamp = mutation && origin == Origin.NEW;
-    if (partitionCount == 0 || (needsTimestamp && !core.clock.hasRecentSample())) {
+    if (partitionCount == 0) {
       return false;
-    }
-    if (needsTimestamp) {
-      request.setTimestampMicros(core.clock.estimateMicros(nowNanos));
     }
     if (origin == Origin.NEW) {
       request.setPartition(core.hints.getPartition(getDirectory(), partitionCount));
@@ -131,8 +131,39 @@ public final class Call {
     if (request.hasContent() && request.getContent().hasLocator()) {
       request.setPartition(request.getContent().getLocator().getPartition());
     }
+    if (mutation && origin == Origin.NEW) {
+      if (!core.clock.hasRecentSample()) {
+        queryTime();
+        return false;
+      }
+      request.setTimestampMicros(core.clock.estimateMicros(nowNanos));
+    }
     prepared = true;
     return true;
+  }
+
+  /**
+   * After a restart of all servers, only a partition's owner is certain to know its stored time.
+   */
+  private void queryTime() {
+    if (timeQuery == null) {
+      var stat =
+          ClientRequest.newBuilder()
+              .setPath(SpatePath.ROOT.encode())
+              .setPartition(request.getPartition())
+              .setSessionId(request.getSessionId());
+      timeQuery = new Call(core, router, stat, Origin.RESUMED, this::handleTimeReply);
+      timeQuery.start();
+    }
+  }
+
+  private void handleTimeReply(ClientReply reply) {
+    timeQuery = null;
+    if (reply.getTimestampMicros() != 0) {
+      long nowNanos = core.loop.getMonotonicNanos();
+      core.clock.addFreshSample(reply.getTimestampMicros(), nowNanos);
+      checkProgress(nowNanos);
+    }
   }
 
   private void sendAttempt(long nowNanos) {
@@ -145,7 +176,9 @@ public final class Call {
       callId = core.registerCall(this, callId);
     }
     if (link == null) {
-      core.discovery.requestRefresh(router);
+      if (timeQuery == null) {
+        core.discovery.requestRefresh(router);
+      }
       return;
     }
     owner = router.getOwner(request.getPartition());
@@ -174,11 +207,16 @@ public final class Call {
       scheduleResend(nowNanos, reply.getRetryDelayMillis());
     } else if (status == Status.REDIRECT) {
       followRedirect(reply.getRedirectPartition(), nowNanos);
+    } else if (status == Status.OUTCOME_UNKNOWN && !inDoubt) {
+      // Server time has jumped. No attempt has executed or still can, so a new id is safe.
+      lastFailure = reply.getMessage();
+      prepared = false;
+      request.setAttempt(0);
+      failedLink = null;
+      scheduleResend(nowNanos, 0);
     } else {
       core.retryPolicy.recordCompletion(nowNanos);
-      if (router instanceof LightRouter light) {
-        light.timeouts.recordLatency(startNanos, nowNanos);
-      }
+      router.recordLatency(startNanos, nowNanos);
       updateHints(reply);
       complete(reply);
     }
@@ -221,14 +259,13 @@ public final class Call {
       return;
     }
     if (nowNanos - startNanos >= core.deadline.toNanos()) {
-      String cause =
-          lastFailure.isEmpty() && link == null ? core.discovery.describeFailure() : lastFailure;
+
       abandon(
           Status.UNAVAILABLE,
           "no outcome within "
               + core.deadline.toMillis()
               + " ms (client.deadline); "
-              + (cause.isEmpty() ? "no reply" : cause));
+              + describeFailure());
     } else if (link == null) {
       if (nowNanos - resendNanos >= 0 || hasNewOwner()) {
         sendAttempt(nowNanos);
@@ -237,17 +274,27 @@ public final class Call {
       lastFailure = "the connection to " + link.getAddress() + " was closed";
       endAttempt(link.getRefusal() == null);
       scheduleResend(nowNanos, 0);
-    } else if (router instanceof LightRouter light && light.hasReplaced(link)) {
+    } else if (router.hasReplaced(link)) {
       lastFailure = "no reply from " + link.getAddress();
       endAttempt(true);
       sendAttempt(nowNanos);
     } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS || !link.isHealthy()) {
-      if (router instanceof LightRouter light) {
-        checkRelay(link, light.timeouts.getFactor(startNanos), nowNanos);
+      if (router.usesRelay()) {
+        checkRelay(link, router.getTimeoutFactor(startNanos), nowNanos);
       } else {
         checkTimeout(link, false, nowNanos);
       }
     }
+  }
+
+  private String describeFailure() {
+    if (!prepared && timeQuery != null) {
+      return timeQuery.describeFailure();
+    }
+    if (!lastFailure.isEmpty()) {
+      return lastFailure;
+    }
+    return link == null ? core.discovery.describeFailure() : "no reply";
   }
 
   /** Pings a light session's relay, to tell a frozen relay from a stalled owner behind it. */
@@ -275,9 +322,9 @@ public final class Call {
 
   /** The failure is probably the owner's, and another relay would cost a handshake. */
   private void keepLiveRelay(long nowNanos) {
-    if (router instanceof LightRouter light
+    if (router.usesRelay()
         && nowNanos - startNanos
-            < light.timeouts.getFactor(startNanos) * RetryPolicy.RELAY_TIMEOUT_NANOS) {
+            < router.getTimeoutFactor(startNanos) * RetryPolicy.RELAY_TIMEOUT_NANOS) {
       failedLink = null;
     }
   }
@@ -358,6 +405,9 @@ public final class Call {
   private void complete(ClientReply reply) {
     core.removeCall(callId);
     callId = 0;
+    if (timeQuery != null) {
+      timeQuery.abandon(Status.UNAVAILABLE, "the mutation has ended");
+    }
     callback.accept(reply);
   }
 }

@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -110,7 +111,10 @@ public final class ClientCore {
 
   void dispatchReply(Envelope envelope, long nowNanos) {
     if (envelope.hasClientReply()) {
-      clock.addSample(envelope.getClientReply().getTimestampMicros(), nowNanos);
+      // A refusal may come from a new instance that has not learned the stored time.
+      if (!Statuses.isRetryable(envelope.getClientReply().getStatus())) {
+        clock.addSample(envelope.getClientReply().getTimestampMicros(), nowNanos);
+      }
       Call call = calls.get(envelope.getReplyTo());
       if (call != null) {
         call.handleReply(envelope.getClientReply(), nowNanos);
@@ -134,10 +138,14 @@ public final class ClientCore {
     if (!calls.isEmpty() || discovery.isActive()) {
       scheduleCheck();
       discovery.checkProgress(loop.getMonotonicNanos());
-      long nowNanos = loop.getMonotonicNanos();
-      for (Call call : calls.values().toArray(new Call[0])) {
-        call.checkProgress(nowNanos);
-      }
+      checkCalls();
+    }
+  }
+
+  void checkCalls() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Call call : calls.values().toArray(new Call[0])) {
+      call.checkProgress(nowNanos);
     }
   }
 }

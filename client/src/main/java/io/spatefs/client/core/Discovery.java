@@ -169,8 +169,11 @@ final class Discovery {
     query.link.endCall();
     refusalCount = 0;
     lastReplyNanos = nowNanos;
+    if (partitionCount == 0) {
+      core.loop.execute(core::checkCalls);
+    }
     partitionCount = Math.max(partitionCount, reply.getPartitionCount());
-    core.clock.addFreshSample(reply.getTimestampMicros(), nowNanos);
+
     if (reply.getTable().getVersion() > view.getVersion()) {
       view = new RoutingView(reply.getTable());
     }

@@ -13,7 +13,7 @@ final class LightRouter implements Router {
   /** In an outage no namenode is better, so the interval doubles up to this. */
   private static final long MAX_REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
 
-  final TimeoutScale timeouts = new TimeoutScale();
+  private final TimeoutScale timeouts = new TimeoutScale();
 
   private final ClientCore core;
   private @Nullable Link primary;
@@ -65,8 +65,23 @@ final class LightRouter implements Router {
     return primary;
   }
 
-  /** Returns whether {@code link} has failed, and the session now has a relay that answers. */
-  boolean hasReplaced(Link link) {
+  @Override
+  public boolean usesRelay() {
+    return true;
+  }
+
+  @Override
+  public double getTimeoutFactor(long startNanos) {
+    return timeouts.getFactor(startNanos);
+  }
+
+  @Override
+  public void recordLatency(long startNanos, long endNanos) {
+    timeouts.recordLatency(startNanos, endNanos);
+  }
+
+  @Override
+  public boolean hasReplaced(Link link) {
     return link.isFailing() && primary != null && primary.isEstablished() && !primary.isFailing();
   }
 

@@ -22,6 +22,23 @@ interface Router {
   /** Applies the routing advice in {@code reply}. */
   void applyAdvice(Link link, ClientReply reply);
 
+  /** Returns whether attempts go to a relay that is chosen regardless of their partition. */
+  default boolean usesRelay() {
+    return false;
+  }
+
+  /** Returns whether {@code link} has failed, and this router now has a relay that answers. */
+  default boolean hasReplaced(Link link) {
+    return false;
+  }
+
+  /** Returns the factor for the timeouts of an operation that began at {@code startNanos}. */
+  default double getTimeoutFactor(long startNanos) {
+    return 1;
+  }
+
+  default void recordLatency(long startNanos, long endNanos) {}
+
   /** Closes each link once its calls have ended. */
   void close();
 }

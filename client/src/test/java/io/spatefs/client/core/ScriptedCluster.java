@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
@@ -76,12 +77,15 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
     return new ScriptedConnection(address, handler);
   }
 
+  private long getServerMicros() {
+    return SERVER_EPOCH_MICROS + clockErrorMicros + getMonotonicNanos() / 1_000;
+  }
+
   private RoutingReply.Builder answerRouting(RoutingRequest request) {
     var reply =
         RoutingReply.newBuilder()
             .setPartitionCount(PARTITION_COUNT)
-            .setTimestampMicros(
-                SERVER_EPOCH_MICROS + clockErrorMicros + getMonotonicNanos() / 1_000);
+            .setTimestampMicros(getServerMicros());
     if (request.getAddressCount() > 0) {
       return reply.addAllAddresses(NAMENODES);
     }
@@ -116,6 +120,10 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
       Envelope.Builder reply = Envelope.newBuilder().setReplyTo(request.getCallId());
       if (refusal != null || killedAddresses.contains(address)) {
         close();
+      } else if (request.getClientRequest().getPath().equals(SpatePath.ROOT.encode())) {
+        // The client's time query, which is no attempt of a test's operation.
+        deliverReply(
+            reply.setClientReply(ClientReply.newBuilder().setTimestampMicros(getServerMicros())));
       } else if (request.hasClientRequest()) {
         var attempt =
             new Attempt(
