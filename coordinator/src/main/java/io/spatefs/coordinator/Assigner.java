@@ -7,6 +7,7 @@ import io.spatefs.coordinator.autoscaler.FleetController;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.FleetClock;
@@ -198,7 +199,7 @@ final class Assigner {
         InstanceStatus.newBuilder()
             .setInstanceId(instance.getId())
             .setPid(instance.getReportingRenewal().getPid())
-            .setHost(address.replaceFirst(":\\d+$", ""))
+            .setHost(RoutingView.getHost(address))
             .setAddress(address)
             .setDeployment(placement.deployment())
             .setState(instance.getState())

@@ -46,13 +46,17 @@ public final class RoutingView {
   }
 
   /**
-   * Returns listed instances that follow {@code instanceId} in the ring of instance ids. Each is on
-   * another host if possible, because a cut usually isolates a whole host.
+   * Returns owners that follow {@code instanceId} in the ring of instance ids. Each is on another
+   * host if possible, because a cut usually isolates a whole host. Instances without partitions may
+   * not have connected yet, so they only fill a short ring.
    */
   public List<RoutedInstance> listMonitoredPeers(long instanceId, String address) {
+    Set<String> owners = Set.copyOf(getOwnerAddresses());
     List<RoutedInstance> ring =
         getTable().getInstancesList().stream()
             .filter(peer -> peer.getInstanceId() != instanceId)
+            .filter(
+                peer -> owners.size() <= MONITORED_PEER_COUNT || owners.contains(peer.getAddress()))
             .sorted(
                 Comparator.comparing(
                     peer -> peer.getInstanceId() - instanceId, Long::compareUnsigned))

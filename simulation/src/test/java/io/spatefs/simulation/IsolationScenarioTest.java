@@ -16,6 +16,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -167,10 +168,27 @@ class IsolationScenarioTest {
   @ParameterizedTest(name = "host={0}")
   @ValueSource(strings = {"namenode0:", "namenode1:", "namenode2:", "namenode3:"})
   void instancesOfAnIsolatedHostLoseTheirPartitionsTogether(String host) {
+    assertHostLosesItsPartitions(host, _ -> {});
+  }
+
+  /** Each join changes which peers an instance monitors. */
+  @ParameterizedTest(name = "host={0}")
+  @ValueSource(strings = {"namenode0:", "namenode1:", "namenode2:", "namenode3:"})
+  void isolationIsFoundAsQuicklyWhileInstancesJoin(String host) {
+    assertHostLosesItsPartitions(
+        host,
+        scenario -> {
+          new RoutingFaults(scenario.cluster).resizeFleet(24);
+          scenario.waitUntil(() -> scenario.cluster.getNamenodes().size() == 24);
+        });
+  }
+
+  private static void assertHostLosesItsPartitions(String host, Consumer<Scenario> beforeCut) {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(12, 48));
     scenario.cluster.getPlatform().setHostCount(4);
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
     scenario.scheduler.runFor(INITIAL_BALANCING_NANOS);
+    beforeCut.accept(scenario);
     Predicate<SimulatedProcess> inside = process -> process.toString().startsWith(host);
     Predicate<SimulatedProcess> outside =
         inside.negate().and(process -> process.toString().startsWith("namenode"));

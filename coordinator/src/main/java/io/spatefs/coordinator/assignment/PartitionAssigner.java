@@ -210,7 +210,7 @@ public final class PartitionAssigner {
     return instance.getLoad().utilization() + 2 * (1 - warmFraction) + (lapsed ? 1 : 0);
   }
 
-  /** The table that adds an instance gives it no load: it and its peers first connect. */
+  /** A joining instance gets no load until a table lists it and it has reached a peer. */
   private static void excludeUnconnectedInstances(Assignment assignment, double[] capacities) {
     BitSet ownerIndexes = new BitSet();
     Arrays.stream(assignment.getOwners())
@@ -218,7 +218,9 @@ public final class PartitionAssigner {
         .forEach(ownerIndexes::set);
     if (ownerIndexes.stream().anyMatch(index -> capacities[index] > 0)) {
       for (int index = 0; index < capacities.length; index++) {
-        if (!ownerIndexes.get(index) && assignment.isAdded(assignment.getInstances().get(index))) {
+        Instance instance = assignment.getInstances().get(index);
+        if (!ownerIndexes.get(index)
+            && (assignment.isAdded(instance) || instance.getReport().getUnconnected())) {
           capacities[index] = 0;
         }
       }

@@ -39,6 +39,7 @@ public final class Isolation {
     // A member that reaches none of its peers is no evidence against any of them.
     Map<Long, Instance> connected =
         members.stream()
+            .filter(member -> !member.getReport().getUnconnected())
             .filter(member -> member.getReport().getUnreachablePeerIdsCount() < monitorCount)
             .collect(Collectors.toMap(Instance::getId, Function.identity()));
     Map<Long, Long> reportCounts =

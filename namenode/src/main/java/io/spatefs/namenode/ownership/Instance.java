@@ -22,6 +22,7 @@ import io.spatefs.store.MetadataStore;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Instance {
   private RoutingView routing = new RoutingView(RoutingTable.getDefaultInstance());
   private final BitSet replicatedPartitions = new BitSet();
   private Map<Long, String> listedAddresses = Map.of();
+  private @Nullable List<RoutedInstance> monitoredPeers;
   private @Nullable Holder generation;
 
   public Instance(
@@ -92,6 +94,7 @@ public final class Instance {
 
   public void setRouting(RoutingTable table) {
     routing = new RoutingView(table);
+    monitoredPeers = null;
     Map<Long, String> previous = listedAddresses;
     listedAddresses = new LinkedHashMap<>();
     table
@@ -115,6 +118,13 @@ public final class Instance {
   /** Returns whether the routing table lists an instance, as it does while that has a lease. */
   public boolean isListed(long instanceId) {
     return listedAddresses.containsKey(instanceId);
+  }
+
+  List<RoutedInstance> getMonitoredPeers() {
+    if (monitoredPeers == null) {
+      monitoredPeers = routing.listMonitoredPeers(id, address);
+    }
+    return monitoredPeers;
   }
 
   /** A running peer answers at once, whatever its operations wait for. */

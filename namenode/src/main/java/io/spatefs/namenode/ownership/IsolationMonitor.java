@@ -13,6 +13,7 @@ public final class IsolationMonitor {
   private final StoreMonitor store;
   private List<Long> unreachablePeerIds = List.of();
   private boolean shardUnreachable;
+  private boolean connected;
 
   public IsolationMonitor(Instance instance) {
     this.instance = instance;
@@ -32,13 +33,17 @@ public final class IsolationMonitor {
   public LoadReport.Builder addFindings(LoadReport.Builder report) {
     return report
         .setShardUnreachable(shardUnreachable)
+        .setUnconnected(!connected)
         .addAllUnreachablePeerIds(unreachablePeerIds);
   }
 
   private void runChecks() {
     boolean newShardUnreachable = store.detectUnreachableShard();
     List<Long> newPeerIds = peers.pingPeers();
-    if (newShardUnreachable != shardUnreachable || !newPeerIds.equals(unreachablePeerIds)) {
+    if (newShardUnreachable != shardUnreachable
+        || !newPeerIds.equals(unreachablePeerIds)
+        || peers.hasConnected() != connected) {
+      connected = peers.hasConnected();
       shardUnreachable = newShardUnreachable;
       unreachablePeerIds = newPeerIds;
       instance.lease.expediteReport();

@@ -23,14 +23,20 @@ final class PeerMonitor {
   /** The number of pings since the last reply, by instance id. */
   private final Map<Long, Integer> unansweredCounts = new LinkedHashMap<>();
 
+  private boolean connected;
+
   PeerMonitor(Instance instance) {
     this.instance = instance;
   }
 
+  /** Returns whether a monitored peer has ever answered. */
+  boolean hasConnected() {
+    return connected;
+  }
+
   /** Called for each check. Returns the ids of the monitored peers that do not answer. */
   List<Long> pingPeers() {
-    List<RoutedInstance> peers =
-        instance.getRouting().listMonitoredPeers(instance.id, instance.address);
+    List<RoutedInstance> peers = instance.getMonitoredPeers();
     List<Long> peerIds = peers.stream().map(RoutedInstance::getInstanceId).toList();
     unansweredCounts.keySet().retainAll(peerIds);
     peers.forEach(this::sendPing);
@@ -40,14 +46,16 @@ final class PeerMonitor {
   }
 
   private void sendPing(RoutedInstance peer) {
+    int initialCount =
+        instance.rpc.isEstablished(peer.getAddress()) ? 0 : -FIRST_CONTACT_PING_COUNT;
     unansweredCounts.compute(
-        peer.getInstanceId(),
-        (_, count) -> (count == null ? -FIRST_CONTACT_PING_COUNT : count) + 1);
+        peer.getInstanceId(), (_, count) -> (count == null ? initialCount : count) + 1);
     instance.pingPeer(
         peer.getAddress(),
         PING_TIMEOUT,
         reply -> {
           if (reply != null) {
+            connected = true;
             unansweredCounts.replace(peer.getInstanceId(), 0);
           }
         });

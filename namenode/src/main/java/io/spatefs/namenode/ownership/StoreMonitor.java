@@ -74,8 +74,7 @@ final class StoreMonitor {
   }
 
   private void requestPeerProbe(int partition, Runnable onSuccess) {
-    List<RoutedInstance> peers =
-        instance.getRouting().listMonitoredPeers(instance.id, instance.address);
+    List<RoutedInstance> peers = instance.getMonitoredPeers();
     if (peers.isEmpty()) {
       return;
     }

@@ -79,6 +79,12 @@ public final class RpcClient {
     }
   }
 
+  /** Returns whether the current connection to {@code address} has delivered a reply. */
+  public boolean isEstablished(String address) {
+    Link link = links.get(address);
+    return link != null && link.lastAnsweredCallId != 0;
+  }
+
   private Link getLink(String address) {
     return links.computeIfAbsent(address, Link::new);
   }
