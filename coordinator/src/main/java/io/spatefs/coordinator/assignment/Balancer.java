@@ -32,6 +32,9 @@ final class Balancer {
    */
   private static final double TAKEOVER_SHARE = 0.3;
 
+  /** A small fleet's broadcasts are cheap, so more of its instances share the cache misses. */
+  private static final double TAKEOVER_SHARE_PER_INSTANCE = 0.005;
+
   /** A move must reduce the difference between two instances by this factor of its weight. */
   private static final double MIN_GAIN = 1.25;
 
@@ -121,7 +124,9 @@ final class Balancer {
             .iterator();
     int receiver = UNASSIGNED;
     double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
-    double share = Math.max(TAKEOVER_SHARE, unownedShare);
+    double share =
+        Math.max(
+            Math.min(TAKEOVER_SHARE, TAKEOVER_SHARE_PER_INSTANCE * targets.length), unownedShare);
     double quota = 0;
     for (int partition = 0; partition < owners.length; partition++) {
       if (owners[partition] == UNASSIGNED) {
