@@ -2,6 +2,8 @@ package io.spatefs.namenode.cache;
 
 import io.spatefs.protocol.runtime.EventLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +31,7 @@ public final class MetadataCache {
   /** Directories above three quarters of the bound: one long listing must not evict all others. */
   private final Set<CachedDirectory> oversized = new LinkedHashSet<>();
 
+  private final Deque<PartitionCache> droppedPartitions = new ArrayDeque<>();
   private long byteCount;
   private long entryCount;
   private int seconds;
@@ -53,12 +56,37 @@ public final class MetadataCache {
     return created;
   }
 
-  /** Drops the entries of {@code partition} and voids its fetches. */
+  /** Makes the entries of {@code partition}, and the results of its fetches, unreachable. */
   public void dropPartition(int partition) {
     PartitionCache dropped = partitions[partition];
     partitions[partition] = null;
     if (dropped != null) {
-      dropped.dropAll();
+      dropped.voidPrefetches();
+      if (droppedPartitions.isEmpty()) {
+        loop.execute(this::freeDroppedPartitions);
+      }
+      droppedPartitions.add(dropped);
+    }
+  }
+
+  /** Returns whether entries of a dropped partition may still be marked as traversable. */
+  public boolean hasUnfreedPartitions() {
+    return !droppedPartitions.isEmpty();
+  }
+
+  /** Works in passes, because freeing a whole cache at once can outlast the lease. */
+  private void freeDroppedPartitions() {
+    for (int work = 0; work < MAX_WORK_PER_PASS && !droppedPartitions.isEmpty(); work++) {
+      CachedDirectory directory = droppedPartitions.getFirst().findOldestDirectory();
+      if (directory == null) {
+        droppedPartitions.removeFirst();
+      } else {
+        work += directory.getEntryCount();
+        directory.drop();
+      }
+    }
+    if (!droppedPartitions.isEmpty()) {
+      loop.schedule(EVICTION_DELAY, this::freeDroppedPartitions);
     }
   }
 

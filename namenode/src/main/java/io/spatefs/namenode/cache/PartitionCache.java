@@ -96,11 +96,11 @@ public final class PartitionCache {
     }
   }
 
-  /** Returns about how many entries and directories {@link #addSnapshot} would add. */
+  /** Returns about how many entries and directories a handoff has to copy or free. */
   public int countSnapshotEntries() {
     return Math.min(
         MAX_SNAPSHOT_ENTRY_COUNT,
-        selectForSnapshot().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum());
+        directories.values().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum());
   }
 
   /** Adds the directories that a successor is most likely to need. */
@@ -164,7 +164,7 @@ public final class PartitionCache {
     return durableSequence.getAsLong();
   }
 
-  private void voidPrefetches() {
+  void voidPrefetches() {
     if (prefetches != null) {
       prefetches.voidAll();
     }
@@ -177,9 +177,19 @@ public final class PartitionCache {
     }
   }
 
-  void dropAll() {
-    voidPrefetches();
-    List.copyOf(directories.values()).forEach(CachedDirectory::drop);
+  @Nullable CachedDirectory findOldestDirectory() {
+    return directories.isEmpty() ? null : directories.get(directories.firstLongKey());
+  }
+
+  /** Frees an owned directory that no path leads to any more. */
+  public void dropReclaimed(long id) {
+    CachedDirectory directory = directories.get(id);
+    if (directory != null && directory.isEvictable()) {
+      // It has no stored child, so it need not raise the watermark.
+      long watermarkMicros = uncachedBirthMicros;
+      directory.drop();
+      uncachedBirthMicros = watermarkMicros;
+    }
   }
 
   void remove(CachedDirectory directory) {

@@ -31,6 +31,8 @@ public final class SharerTable {
   /** Null if the sharers of the previous epoch were known. */
   private @Nullable TakeoverBroadcast takeover;
 
+  private long byteCount;
+
   /**
    * The sharers of one key. None is added while it is being invalidated, so that an ACK can only
    * end the registration for which it was requested (C3).
@@ -78,7 +80,7 @@ public final class SharerTable {
     }
     long previousBytes = measure(key, registration);
     registration.sharers.add(interned);
-    registry.onResize(this, measure(key, registration) - previousBytes);
+    addBytes(measure(key, registration) - previousBytes);
   }
 
   /** Returns the list in which every write waits while a takeover is unfinished, or null. */
@@ -124,7 +126,7 @@ public final class SharerTable {
         && expelled.size() < registration.sharers.size()) {
       long previousBytes = measure(key, registration);
       registration.sharers.removeAll(expelled);
-      registry.onResize(this, measure(key, registration) - previousBytes);
+      addBytes(measure(key, registration) - previousBytes);
     }
   }
 
@@ -138,7 +140,7 @@ public final class SharerTable {
       return registration.invalidation.writers;
     }
     Round round = new Round(new WaitList(), new WaitList());
-    registry.onResize(this, -measure(key, registration));
+    addBytes(-measure(key, registration));
     registration.invalidation = round;
     registry.getMeter().recordInvalidation(registration.sharers.size());
     registry
@@ -153,6 +155,15 @@ public final class SharerTable {
               round.fetchers.wakeAll();
             });
     return round.writers;
+  }
+
+  /** Forgets the sharers of {@code key}, whose copies no path leads to any more. */
+  public void removeUnreachable(EntryKey key) {
+    Registration registration = registrations.get(key);
+    if (registration != null && registration.invalidation == null) {
+      registrations.remove(key);
+      addBytes(-measure(key, registration));
+    }
   }
 
   /**
@@ -194,8 +205,7 @@ public final class SharerTable {
 
   /** Frees the table when the partition is no longer owned. */
   public void close() {
-    registrations.forEach(
-        (key, registration) -> registry.onResize(this, -measure(key, registration)));
+    addBytes(-byteCount);
     registrations.clear();
     registry.remove(this);
   }
@@ -213,6 +223,11 @@ public final class SharerTable {
       invalidate(oldest.getKey());
     }
     return true;
+  }
+
+  private void addBytes(long deltaBytes) {
+    byteCount += deltaBytes;
+    registry.onResize(this, deltaBytes);
   }
 
   /** Returns heap bytes. A key that is being invalidated counts as freed. */

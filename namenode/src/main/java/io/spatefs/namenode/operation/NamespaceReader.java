@@ -94,7 +94,8 @@ final class NamespaceReader {
   Attributes resolveDirectory(Task<?> task, Principal principal, SpatePath path, int depth) {
     SpatePath prefix = path.getPrefix(depth);
     // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
-    CachedEntry[] entries = task.missedCache ? null : memo.find(prefix);
+    CachedEntry[] entries =
+        task.missedCache || instance.cache.hasUnfreedPartitions() ? null : memo.find(prefix);
     if (entries == null) {
       return walk(task, principal, prefix);
     }

@@ -1,8 +1,10 @@
 package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -32,10 +34,18 @@ final class ReclaimDirectory extends PeerTask {
     for (CachedEntry entry : page.entries()) {
       driver.writer.remove(this, directory, entry.getName());
       driver.writer.dispose(getPartition(), entry.getAttributes());
+      getPartition()
+          .getSharers()
+          .removeUnreachable(new EntryKey(directory.getId(), entry.getName()));
     }
     hasMore = page.hasMore();
     if (!hasMore) {
-      requireDurable(getPartition().getLog().appendChildChangeRemoval(directory.getId()));
+      OwnedPartition partition = getPartition();
+      long sequence = partition.getLog().appendChildChangeRemoval(directory.getId());
+      requireDurable(sequence);
+      partition
+          .getLog()
+          .awaitDurable(sequence, _ -> partition.getCache().dropReclaimed(directory.getId()));
     }
     return PartitionReply.newBuilder().setPage(ListingPage.newBuilder().setHasMore(hasMore));
   }
