@@ -50,9 +50,7 @@ final class InstanceSpeeds {
 
   /** Called twice a second. */
   void addSample(List<Instance> instances) {
-    double medianUtilization =
-        InstanceLoad.computeMedian(
-            instances.stream().mapToDouble(instance -> instance.getLoad().utilization()));
+    double medianUtilization = InstanceLoad.computeMedianUtilization(instances);
     double medianPendingCount =
         InstanceLoad.computeMedian(
             instances.stream()

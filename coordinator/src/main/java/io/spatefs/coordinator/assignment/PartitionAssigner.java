@@ -84,9 +84,7 @@ public final class PartitionAssigner {
 
   /** A new instance takes no further load while its uncompiled code keeps it busier than others. */
   private void delayBusyWarmUps(List<Instance> active) {
-    double medianUtilization =
-        InstanceLoad.computeMedian(
-            active.stream().mapToDouble(instance -> instance.getLoad().utilization()));
+    double medianUtilization = InstanceLoad.computeMedianUtilization(active);
     double maxUtilization = Math.max(0.5, medianUtilization + 0.05);
     long lastStepNanos = WARM_UP_STEP.toNanos() * (WARM_UP_CAPACITIES.length - 1);
     for (Instance instance : active) {

@@ -43,6 +43,9 @@ public final class Autoscaler {
    */
   private static final int MAX_GROWTH_PER_SAMPLE = 6;
 
+  /** A longer mean wait for an answer stops scale-in. */
+  private static final double MAX_BACKLOG_SECONDS = 0.1;
+
   private static final double QUEUE_GROWTH_FACTOR = 1.25;
 
   /** Smaller decreases are noise, and not worth their handoffs. */
@@ -212,9 +215,10 @@ public final class Autoscaler {
               Math.min(coreCount, QUEUE_GROWTH_FACTOR * instanceCount),
               Math.round(pendingCount) + " unanswered operations per instance"));
     }
-    if (pendingCount * instanceCount > rate) {
-      // During an outage the rate understates the load, which returns when the outage ends.
-      demands.add(new Demand(desiredCount, "a stall"));
+    if (computeWindowMedian(0, FleetSample::pendingCount)
+        > MAX_BACKLOG_SECONDS * rate + instanceCount) {
+      // Workers that wait, even for one instance, send nothing, so the rate understates the load.
+      demands.add(new Demand(desiredCount, "a backlog"));
     }
     return Collections.max(demands, Comparator.comparingInt(Demand::instanceCount));
   }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param operationRate operations executed per second; refused ones would count once per retry
  * @param cpuSecondsPerOperation of the event loops of warm instances, or 0 if there are none
  * @param utilization the mean of all event loops
+ * @param pendingCount unanswered operations of all instances
  * @param medianPendingCount unanswered operations of the median instance
  * @param medianCommitMicros commit latency of the median instance that committed
  */
@@ -19,6 +20,7 @@ record FleetSample(
     double cpuSecondsPerOperation,
     double utilization,
     long connectionCount,
+    long pendingCount,
     double medianPendingCount,
     double medianCommitMicros) {
   /** Interpreted code costs many times more, so younger instances would cause more scale-out. */
@@ -39,6 +41,9 @@ record FleetSample(
             : warmLoads.stream().mapToDouble(InstanceLoad::utilization).sum() / warmRate,
         loads.stream().mapToDouble(InstanceLoad::utilization).average().orElse(0),
         instances.stream().mapToLong(instance -> instance.getReport().getConnectionCount()).sum(),
+        instances.stream()
+            .mapToLong(instance -> instance.getReport().getPendingOperationCount())
+            .sum(),
         InstanceLoad.computeMedian(
             instances.stream()
                 .mapToDouble(instance -> instance.getReport().getPendingOperationCount())),

@@ -2,6 +2,7 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
+import java.util.List;
 import java.util.stream.DoubleStream;
 
 /**
@@ -19,6 +20,11 @@ public record InstanceLoad(
   public static double computeMedian(DoubleStream values) {
     double[] sorted = values.sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
+
+  public static double computeMedianUtilization(List<Instance> instances) {
+    return computeMedian(
+        instances.stream().mapToDouble(instance -> instance.getLoad().utilization()));
   }
 
   static InstanceLoad computeBetween(Renewal earlier, Renewal later) {

@@ -26,7 +26,7 @@ class AutoscalerTest {
     for (double second = 0; second < 330; second += 0.5) {
       double rate =
           second >= 270 ? 3_000 : Math.clamp(3_000 + (second - 30) / 60 * 247_000, 3_000, 250_000);
-      addSamples(1, new FleetSample(rate * random.nextDouble(0.99, 1.01), 0, 0, 0, 0, 0));
+      addSamples(1, new FleetSample(rate * random.nextDouble(0.99, 1.01), 0, 0, 0, 0, 0, 0));
       double idealCount = Math.max(10, rate / targetRate);
       if (second >= 36) {
         assertThat((double) autoscaler.getDesiredCount())
@@ -43,15 +43,15 @@ class AutoscalerTest {
 
   @Test
   void singleStepIsNotExtrapolated() {
-    addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0));
-    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0));
+    addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
   }
 
   @Test
   void saturatedEventLoopsGrowTheFleetUpToTheCoreCount() {
-    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 0, 0));
+    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
     assertThat(getReason()).contains("CPU");
@@ -59,7 +59,7 @@ class AutoscalerTest {
 
   @Test
   void starvedFleetShrinksToTheCoreCount() {
-    FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0);
+    FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0, 0);
     addSamples(2, sample);
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 2 + 6);
     addSamples(50, sample);
@@ -75,21 +75,21 @@ class AutoscalerTest {
   void starvedFleetDoesNotGrowForCpuOrQueues() {
     starved = true;
 
-    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 5_000, 0));
+    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 50_000, 5_000, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
   @Test
   void connectionsGrowTheFleet() {
-    addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0));
+    addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0, 0));
 
     assertThat(getReason()).isEqualTo("10 -> 20 instances: 160000 connections");
   }
 
   @Test
   void slowStoreDoesNotGrowTheFleet() {
-    addSamples(20, new FleetSample(900_000, 1e-5, 0.2, 0, 15_000, 400_000));
+    addSamples(20, new FleetSample(900_000, 1e-5, 0.2, 0, 150_000, 15_000, 400_000));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
     assertThat(getReason()).contains("the store is the bottleneck");
@@ -97,9 +97,16 @@ class AutoscalerTest {
 
   @Test
   void storeOutageDoesNotShrinkTheFleet() {
-    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0));
-    addSamples(200, new FleetSample(0, 0, 0, 0, 500, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
+    addSamples(200, new FleetSample(0, 0, 0, 0, 5_000, 500, 0));
 
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+  }
+
+  @Test
+  void backlogAtOneInstanceDoesNotShrinkTheFleet() {
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
+    addSamples(200, new FleetSample(150_000, 0, 0, 0, 20_000, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
   }
 
@@ -112,11 +119,11 @@ class AutoscalerTest {
 
     autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
     autoscaler.adoptSummary(summary.build());
-    addSamples(100, new FleetSample(0, 0, 0, 0, 0, 0));
+    addSamples(100, new FleetSample(0, 0, 0, 0, 0, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(500);
 
     assertThat(autoscaler.overrideLimits(createLimits(0, 0))).isTrue();
-    addSamples(1, new FleetSample(0, 0, 0, 0, 0, 0));
+    addSamples(1, new FleetSample(0, 0, 0, 0, 0, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
