@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class DirectRouter implements Router {
   private static final long RECONNECT_INTERVAL_NANOS = 250_000_000;
   private static final long PROBE_TIMEOUT_NANOS = 3_000_000_000L;
+  private static final long MAX_ACTIVE_SILENCE_NANOS = 20_000_000;
 
   private final ClientCore core;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -55,7 +56,15 @@ final class DirectRouter implements Router {
 
   @Override
   public @Nullable Link selectEstablishedLink() {
-    return findLink(instance -> links.get(instance.getAddress()), Link::isEstablished);
+    long nowNanos = core.loop.getMonotonicNanos();
+    Function<RoutedInstance, @Nullable Link> lookup = instance -> links.get(instance.getAddress());
+    // A namenode that has just frozen is not suspected yet, and asking it would cost a timeout.
+    Link active =
+        findLink(
+            lookup,
+            link ->
+                link.isEstablished() && link.getSilenceNanos(nowNanos) < MAX_ACTIVE_SILENCE_NANOS);
+    return active != null ? active : findLink(lookup, Link::isEstablished);
   }
 
   /** Searches the table's instances, starting at a random one. */
