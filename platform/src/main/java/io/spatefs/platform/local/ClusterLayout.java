@@ -87,7 +87,7 @@ public final class ClusterLayout {
     values.put(Setting.SHARD_COUNT, Integer.toString(threeHosts.size()));
     // The store and the clients need the other half of the cores.
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int minInstances = Math.clamp(coreCount / 8, 2, 10);
+    int minInstances = Math.clamp(coreCount / 3, 2, 10);
     // All replicas share one disk, and a log entry costs three fsyncs whatever its size.
     values.put(Setting.STORE_BATCH_INTERVAL, "4ms");
     values.put(Setting.CONTENT_DIRECTORY, "content");
