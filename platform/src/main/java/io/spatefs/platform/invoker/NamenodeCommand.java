@@ -1,7 +1,10 @@
 package io.spatefs.platform.invoker;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,18 +81,34 @@ final class NamenodeCommand implements InstanceCommand {
             : List.of();
     // A later option overrides an earlier one, but the JVM refuses two collectors.
     if (configured.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      // Without periodic collections, ZGC fills the whole heap before it frees anything.
+      requireShenandoah();
       Collections.addAll(
           options,
-          "-XX:+UseZGC",
-          "-XX:ZCollectionIntervalMinor=3",
-          "-XX:ZUncommitDelay=5",
-          // What survives one collection is nearly always a cache entry, so it is copied only
-          // twice.
-          "-XX:ZTenuringThreshold=1");
+          "-XX:+UseShenandoahGC",
+          "-XX:ShenandoahGCMode=generational",
+          "-XX:+UnlockExperimentalVMOptions",
+          // Without periodic collections, garbage fills the whole heap before any is freed.
+          "-XX:ShenandoahGuaranteedYoungGCInterval=3000",
+          "-XX:ShenandoahUncommitDelay=5000",
+          // By default its two control threads wake every millisecond, which takes 4% of a core.
+          "-XX:ShenandoahControlIntervalMin=25",
+          "-XX:ShenandoahControlIntervalMax=50");
+      if (Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     options.addAll(configured);
     return options;
+  }
+
+  private static void requireShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+    } catch (IllegalArgumentException _) {
+      throw new ConfigurationException(
+          "this JDK lacks the Shenandoah collector; use Temurin, or set instance.jvm.options=-XX:+UseZGC");
+    }
   }
 
   /** Creates the AOT cache in the background. Instances start without it until it exists. */
