@@ -36,7 +36,21 @@ final class ClusterObserver implements AutoCloseable {
 
   private record ProcessKey(String role, String address, long pid) {}
 
+  /** A total that continues when its source restarts, as it does with all coordinators. */
+  private static final class MonotonicTotal {
+    private long total;
+    private long lastSample;
+
+    long addSample(long sample) {
+      total += Math.max(0, sample - lastSample);
+      lastSample = sample;
+      return total;
+    }
+  }
+
   private final Settings settings;
+  private final MonotonicTotal namenodeCpuMicros = new MonotonicTotal();
+  private final MonotonicTotal storeReadCount = new MonotonicTotal();
   private final ControlClient control;
   private final NettyRuntime runtime;
   private final RpcClient rpc;
@@ -76,13 +90,13 @@ final class ClusterObserver implements AutoCloseable {
     cpuMicros.forEach((process, micros) -> cpuMicrosByRole.merge(process.role, micros, Long::sum));
     cpuMicrosByRole.put(
         "namenode",
-        fleet.getTotals().getProcessCpuMicros()
+        namenodeCpuMicros.addSample(fleet.getTotals().getProcessCpuMicros())
             + fleet.getInstancesList().stream()
                 .mapToLong(ClusterObserver::readUnreportedCpuMicros)
                 .sum());
     return new ServerSample(
         fleet.getInstancesCount() + fleet.getStartingInstanceCount(),
-        fleet.getTotals().getStoreReadCount(),
+        storeReadCount.addSample(fleet.getTotals().getStoreReadCount()),
         cpuMicrosByRole);
   }
 
