@@ -33,6 +33,12 @@ public final class ErrorReporter {
         cause instanceof FileSystemException fileError
             ? fileError.getFile() + ": " + FileErrors.getReason(fileError)
             : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof OutOfMemoryError) {
+      long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
+      message =
+          "out of memory (%s) with a heap of %d MiB; try SPATE_JAVA_OPTIONS=-Xmx%dm"
+              .formatted(message, heapMebibytes, 2 * heapMebibytes);
+    }
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
     if (!isExpected(cause) || System.getenv("SPATE_DEBUG") != null) {
       error.printStackTrace(command.getErr());
@@ -49,6 +55,7 @@ public final class ErrorReporter {
 
   private static boolean isExpected(Throwable error) {
     return error instanceof IOException
+        || error instanceof OutOfMemoryError
         || error instanceof UncheckedIOException
         || error instanceof TimeoutException
         || error instanceof IllegalArgumentException

@@ -106,7 +106,11 @@ public final class SpateCommand {
     if (parsed.asCommandLineList().stream().noneMatch(CommandLine::isUsageHelpRequested)) {
       RoleEndpoints.startEndpoint(parsed.asCommandLineList().getLast());
     }
-    return new CommandLine.RunLast().execute(parsed);
+    try {
+      return new CommandLine.RunLast().execute(parsed);
+    } catch (OutOfMemoryError e) {
+      return ErrorReporter.reportFailure(e, parsed.asCommandLineList().getLast());
+    }
   }
 
   /**
