@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * another. Calls made in one loop iteration are batched per shard.
  */
 public interface MetadataStore {
+  /** A claim from this epoch changes nothing, but only a leader answers it, and never stale. */
+  long IMPOSSIBLE_EPOCH = Long.MAX_VALUE;
+
   /** Returns a committed state of {@code partition}. It may be stale; a claim then reveals that. */
   void readState(int partition, Consumer<PartitionState> callback);
 

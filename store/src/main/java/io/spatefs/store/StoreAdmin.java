@@ -108,8 +108,9 @@ public final class StoreAdmin implements AutoCloseable {
 
   /** Returns the epochs of {@code [firstPartition, endPartition)}. They are never stale. */
   public long[] readCurrentEpochs(int firstPartition, int endPartition) {
-    // A claim from an impossible epoch changes nothing, but its result comes through the log.
-    var claim = StoreOperation.Claim.newBuilder().setExpectedEpoch(Long.MAX_VALUE).build();
+
+    var claim =
+        StoreOperation.Claim.newBuilder().setExpectedEpoch(MetadataStore.IMPOSSIBLE_EPOCH).build();
     List<CompletableFuture<StoreResult>> results =
         IntStream.range(firstPartition, endPartition)
             .mapToObj(

@@ -41,7 +41,7 @@ public final class MonitoredStore implements MetadataStore {
    * nothing. A read would prove less, because a replica without a leader answers it.
    */
   public void probeShard(int partition, Runnable callback) {
-    store.claim(partition, Long.MAX_VALUE, Holder.getDefaultInstance(), _ -> callback.run());
+    store.claim(partition, IMPOSSIBLE_EPOCH, Holder.getDefaultInstance(), _ -> callback.run());
   }
 
   @Override
