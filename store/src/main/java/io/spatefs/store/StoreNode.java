@@ -35,6 +35,9 @@ public final class StoreNode implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_QUEUED_READS = 32_768;
 
+  /** The disk's queue depth for cold reads, so it does not depend on the number of cores. */
+  private static final int READ_THREAD_COUNT = 32;
+
   /** Closes in the reverse order of registration. */
   private final Closer resources = Closer.create();
 
@@ -78,7 +81,9 @@ public final class StoreNode implements AutoCloseable {
     resources.register(directory::close);
     // By default every killed process would leave a copy of the library in the temporary directory.
     NativeLibraryLoader.getInstance().loadLibrary(root.toString());
-    RocksOptions rocksOptions = new RocksOptions(tuning.cacheBytes());
+    int replicaCount =
+        Math.ceilDiv(ShardLayout.REPLICA_COUNT * layout.shardCount(), addresses.size());
+    RocksOptions rocksOptions = new RocksOptions(tuning.cacheBytes(), replicaCount);
     resources.register(rocksOptions::close);
 
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -99,7 +104,7 @@ public final class StoreNode implements AutoCloseable {
             rocksOptions,
             listenerRuntime,
             new RaftTransport(peerRuntime, peerRuntime),
-            createReadPool("store-read-", Math.clamp(2L * coreCount, 4, 16)),
+            createReadPool("store-read-", READ_THREAD_COUNT),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
             blockingExecutor,
             ConcurrentHashMap.newKeySet());

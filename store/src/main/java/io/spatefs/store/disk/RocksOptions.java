@@ -1,6 +1,8 @@
 package io.spatefs.store.disk;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.spatefs.protocol.wire.Table;
+import java.lang.management.ManagementFactory;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -17,7 +19,8 @@ public final class RocksOptions implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 8 << 10;
   private static final int MEMTABLE_BYTES = 32 << 20;
-  private static final int MAX_OPEN_FILES = 1024;
+  private static final int MIN_OPEN_FILES = 1024;
+  private static final int MAX_OPEN_FILES = 32_768;
 
   /** Spreads write-back, so that a log fsync does not queue behind a whole table file. */
   private static final int BYTES_PER_SYNC = 1 << 20;
@@ -32,7 +35,7 @@ public final class RocksOptions implements AutoCloseable {
   private final ColumnFamilyOptions namespaceOptions;
   private final ColumnFamilyOptions outcomeOptions;
 
-  public RocksOptions(long cacheBytes) {
+  public RocksOptions(long cacheBytes, int replicaCount) {
     blockCache = new LRUCache(cacheBytes, -1, false, 0.5);
     databaseOptions =
         new DBOptions()
@@ -41,7 +44,7 @@ public final class RocksOptions implements AutoCloseable {
             // A single inserter reuses its position in the skip list from one row to the next.
             .setAllowConcurrentMemtableWrite(false)
             .setEnableWriteThreadAdaptiveYield(false)
-            .setMaxOpenFiles(MAX_OPEN_FILES)
+            .setMaxOpenFiles(computeOpenFileLimit(replicaCount))
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8))
             .setBytesPerSync(BYTES_PER_SYNC)
             .setAvoidFlushDuringShutdown(true)
@@ -81,6 +84,18 @@ public final class RocksOptions implements AutoCloseable {
             .setTableFormatConfig(tableFormat.setFilterPolicy(null))
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
+  /**
+   * Divides half of the file descriptors among the replicas. An import leaves thousands of table
+   * files in each, and opening one costs more than several reads.
+   */
+  private static int computeOpenFileLimit(int replicaCount) {
+    long descriptorCount =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : 0;
+    return Math.clamp(descriptorCount / 2 / replicaCount, MIN_OPEN_FILES, MAX_OPEN_FILES);
   }
 
   DBOptions getDatabaseOptions() {

@@ -17,7 +17,7 @@ import org.rocksdb.SstFileWriter;
 
 /** Builds one compressed RocksDB table file, which replicas ingest without rewriting it. */
 public final class TableFileWriter implements AutoCloseable {
-  private static final RocksOptions ROCKS_OPTIONS = new RocksOptions(0);
+  private static final RocksOptions ROCKS_OPTIONS = new RocksOptions(0, 1);
   private static final EnvOptions ENV_OPTIONS = new EnvOptions();
   private static final Options FILE_OPTIONS =
       new Options(

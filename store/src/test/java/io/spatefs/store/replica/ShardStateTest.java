@@ -40,7 +40,7 @@ class ShardStateTest {
   private static final int LAST_INDEX = 2000;
 
   @TempDir private Path directory;
-  @AutoClose private final RocksOptions options = new RocksOptions(1 << 20);
+  @AutoClose private final RocksOptions options = new RocksOptions(1 << 20, 1);
 
   private final InMemoryStore model = new InMemoryStore();
 
