@@ -52,7 +52,7 @@ final class NamenodeCommand implements InstanceCommand {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "-Xms32m",
-        "-Xmx" + (BASE_HEAP_MEBIBYTES + 2 * cacheMebibytes) + "m",
+        "-Xmx" + (BASE_HEAP_MEBIBYTES + 4 * cacheMebibytes) + "m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
@@ -90,9 +90,16 @@ final class NamenodeCommand implements InstanceCommand {
           // Without periodic collections, garbage fills the whole heap before any is freed.
           "-XX:ShenandoahGuaranteedYoungGCInterval=3000",
           "-XX:ShenandoahUncommitDelay=5000",
+          // The default marks a growing cache every few seconds.
+          "-XX:ShenandoahMinOldGenGrowthPercent=60",
           // By default its two control threads wake every millisecond, which takes 4% of a core.
           "-XX:ShenandoahControlIntervalMin=25",
           "-XX:ShenandoahControlIntervalMax=50");
+      // Pacing puts the event loop to sleep, which halved an overloaded instance's rate.
+      // Later JDKs may lack this experimental option, and would then refuse to start.
+      if (Runtime.version().feature() == 25) {
+        options.add("-XX:-ShenandoahPacing");
+      }
       if (Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
         options.add("-XX:+UseTransparentHugePages");
       }
