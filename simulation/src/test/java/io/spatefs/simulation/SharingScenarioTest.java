@@ -111,6 +111,47 @@ class SharingScenarioTest {
   }
 
   @Test
+  void lostSharerIsExpelledOnceAndInvalidatedAgainAfterItReturns() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 64));
+    List<SpatePath> directories =
+        IntStream.range(0, 120)
+            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
+            .toList();
+    Supplier<List<Status>> listAll =
+        () ->
+            scenario.runConcurrently(
+                directories.stream().map(path -> Requests.list(path, 1)).toList());
+    assertThat(listAll.get()).containsOnly(Status.OK);
+    scenario
+        .getOwner(scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT))
+        .freeze(900 * Scheduler.MILLISECOND, StoppedClocks.NONE);
+    scenario.scheduler.runFor(400 * Scheduler.MILLISECOND);
+    List<Envelope> expulsions = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              if (envelope.getCoordinator().hasExpelRequest()) {
+                expulsions.add(envelope);
+              }
+              return false;
+            });
+
+    directories
+        .subList(0, 60)
+        .forEach(
+            path -> runSuccessfully(scenario.second, Requests.setAttributes(path).setMode(0750)));
+
+    // A third of these writes have the lost sharer, and one query is six requests.
+    assertThat(expulsions).hasSizeBetween(1, 24);
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+    assertThat(listAll.get()).containsOnly(Status.OK);
+    directories.forEach(path -> runSuccessfully(scenario.second, Requests.delete(path, false)));
+    assertThat(listAll.get()).containsOnly(Status.NOT_FOUND);
+  }
+
+  @Test
   void notFoundNamesTheFirstMissingAncestor() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(2, 16));
     SpatePath path = scenario.makeDirectory(TOP).resolve("b/c/d/e");

@@ -84,6 +84,14 @@ public final class Invalidator {
     this.maxDirectCount = maxDirectCount;
   }
 
+  boolean isListed(Holder sharer) {
+    return listedInstances.test(sharer.getInstanceId());
+  }
+
+  void expel(Holder sharer, int partition, Runnable callback) {
+    lease.expel(sharer, partition, callback);
+  }
+
   /** Runs {@code callback} once each of {@code sharers} has dropped {@code key} or is gone. */
   void invalidate(List<Holder> sharers, int partition, EntryKey key, Runnable callback) {
     broadcast(
@@ -156,8 +164,7 @@ public final class Invalidator {
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
     for (Holder sharer : sharers) {
-      boolean responsive =
-          listedInstances.test(sharer.getInstanceId()) && !suspects.contains(sharer);
+      boolean responsive = isListed(sharer) && !suspects.contains(sharer);
       var delivery =
           new Delivery(sharer, broadcasts, message, responsive ? ACK_TIMEOUT : Duration.ZERO);
       if (responsive && sharers.size() > maxDirectCount) {

@@ -65,6 +65,11 @@ public final class SharerRegistry {
         || getNanos() - registrationNanos >= MIN_AGE_NANOS;
   }
 
+  /** One query of the coordinators replaces one for each later write of a key that it shared. */
+  void expelFromAllTables(Holder sharer) {
+    tables.forEach(table -> table.expel(sharer));
+  }
+
   void remove(SharerTable table) {
     tables.remove(table);
   }

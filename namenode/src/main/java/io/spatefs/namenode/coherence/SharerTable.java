@@ -24,6 +24,7 @@ public final class SharerTable {
 
   private final SharerRegistry registry;
   private final int partition;
+  private final LostSharers lostSharers = new LostSharers();
 
   /** In eviction order. */
   private final SequencedMap<EntryKey, Registration> registrations = new LinkedHashMap<>();
@@ -73,6 +74,7 @@ public final class SharerTable {
     registration.registrationNanos = registry.getNanos();
     registration.sharedDuringPing = true;
     Holder interned = registry.intern(sharer);
+    lostSharers.recordFetch(interned);
     for (Holder existing : registration.sharers) {
       if (existing == interned) {
         return;
@@ -90,7 +92,7 @@ public final class SharerTable {
 
   /** Pings the sharers of a widely shared key. Returns the list in which to wait, or null. */
   public @Nullable WaitList ping(EntryKey key) {
-    Registration registration = registrations.get(key);
+    Registration registration = findWithoutLostSharers(key);
     if (registration == null
         || registration.sharers.size() <= PING_THRESHOLD
         || registration.invalidation != null
@@ -118,6 +120,40 @@ public final class SharerTable {
     return registration.pingWaiters;
   }
 
+  /** Returns the registration of {@code key}, or null if no instance can have a copy. */
+  private @Nullable Registration findWithoutLostSharers(EntryKey key) {
+    Registration registration = registrations.get(key);
+    if (registration == null || registration.invalidation != null) {
+      return registration;
+    }
+    for (int index = registration.sharers.size() - 1; index >= 0; index--) {
+      Holder sharer = registration.sharers.get(index);
+      if (registry.getInvalidator().isListed(sharer)) {
+        continue;
+      }
+      if (lostSharers.isExpelled(sharer)) {
+        long previousBytes = measure(key, registration);
+        registration.sharers.remove(index);
+        addBytes(measure(key, registration) - previousBytes);
+      } else if (!lostSharers.hasExpulsionBegun(sharer)) {
+        expel(sharer);
+        registry.expelFromAllTables(sharer);
+      }
+    }
+    if (registration.sharers.isEmpty()) {
+      registrations.remove(key);
+      return null;
+    }
+    return registration;
+  }
+
+  void expel(Holder sharer) {
+    Runnable onCompletion = lostSharers.beginExpulsion(sharer);
+    if (onCompletion != null) {
+      registry.getInvalidator().expel(sharer, partition, onCompletion);
+    }
+  }
+
   /** Saves their second expulsion. One that has fetched the key since may have a new copy. */
   private void removeExpelledSharers(
       EntryKey key, Registration registration, List<Holder> expelled) {
@@ -132,7 +168,7 @@ public final class SharerTable {
 
   /** Invalidates the copies of {@code key}. Returns the list in which to wait, or null if none. */
   public @Nullable WaitList invalidate(EntryKey key) {
-    Registration registration = registrations.get(key);
+    Registration registration = findWithoutLostSharers(key);
     if (registration == null) {
       return null;
     }
@@ -196,7 +232,9 @@ public final class SharerTable {
           var shared =
               SharedKey.newBuilder().setDirectoryId(key.directoryId()).setName(key.name().encode());
           for (Holder sharer : registration.sharers) {
-            shared.addHolderIndexes(indexes.computeIfAbsent(sharer, _ -> indexes.size()));
+            if (!lostSharers.isExpelled(sharer)) {
+              shared.addHolderIndexes(indexes.computeIfAbsent(sharer, _ -> indexes.size()));
+            }
           }
           handoff.addSharedKeys(shared);
         });
