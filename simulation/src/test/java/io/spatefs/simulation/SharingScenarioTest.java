@@ -115,7 +115,7 @@ class SharingScenarioTest {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 64));
     List<SpatePath> directories =
         IntStream.range(0, 120)
-            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
+            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("s" + index)))
             .toList();
     Supplier<List<Status>> listAll =
         () ->
