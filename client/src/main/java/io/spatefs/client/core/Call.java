@@ -76,7 +76,9 @@ public final class Call {
      * The caller chose the id, and may have used it before. Hints must not affect the partition.
      */
     CALLER_ID,
-    RESUMED
+    RESUMED,
+    /** Any answer of the partition's owner ends it, a redirect too. */
+    TIME_QUERY
   }
 
   Call(
@@ -152,7 +154,7 @@ public final class Call {
               .setPath(SpatePath.ROOT.encode())
               .setPartition(request.getPartition())
               .setSessionId(request.getSessionId());
-      timeQuery = new Call(core, router, stat, Origin.RESUMED, this::handleTimeReply);
+      timeQuery = new Call(core, router, stat, Origin.TIME_QUERY, this::handleTimeReply);
       timeQuery.start();
     }
   }
@@ -205,7 +207,7 @@ public final class Call {
       overloaded = status == Status.OVERLOADED;
       keepLiveRelay(nowNanos);
       scheduleResend(nowNanos, reply.getRetryDelayMillis());
-    } else if (status == Status.REDIRECT) {
+    } else if (status == Status.REDIRECT && origin != Origin.TIME_QUERY) {
       followRedirect(reply.getRedirectPartition(), nowNanos);
     } else if (status == Status.OUTCOME_UNKNOWN && !inDoubt) {
       // Server time has jumped. No attempt has executed or still can, so a new id is safe.

@@ -29,6 +29,7 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
   static final List<String> NAMENODES = List.of("namenode:1", "namenode:2", "namenode:3");
 
   final List<Attempt> attempts = new ArrayList<>();
+  final List<Integer> timeQueryPartitions = new ArrayList<>();
   final List<String> openConnections = new ArrayList<>();
   final Set<String> frozenAddresses = new HashSet<>();
   final Set<String> killedAddresses = new HashSet<>();
@@ -123,7 +124,11 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
       } else if (request.getClientRequest().getPath().equals(SpatePath.ROOT.encode())) {
         // The client's time query, which is no attempt of a test's operation.
         deliverReply(
-            reply.setClientReply(ClientReply.newBuilder().setTimestampMicros(getServerMicros())));
+            reply.setClientReply(
+                ClientReply.newBuilder()
+                    .setStatus(Status.REDIRECT)
+                    .setTimestampMicros(getServerMicros())));
+        timeQueryPartitions.add(request.getClientRequest().getPartition());
       } else if (request.hasClientRequest()) {
         var attempt =
             new Attempt(

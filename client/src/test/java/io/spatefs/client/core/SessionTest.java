@@ -308,6 +308,27 @@ class SessionTest {
   }
 
   @Test
+  void firstMutationAsksOnlyItsPartitionForTheTime() {
+    createFilesInSequence(core.openSession(ClientMode.DIRECT), 3);
+
+    assertThat(cluster.timeQueryPartitions)
+        .containsExactly(getLastAttempt().request().getPartition());
+  }
+
+  @Test
+  void expiredRequestKeepsItsIdIfAnAttemptMayHaveExecuted() {
+    cluster.script =
+        attempt ->
+            attempt.reply(
+                cluster.attempts.size() == 1 ? Status.UNAVAILABLE : Status.OUTCOME_UNKNOWN);
+    createFile(core.openSession(ClientMode.DIRECT));
+    cluster.advanceMillis(1_000);
+
+    assertThat(outcomes).containsExactly(Status.OUTCOME_UNKNOWN);
+    assertAttemptsShareOneId();
+  }
+
+  @Test
   void followsServerTimeBackAfterAReset() {
     Session session = core.openSession(ClientMode.DIRECT);
     cluster.script =
