@@ -46,6 +46,7 @@ final class Balancer {
   private static final double MAX_COMPACTED_FRACTION = 0.004;
 
   private final int[] owners;
+  private final double maxWeight;
   private final double[] weights;
   private final double[] targets;
 
@@ -68,7 +69,7 @@ final class Balancer {
     double totalCapacity = Arrays.stream(capacities).sum();
     double fixedLoad = Arrays.stream(fixedLoads).sum();
     // A partition cannot be split, so what exceeds one instance's share cannot be balanced.
-    double maxWeight = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
+    maxWeight = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
     weights = Arrays.stream(partitionWeights).map(weight -> Math.min(weight, maxWeight)).toArray();
     double totalLoad = Arrays.stream(weights).sum() + fixedLoad;
     targets =
@@ -220,12 +221,16 @@ final class Balancer {
     }
   }
 
-  /** A dominant partition stays with its owner, whose code is compiled, unless that is slower. */
+  /**
+   * A dominant partition stays with its owner, whose code is compiled, unless that is slower. One
+   * that exceeds a whole share makes any owner look slow, so only draining moves it.
+   */
   private boolean isPinned(int partition, int receiver) {
     int owner = owners[partition];
     return weights[partition] > DOMINANT_SHARE * targets[owner]
         && partition == heaviestPartitions[owner]
-        && targets[receiver] <= targets[owner];
+        && (targets[receiver] <= targets[owner]
+            || (weights[partition] == maxWeight && targets[owner] > 0));
   }
 
   /**

@@ -68,6 +68,22 @@ class BalancerTest {
   }
 
   @Test
+  void hotPartitionStaysWithAnOwnerThatItSlowsDownUntilThatDrains() {
+    weights[100] = 3 * PARTITION_COUNT;
+    balanceUntilStable(createOnes(10));
+    int owner = owners[100];
+    double[] capacities = createOnes(20);
+    capacities[owner] = 0.1;
+
+    balanceUntilStable(capacities);
+    assertThat(owners[100]).isEqualTo(owner);
+
+    capacities[owner] = 0;
+    balanceUntilStable(capacities);
+    assertThat(owners[100]).isNotEqualTo(owner);
+  }
+
+  @Test
   void instancesKeepToFewDeploymentsWhileScalingOutAndIn() {
     for (int instanceCount : new int[] {10, 14, 25, 60, 130, 280, 450, 600, 400, 90, 10}) {
       balanceUntilStable(Arrays.copyOf(createOnes(instanceCount), 600));
