@@ -70,7 +70,7 @@ public final class MetadataCache {
   }
 
   /** Returns whether entries of a dropped partition may still be marked as traversable. */
-  public boolean hasUnfreedPartitions() {
+  boolean hasUnfreedPartitions() {
     return !droppedPartitions.isEmpty();
   }
 

@@ -19,6 +19,8 @@ public final class PathMemo {
   /** An occasional walk marks the ancestors as used, so that they are not evicted. */
   private static final int HITS_PER_WALK = 128;
 
+  private final MetadataCache cache;
+
   /** Set-associative: a path is in one of the {@link #SET_SIZE} slots that its hash selects. */
   private final @Nullable Resolution[] slots;
 
@@ -39,7 +41,8 @@ public final class PathMemo {
     }
   }
 
-  public PathMemo(long cacheBytes) {
+  public PathMemo(MetadataCache cache, long cacheBytes) {
+    this.cache = cache;
     int slotCount =
         Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_SLOT, 16, MAX_SLOT_COUNT));
     slots = new Resolution[slotCount];
@@ -52,6 +55,7 @@ public final class PathMemo {
     int slot = findSlot(directory.hashCode());
     Resolution resolution = slot < 0 ? null : slots[slot];
     if (resolution == null
+        || cache.hasUnfreedPartitions()
         || !directory.hasEncoding(resolution.path)
         || ++resolution.hitCount % HITS_PER_WALK == 0) {
       return null;

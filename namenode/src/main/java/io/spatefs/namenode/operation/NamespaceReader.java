@@ -57,7 +57,7 @@ final class NamespaceReader {
     this.instance = instance;
     this.ownership = ownership;
     this.loader = loader;
-    this.memo = new PathMemo(instance.options.cacheBytes());
+    this.memo = new PathMemo(instance.cache, instance.options.cacheBytes());
   }
 
   void beginRun() {
@@ -94,8 +94,7 @@ final class NamespaceReader {
   Attributes resolveDirectory(Task<?> task, Principal principal, SpatePath path, int depth) {
     SpatePath prefix = path.getPrefix(depth);
     // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
-    CachedEntry[] entries =
-        task.missedCache || instance.cache.hasUnfreedPartitions() ? null : memo.find(prefix);
+    CachedEntry[] entries = task.missedCache ? null : memo.find(prefix);
     if (entries == null) {
       return walk(task, principal, prefix);
     }
