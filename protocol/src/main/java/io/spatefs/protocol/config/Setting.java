@@ -34,12 +34,12 @@ public enum Setting {
       "transport.send.interval",
       "1ms",
       "Time between a busy process's sends to other machines; 0ms disables the batching."),
-  // Saves a sixth of the namenodes' CPU time in a one-machine burst, but adds up to an interval per
-  // hop. Turn it on if that machine is short of cores; see journal/speed.md.
+  // Saves a tenth of the namenodes' CPU time at moderate load, but adds up to an interval per hop.
+  // Turn it on if CPU time matters more than latency; see journal/send-pacing.md.
   SEND_PACE_LOCAL(
       "transport.send.pace.local",
       "false",
-      "Apply the send interval within a machine too: less CPU, more latency."),
+      "Apply the send interval within a machine even while it has free cores."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 
