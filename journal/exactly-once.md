@@ -20,3 +20,18 @@ attempts that are older than one. Its assumption, at most one delivery per attem
 
 The first version stored every error of a retry as its outcome, including a refusal for overload that was raised inside
 the operation. Every later retry then replayed the refusal. A code review and the simulator found it independently.
+
+## A timestamp from a server that has forgotten the time
+
+After a clock had been 8 hours ahead and all servers restarted, a coordinator gave new clients its wall clock. Their first mutations were behind the stored horizon,
+and ended as "outcome unknown". `TimestampScenarioTest` reproduces it.
+
+| Option | Verdict |
+|---|---|
+| A new id whenever the request is young by the client's clock | Rejected: exactly-once would depend on a clock |
+| The horizon follows the wall clock | Rejected: it keeps hours of outcomes while fleet time is ahead |
+| Servers withhold the time until they have claimed a partition | Rejected: that partition may be an idle one with an old time |
+| **A client without a recent answer asks the partition's owner** | Chosen. One round trip, which an idle client already spent on a routing query |
+| **A new id if no attempt can have executed** | Chosen too. It covers the first write after a forward jump |
+
+The first version followed the query's redirect to the root's owner, which would have sent every new client there.

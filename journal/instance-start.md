@@ -85,3 +85,21 @@ at each start. Shenandoah's two control threads wake 1,800 times a second, which
 - That instance still woke 250 times a second. We suspected renewals, but it was not idle: the content collector sends a fleet 137 requests per second, whatever its size.
 - Of its 185 MiB, 84 were heap for 18 live: a takeover's garbage stayed committed for 30 s. It is now returned after 5 s. Without relocation,
   about 12 MiB more of the AOT cache is shared with other instances, and trimming the C heap returns 6 MiB.
+
+## Third pass: generational Shenandoah
+
+A load that misses the processor's caches took 230 to 530 ns on this machine, and a namenode's profile is mostly such loads. ZGC has neither compressed references
+nor, with Linux's default for shared memory, huge pages. One run each of `pipeline` on 11 instances, without the AOT cache, after the generator's stalls were [fixed](send-pacing.md):
+
+| | Saturated, operations/s | Namenode CPU per operation | The same at 100,000/s | Read / write p99 there |
+|---|---|---|---|---|
+| ZGC | 427k | 25.7 µs | 87 µs | 4.3 / 17 ms |
+| ZGC, 1.5 GiB | 498k | 23.7 µs | 84 µs | 2.0 / 12 ms |
+| **Generational Shenandoah, huge pages** | 547k | 21.1 µs | 76 µs | 1.6 / 11 ms |
+| G1, 64 MiB young, huge pages | 563k | 19.9 µs | 68 µs | 7.0 / 18 ms |
+
+The earlier objection, its control threads' wake-ups, yields to `ShenandoahControlIntervalMin=25`: an idle instance uses 3.6% of a core, as before.
+The first reply comes after 376 ms, and an entry takes 122 bytes instead of 136.
+
+With its defaults, two overloaded instances fell from 122k to 58–72k operations/s. The log showed an old collection every few seconds, and its pacer lets the allocating thread sleep.
+Without the pacer, with a 1.5 GiB heap and old collections at 60% growth, they served 100–131k against a capacity of 115k, with no pause above 0.8 ms. The three options were changed together.

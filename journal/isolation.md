@@ -63,3 +63,9 @@ In the last case a light session can draw a second cut-off relay: the longest of
 The audit then cut off a machine with three instances, which stalled operations for 6.1 s. They monitored each other, so they were demoted one after another.
 An instance now pings peers on other hosts, and its own report counts if it reaches none of them while they reach others. The first version of that rule failed
 `cutBetweenAllPeersMovesNothing`, because the first report arrived while all others still looked connected. Requiring a second report failed too, probably when the cut ended. The finding must now last 300 ms.
+
+## While instances join
+
+A host that was cut off during a replacement of the fleet stalled operations for 3.1 s. Every join changed the ring, and each new neighbor got the 1.2 s for a first contact, even over an old connection.
+New instances on that host were also given partitions. Now the ring has only owners, an established link gets no allowance, and an instance gets no partitions before a peer has answered it.
+`isolationIsFoundAsQuicklyWhileInstancesJoin` failed its 2 s bound for all four hosts before, and passes with the three changes together.

@@ -107,3 +107,11 @@ of the unmutated code of that time, so the kind of failure has to be read, not j
 
 Later, freezes were made to stop only the monotonic clock in some seeds: until then no seed depended on the wall clock check.
 The 5% drift margin has no mutation.
+
+## Later shortcuts
+
+| Mutation, against 1,000 seeds | Caught by |
+|---|---|
+| An expelled sharer stays exempt from invalidation after it fetches again | Seed 61 |
+| It is exempt as soon as its expulsion begins | Seed 852 |
+| Memoized paths are used while a dropped partition is being freed | No seed, because a simulated cache is freed in one pass; `PathMemoTest` was added for it |

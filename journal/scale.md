@@ -45,11 +45,32 @@ We did not measure the disks, and cannot exclude a regression, for example from 
 directory, about 4,000 ops/s, exceeded an instance that has no optimizing compiler and a share of a core. A partition that was never acquired would look similar, and the
 namenodes' logs were not kept. The autoscaler saw only the falling rate, and shrank the fleet to 408 during the backlog.
 
+## Those two failures, on one machine
+
+**Cold reads.** 100 million imported files, 8 instances, `stat --cold-fraction 1`, one run each. For the second column the table files were evicted from the page cache continuously.
+
+| Store | Stats/s; store CPU for each | From disk |
+|---|---|---|
+| 1,024 open files per shard, 8 read threads as on 4 cores | 28,400; 426 µs | 16,300; 697 µs |
+| 64 read threads | 31,700; 440 µs | 24,500; 602 µs |
+| **Half of the descriptors for table files, 32 threads** | 33,800; 277 µs, with part of the files still evicted | 30,700; 310 µs |
+
+The profile showed RocksDB opening and closing tables. An import leaves at least one file per partition: 2,731 per shard here and, by their size, over 2,000 in the failed run.
+We take that and the eight threads for its cause; it was not repeated. Namenodes now spend more than the store, 360 µs per cold stat, and a third of that is collection under a full cache.
+With 10% cold entries this machine held 100,000 operations/s at 231 / 208 ms without faults. A burst to 200,000 saturated its cores near 120,000 and left 754,000 operations unfinished.
+
+**600 instances.** We could not reproduce the decay. One saturated directory on six instances without the optimizing compiler kept its owner and about 70,000 creates/s.
+Reading the code gave two defects that fit it, each now a unit test:
+
+- The autoscaler judged a stall by the median queue, so a backlog at one instance looked like falling demand.
+- A partition above one share made its owner look slow, and the balancer could then move it to a newly started instance.
+
+A wrong alarm on the way: 814 `mkdirs` seemed to starve for a whole run. They had only passed the `--timeout` of 3 s in its first seconds.
+
 ## What is left
 
-- **Those two failures.** In both, goodput fell to half or less once a part of the service was overloaded.
+- **Neither failed run has been repeated** on separate machines with these changes, nor has any other.
 - **A lost instance of a small fleet** stalls more than 1% of a window's operations.
 - **A cold path is resolved one name at a time**: four or five store reads and as many peer round trips. Ids do not follow from
   paths, so the reads cannot be parallel. Passing the request along the owners would halve the round trips.
 - **Peer links grow with the square of the fleet**, and little is batched on them beyond 40 instances.
-- A report's server CPU and store reads become negative if all coordinators restart during the run.

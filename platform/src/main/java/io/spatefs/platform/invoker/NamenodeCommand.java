@@ -95,7 +95,7 @@ final class NamenodeCommand implements InstanceCommand {
           // By default its two control threads wake every millisecond, which takes 4% of a core.
           "-XX:ShenandoahControlIntervalMin=25",
           "-XX:ShenandoahControlIntervalMax=50");
-      // Pacing puts the event loop to sleep, which halved an overloaded instance's rate.
+      // Pacing puts the event loop to sleep just when the instance is overloaded.
       // Later JDKs may lack this experimental option, and would then refuse to start.
       if (Runtime.version().feature() == 25) {
         options.add("-XX:-ShenandoahPacing");
