@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,7 +31,8 @@ class CachedDirectoryTest {
     versions.add(new TreeMap<>());
     pendingReplies.clear();
     durableSequence = 0;
-    MetadataCache cache = new MetadataCache(null, 1, Long.MAX_VALUE);
+    VirtualTimeLoop loop = new VirtualTimeLoop();
+    MetadataCache cache = new MetadataCache(loop, 1, Long.MAX_VALUE);
     CachedDirectory directory =
         cache.resetPartition(0, () -> durableSequence).openDirectory(1, 0, random.nextBoolean());
 
@@ -52,6 +54,9 @@ class CachedDirectoryTest {
       assertConsistent(directory, name);
     }
     cache.dropPartition(0);
+    while (cache.hasUnfreedPartitions()) {
+      loop.runNextTask();
+    }
     assertThat(cache.getByteCount()).isZero();
     assertThat(cache.getEntryCount()).isZero();
   }
