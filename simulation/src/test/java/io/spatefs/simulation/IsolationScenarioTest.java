@@ -1,13 +1,11 @@
 package io.spatefs.simulation;
 
-import static io.spatefs.simulation.Scenario.createFile;
-import static io.spatefs.simulation.Scenario.runSuccessfully;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -15,6 +13,7 @@ import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,6 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
 
 /** L6: an isolated instance loses its partitions, and a failure that all share moves none. */
 class IsolationScenarioTest {
@@ -183,7 +185,36 @@ class IsolationScenarioTest {
         });
   }
 
-  private static void assertHostLosesItsPartitions(String host, Consumer<Scenario> beforeCut) {
+  @ParameterizedTest(name = "host={0}")
+  @ValueSource(strings = {"namenode0:", "namenode1:", "namenode2:", "namenode3:"})
+  void isolatedInstancesKeepReportingWhileTheirMonitoredPeersChange(String host) {
+    Scenario scenario = assertHostLosesItsPartitions(host, _ -> {});
+    List<Integer> unreachableCounts = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) -> {
+              Renewal renewal = envelope.getCoordinator().getRenewal();
+              if (renewal.hasReport()
+                  && !renewal.getReport().getUnconnected()
+                  && sender.getProcess().toString().startsWith(host)) {
+                unreachableCounts.add(renewal.getReport().getUnreachablePeerIdsCount());
+              }
+              return false;
+            });
+
+    for (int index = 0; index < 12; index++) {
+      scenario.getOwner(TOP.resolve("d" + index)).crash();
+      scenario.scheduler.runFor(Scheduler.SECOND / 3);
+    }
+
+    // With a lower count they would pass as connected, and their reports would demote healthy
+    // peers.
+    assertThat(unreachableCounts).containsOnly(RoutingView.MONITORED_PEER_COUNT);
+  }
+
+  private static Scenario assertHostLosesItsPartitions(String host, Consumer<Scenario> beforeCut) {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(12, 48));
     scenario.cluster.getPlatform().setHostCount(4);
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
@@ -199,6 +230,7 @@ class IsolationScenarioTest {
 
     assertThat(IntStream.range(0, 48).mapToObj(scenario.cluster.getStore().getContents()::getState))
         .noneMatch(state -> state.getOwner().getAddress().startsWith(host));
+    return scenario;
   }
 
   @Test

@@ -25,6 +25,9 @@ final class PeerMonitor {
 
   private boolean connected;
 
+  /** The checks since any peer's last reply. Unlike a peer's count, it outlasts a ring change. */
+  private int silentCheckCount;
+
   PeerMonitor(Instance instance) {
     this.instance = instance;
   }
@@ -40,6 +43,12 @@ final class PeerMonitor {
     List<Long> peerIds = peers.stream().map(RoutedInstance::getInstanceId).toList();
     unansweredCounts.keySet().retainAll(peerIds);
     peers.forEach(this::sendPing);
+    if (peers.isEmpty()) {
+      silentCheckCount = -FIRST_CONTACT_PING_COUNT;
+    }
+    if (connected && ++silentCheckCount > MAX_UNANSWERED_PING_COUNT) {
+      return peerIds;
+    }
     return peerIds.stream()
         .filter(peerId -> unansweredCounts.getOrDefault(peerId, 0) > MAX_UNANSWERED_PING_COUNT)
         .toList();
@@ -56,6 +65,7 @@ final class PeerMonitor {
         reply -> {
           if (reply != null) {
             connected = true;
+            silentCheckCount = 0;
             unansweredCounts.replace(peer.getInstanceId(), 0);
           }
         });
