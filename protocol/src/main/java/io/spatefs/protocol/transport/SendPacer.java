@@ -29,7 +29,7 @@ final class SendPacer {
     contention =
         new ContentionDelay(
             MAX_CONTENDED_INTERVAL_FACTOR * intervalNanos,
-            ContentionDelay::readRunQueueNanos,
+            ContentionDelay::readThreadTimes,
             intervalStartNanos);
   }
 
