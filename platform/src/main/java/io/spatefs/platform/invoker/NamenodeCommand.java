@@ -90,6 +90,8 @@ final class NamenodeCommand implements InstanceCommand {
           // Without periodic collections, garbage fills the whole heap before any is freed.
           "-XX:ShenandoahGuaranteedYoungGCInterval=3000",
           "-XX:ShenandoahUncommitDelay=5000",
+          // What survives one collection is nearly always a cache entry.
+          "-XX:ShenandoahGenerationalMaxTenuringAge=1",
           // The default marks a growing cache every few seconds.
           "-XX:ShenandoahMinOldGenGrowthPercent=60",
           // By default its two control threads wake every millisecond, which takes 4% of a core.
