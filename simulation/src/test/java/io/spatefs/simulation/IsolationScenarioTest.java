@@ -1,5 +1,9 @@
 package io.spatefs.simulation;
 
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RoutingView;
@@ -23,9 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.spatefs.simulation.Scenario.createFile;
-import static io.spatefs.simulation.Scenario.runSuccessfully;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** L6: an isolated instance loses its partitions, and a failure that all share moves none. */
 class IsolationScenarioTest {
@@ -102,6 +103,19 @@ class IsolationScenarioTest {
                       .getStore()
                       .setFaults(LinkFaults.createReliable(Scheduler.MILLISECOND)));
         });
+  }
+
+  @Test
+  void halfOfTheFleetCutOffFromTheStoreLosesItsPartitions() {
+    Scenario scenario = createScenario(6);
+    List<SimulatedProcess> isolated = scenario.cluster.getNamenodes().subList(0, 3);
+    List<SpatePath> directories = makeDirectories(scenario);
+    scenario.cluster.getStore().startOutage(_ -> true, isolated::contains, FAULT_NANOS);
+
+    Duration stall = scenario.measureDuration(() -> createFileInEach(scenario, directories));
+
+    // Two in five of an isolated instance's probes go through another isolated one.
+    assertThat(stall).isLessThan(MAX_STALL.multipliedBy(2));
   }
 
   @Test
@@ -267,20 +281,27 @@ class IsolationScenarioTest {
   }
 
   private static void assertNothingMoves(Scenario scenario, Runnable startFault) {
-    List<SpatePath> directories =
-        IntStream.range(0, 2 * PARTITION_COUNT)
-            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
-            .toList();
+    List<SpatePath> directories = makeDirectories(scenario);
     List<Long> expectedEpochs = listEpochs(scenario);
     startFault.run();
 
+    createFileInEach(scenario, directories);
+    scenario.scheduler.runFor(FAULT_NANOS);
+    assertThat(listEpochs(scenario)).isEqualTo(expectedEpochs);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  private static List<SpatePath> makeDirectories(Scenario scenario) {
+    return IntStream.range(0, 2 * PARTITION_COUNT)
+        .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
+        .toList();
+  }
+
+  private static void createFileInEach(Scenario scenario, List<SpatePath> directories) {
     assertThat(
             scenario.runConcurrently(
                 directories.stream().map(directory -> createFile(directory.resolve("f"))).toList()))
         .containsOnly(Status.OK);
-    scenario.scheduler.runFor(FAULT_NANOS);
-    assertThat(listEpochs(scenario)).isEqualTo(expectedEpochs);
-    ClusterChecker.checkCluster(scenario.cluster);
   }
 
   private static List<Long> listEpochs(Scenario scenario) {

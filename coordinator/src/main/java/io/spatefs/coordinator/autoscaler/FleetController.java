@@ -5,6 +5,7 @@ import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.Isolation;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -150,7 +151,9 @@ public final class FleetController {
   public boolean demoteIsolatedInstances() {
     boolean changed = false;
     for (Instance instance : isolation.listIsolatedInstances(fleet)) {
-      if (allowsAnotherProbation()) {
+      // Unlike a lapse, isolation shows that the others are better, so up to half may be demoted.
+      if (fleet.listInstances(InstanceState.PROBATION).size() + 1
+          < fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).size()) {
         fleet.changeState(instance, InstanceState.PROBATION);
         changed = true;
       }
@@ -243,6 +246,9 @@ public final class FleetController {
     Iterator<Instance> reusable =
         fleet.listInstances(InstanceState.DRAINING, InstanceState.DRAINED).stream()
             .filter(instance -> !isExpired(instance))
+            .filter(
+                instance ->
+                    !Isolation.reportsOwnIsolation(instance, RoutingView.MONITORED_PEER_COUNT))
             .iterator();
     for (long addedCount = 0; addedCount < missingCount; addedCount++) {
       if (reusable.hasNext()) {
