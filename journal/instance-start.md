@@ -98,6 +98,9 @@ nor, with Linux's default for shared memory, huge pages. One run each of `pipeli
 | **Generational Shenandoah, huge pages** | 547k | 21.1 µs | 76 µs | 1.6 / 11 ms |
 | G1, 64 MiB young, huge pages | 563k | 19.9 µs | 68 µs | 7.0 / 18 ms |
 
+**That gain did not repeat.** Alternately, on a machine that ran nothing else and with the final options, ZGC needed 26.5 and 27.7 µs, Shenandoah 27.5 and 27.6, and
+Shenandoah with a tenuring age of 1 (and a longer uncommit delay, not adopted) 24.9 and 26.8. Shenandoah stays for its start and its smaller entries.
+
 The earlier objection, its control threads' wake-ups, yields to `ShenandoahControlIntervalMin=25`: an idle instance uses 3.6% of a core, as before.
 The first reply comes after 376 ms, and an entry takes 122 bytes instead of 136.
 

@@ -69,3 +69,9 @@ An instance now pings peers on other hosts, and its own report counts if it reac
 A host that was cut off during a replacement of the fleet stalled operations for 3.1 s. Every join changed the ring, and each new neighbor got the 1.2 s for a first contact, even over an old connection.
 New instances on that host were also given partitions. Now the ring has only owners, an established link gets no allowance, and an instance gets no partitions before a peer has answered it.
 `isolationIsFoundAsQuicklyWhileInstancesJoin` failed its 2 s bound for all four hosts before, and passes with the three changes together.
+
+That test cut the host too early, and the audit found two more causes of stalls as long as the cut:
+
+- A new neighbor's count started at zero, so an isolated instance reported fewer than three peers and passed as connected. Three such instances demoted healthy ones.
+  It now reports all its peers while none has answered. The audit's simulated cuts went from up to 11 s to at most 1.4 s.
+- At most a third of the active instances could be on probation, which a large host exceeded during a scale-in. Isolation may now demote half of all members.

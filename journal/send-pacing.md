@@ -32,10 +32,22 @@ Each loop also spent 15 to 30% of its time in a run queue, against 1 to 2% with 
 | That, 16 instances always paced at 2 ms | 35 / 73 ms | 4.7 ms | 88 µs |
 
 Always pacing costs a closed loop of 128 workers 30% of its rate even at 1 ms ([speed.md](speed.md)). So the interval follows the cause: a loop reads its own run queue time
-every 100 ms. Above 3% the interval grows to 2 ms within a second; otherwise it decays to zero in six. The machine's CPU load was the other candidate signal. It was not built, because it
+every 100 ms. Above a threshold, at first 3%, the interval grows to 2 ms within a second; otherwise it decays to zero in six. The machine's CPU load was the other candidate signal. It was not built, because it
 is as high in a closed loop that waits for no core.
 
 The first run of that rule gave 4.8 / 4.9 s, while the host withheld 15% of the CPU and the previous build's closed-loop rate fell to a third. Pacing cannot replace missing cores.
+
+**That rule did not let go.** On a machine that ran nothing else, alternately with 3183e12, it cut the burst's read p99 from 4,653, 442 and 659 ms to 463, 158 and 221 (with all other changes of this page).
+But 128 closed-loop workers after the burst got 29k, 31k and 29k operations/s, against 48k, 70k and 69k. Probably waking an idle core counts as a wait too. The loop must now also be runnable
+for 60% of the time. Two runs for each threshold, with a ramp of 35 s; the host withheld about 10 core-seconds from each first run and 1.5 from each second:
+
+| Wait threshold | Burst, read p99 | Server CPU per operation | 128 workers | 1,000 workers |
+|---|---|---|---|---|
+| 4% | 264, 107 ms | 106, 101 µs | 67k, 70k | 160k, 179k |
+| **8%** | 276, 125 ms | 109, 104 µs | 67k, 71k | 173k, 193k |
+| 13% | 371, 162 ms | 110, 112 µs | 70k, 71k | 200k, 195k |
+
+Unpaced, 1,000 workers on those 16 instances got 249k and 261k on a quiet host. That loss of about 28% is the price of the burst's p99; `transport.send.interval=0ms` turns pacing off.
 
 ## Failover changes, measured together
 
