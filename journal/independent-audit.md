@@ -1,8 +1,9 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited is `2336d6b`.
-In 29.4 million recorded operations on separate machines, 6.9 million of them at that commit, no answer was wrong and no acknowledged write was lost.
-At that commit every stall and recovery target was met when faults did not overlap. Findings 13, 15 and 16 are open.
+A model that wrote none of Spate's code did this audit. The last commit audited is `2c143f8`.
+No answer was wrong and no acknowledged write was lost, in 29.4 million recorded operations on separate machines (up to `2336d6b`)
+and 13.8 million later ones **on one machine, in network namespaces**. In the latter, every stall and recovery target was met when faults did not overlap.
+At that commit a namenode host that was cut off from its peers during a resize stalled operations for up to 2.8 s (finding 17). Finding 16 is open.
 
 ## Promises and their checks
 
@@ -38,16 +39,56 @@ Pass 5 set `namenode.invalidations.direct.max=2`, because a fleet of that size o
 | 3 | `2a8e78c` | None; a ramp to 63,000 operations/s with scale-out | 2,280,002 | 1,252,332 | 23,306 | 648 | 0 | not run |
 | 4 | `e3b9415` | Most of that table; then 49 faults of `chaos run random`, overlapping 4 partitions and 2 power losses | 4,269,584 | 1,231,350 | 37,356 | 373 | 0 | clean |
 | 5 | `ba010e2` | Kills and freezes, 4 partitions, 2 power losses; then 56 faults of `chaos run random` | 2,977,441 | 929,088 | 27,130 | 299 | 0 | clean |
-| 6 | `2336d6b` | All of the next table; 71 faults of `chaos run random`, overlapping 2 partitions and 2 power losses | 6,901,204 | 2,121,157 | 64,997 | 555 | 0 | clean |
+| 6 | `2336d6b` | All of the table for pass 6; 71 faults of `chaos run random`, overlapping 2 partitions and 2 power losses | 6,901,204 | 2,121,157 | 64,997 | 555 | 0 | clean |
 
 The checker has no rule for an outcome that stays unknown, so it rejected the two histories of finding 15 in pass 6. It accepts both if those two operations had no effect, which the promise allows.
 
 Local runs added `kill -9` of every process, a 1 MiB cache, corrupt table files and a clock 8 hours ahead. No completed history had a violation.
 One at `9c15b9b` combined that cache with 24 partitions, relayed invalidations, three replacements of the fleet and 21 faults, over 1,376,799 operations.
 
+### Passes on one machine
+
+The passes from 7 on ran on **one machine**, on 20 cores of an AMD EPYC virtual machine. Thirteen network namespaces on a bridge stood for 3 coordinators, 4 store nodes,
+5 hosts for 8 to 43 namenodes, and the clients. Server settings were the defaults, so TLS was on. There was no added network delay, and all replicas shared one disk,
+so the stalls are not comparable with those of separate machines. A cut dropped packets silently. libfaketime shifted a restarted coordinator's wall clock.
+
+| Pass | Commit | Faults | Operations | Writes | Directory renames | Resumed | Violations | fsck |
+|---|---|---|---|---|---|---|---|---|
+| 7 | `f74cfb2` | All of the table for passes 7 and 8 | 7,419,733 | 1,997,930 | 69,671 | 255 | 0 | clean |
+| 7a | `a42adf6` | 145 freezes of 0.15 to 1.2 s, overlapping 55 cuts of a host from its peers or from coordinators | 2,282,410 | 675,152 | 20,961 | 341 | 0 | clean |
+| 8 | `ba1c1a3` | Fewer of each in that table | 2,720,583 | 746,752 | 24,878 | 260 | 0 | clean |
+| 9 | `2c143f8` | 3 namenode faults, 4 store leader faults, 15 cuts during resizes, a fast clock and restart | 1,379,311 | 388,862 | 12,322 | 144 | 0 | clean |
+
+Pass 7a targeted expulsions and dropped caches. It alone changed settings: 64 partitions, a 1 MiB cache and relayed invalidations. Its longest operation took 3.9 s.
+In pass 7, 29 ctimes were out of order, two of them by 8 hours; in pass 9 one was, by 13 ms. All were within 53 ms of the first ctime after a clock jump, which the documented limit allows; none followed a restart.
+
 ## Stalls and recovery
 
 A stall is the longest operation of a default client. Recovery is the time from the end of a fault to 80% of the earlier rate, and includes the start of the JVMs.
+
+### Passes 7 and 8, on one machine, at about 6,000 operations/s
+
+Steal is the highest CPU steal of the 20 cores during any of a row's stalls. Resizes and `chaos run random` nearly saturated the cores, and lowered the rate.
+
+| Fault, with its count in each pass | Pass 7 | Pass 8 | Target | Steal |
+|---|---|---|---|---|
+| Namenode killed (5, 3) | at most 146 ms | at most 162 ms | 600 ms | 2% |
+| Namenode frozen for 0.3, 2 or 20 s (9, 3) | 163 to 292 ms | 262 to 355 ms | 600 ms | 3% |
+| A write to a widely shared directory during those freezes | at most 204 ms | at most 248 ms | 350 ms | 3% |
+| A store node that led 2 to 4 shards killed or frozen (36, 8) | 458 to 637 ms | 470 to 546 ms | 1 s | 6% |
+| One coordinator or invoker killed or frozen (8, 2) | none above the background of 0.2 s | the same | none | 4% |
+| Two coordinators frozen; killed (30 s in pass 7, 8 s in pass 8) | recovery at once; in 2.0 s | at once; 2.0 s | 5 s | 3% |
+| All store nodes frozen; killed, for as long | recovery in 0.6 s; 4.8 s | 0.4 s; 4.9 s | 5 s | 1% |
+| A host cut off from its peers for 7 s, during or just after `cluster replace-instances` (11, 5) | at most 1.7 s | at most 1.5 s | 2 s | 2% |
+| The same during resizes every 4 to 6 s (9, 15) | at most 2.04 s, but **once 8.1 s**; finding 13 | ten below 2 s; **2.7, 3.0, 4.9, 6.4 and 6.9 s**; finding 17 | 2 s | 2% |
+| `chaos run random`, two faults at a time (54, 0) | at most 1.0 s | | | 1% |
+| A coordinator 8 hours ahead for about 9 s; then all coordinators, invokers and namenodes killed for 3 s (3, 1) | first answers 5 to 6 s after the restart | the same; recovery in 8.0 s | | 4% |
+
+The target for cuts is the limit that guarantees.md stated at `ba1c1a3`. Three cuts of pass 7 caused no stall, probably because the host owned nothing.
+In pass 7 a second recorder started with each restart and took its share of the cores, so those recovery times are unknown.
+
+In pass 9, with steal below 3%, a killed namenode stalled operations for at most 155 ms, a frozen one for 393 ms (268 ms for the shared write), and a store leader for 547 ms.
+Thirteen cuts during resizes took 1.3 to 1.9 s, and two took **2.04 and 2.8 s**. Between cuts, a resize that saturated the cores took 1.9 s. Recovery after the fast clock and restart took 8.2 s.
 
 ### Pass 6, at about 9,000 operations/s
 
@@ -111,14 +152,15 @@ Recovery from a power loss of all store nodes took at most 5.0 s.
 | 10 | After the restart in finding 1, server time steps back by 8 minutes, so later files are older. | Fixed in `be9693b`: partitions store the time. Retested; see finding 15. |
 | 11 | In pass 4, after a power loss of all store nodes, five of eight shards had no leader until 53 to 55 s after the restart, and operations took up to 61 s. All five had a replica on the node that `store replace` had filled. It logged nothing for 48 s, and its peers waited for it (S3). Recovery was unaided. | The logs suggest that two links between machines had stayed cut. Addressed in `5ccaf97`. It did not recur in three power losses, two of them after a `store replace`; none had a cut link. |
 | 12 | During the overlapping faults, operations took up to 15.8 s after a 6 s cut of a minority (coordinator, store node, namenodes), and 8.4 s after another store node lost power 10 s later. | Some links stayed cut. Addressed in `be9693b`; see [isolation.md](isolation.md). Retested with links that healed: 2.0 s and 0.9 s. |
-| 13 | In pass 5 a machine with three namenodes was cut off from the other namenodes, and operations stalled for 6.1 s. The three answered each other's pings, so they were isolated in sequence. | Reduced by `2336d6b`: 1.7 s. Open for new instances: 3.1 s during `cluster replace-instances`, probably because a first contact is allowed six more pings. |
-| 14 | In pass 5 a frozen store leader stalled operations for 1,146 ms. One shard needed two terms, probably after a split vote. | Addressed in `971a70b`. Ten later faults took at most 755 ms, which is too few to confirm that. |
-| 15 | In pass 6, after the fast clock and the restart, two new mutations of light clients failed as "older than the retry history", also when resumed. Probably a client took its time from a server that had not learned the stored time yet. | Open. Neither answer was wrong, and later mutations succeeded. |
-| 16 | The growing fleet of `FaultIT` failed with `-DfullSize`. It passed after `17b0efb` allowed 28 instances in place of 100, and `b76f583` spread the 6,000 clients over 12 event loops. That is harder for the servers, but no longer tests so many clients on one runtime. | Open: it has not passed with 100 instances; see [edge-cases.md](edge-cases.md). The sizes of a normal build are unaffected. |
+| 13 | In pass 5 a machine with three namenodes was cut off from the other namenodes, and operations stalled for 6.1 s. The three answered each other's pings, so they were isolated in sequence. | Reduced by `2336d6b` and `a1fa009`. In pass 7 one of 20 cuts, 4 s after a scale-out, still stalled operations for 8.1 s and put four healthy instances on probation: each change of the monitored peers reset an isolated instance's counts. In the simulator, 23 of 51 cuts left partitions on the host for over 2 s, and up to 11 s. Fixed in `ba1c1a3`: at most 1.4 s in the same 51. See finding 17. |
+| 14 | In pass 5 a frozen store leader stalled operations for 1,146 ms. One shard needed two terms, probably after a split vote. | Addressed in `971a70b`. Retested: at most 755 ms in ten faults on separate machines, and 637 ms in 44 on one machine, where a split vote is less likely. |
+| 15 | In pass 6, after the fast clock and the restart, two new mutations of light clients failed as "older than the retry history", also when resumed. Probably a client took its time from a server that had not learned the stored time yet. | Fixed in `790d6e6`. Retested in five restarts: no outcome stayed unknown, and the first mutation of each of 750 clients that started meanwhile succeeded. |
+| 16 | The growing fleet of `FaultIT` failed with `-DfullSize`. It passed after `17b0efb` allowed 28 instances in place of 100, and `b76f583` spread the 6,000 clients over 12 event loops. That is harder for the servers, but no longer tests so many clients on one runtime. | Open: it has not passed with 100 instances; see [edge-cases.md](edge-cases.md). The sizes of a normal build are unaffected. Not retested. |
+| 17 | In pass 8, five of 15 cuts of a host from its peers during resizes stalled operations for 2.7 to 6.9 s, of a 7 s cut. In the three longest, the host's last instance was demoted only when other probations ended or the active fleet grew. The probable cause: at most a third of the fleet may be on probation, and draining instances do not count. Draining instances of the isolated host were also reactivated as replacements. | Reduced by `2c143f8`. Retested with the same schedule: no stall lasted for the cut, but two of 15 exceeded 2 s. The longer, 2.8 s, had the cores 98% busy, and another host's instance lapsed. A host with over half of the fleet was not tested. |
 
 ## Changes to fault tests
 
-The commits up to `2336d6b` that changed an existing fault test were reviewed. Findings 2, 5 and 16 made a test weaker. These did not:
+The commits up to `2c143f8` that changed an existing fault test were reviewed. Findings 2, 5 and 16 made a test weaker. These did not:
 
 | Commit | Change | Why it is as strict |
 |---|---|---|
@@ -134,10 +176,14 @@ The commits up to `2336d6b` that changed an existing fault test were reviewed. F
 | `5ccaf97` | Extracts a helper in `MembershipTest` | Same steps. |
 | `cc2e07b`, `b76f583` | `FaultIT` and `RaceIT` take their sizes from a parameter, and use a session per client | A normal build has the same counts and timeouts, and one more round of kills. The publishing race now uses only light sessions. |
 | Several | `RestartIT` also checks `status` and `replace-instances`; `ControlPlane` activates its leases and decodes the assigner's index correctly | Assertions are only added, and faults hit the real assigner. |
+| `790d6e6`, `8c77aa9` | `ScriptedCluster` answers the time query itself | Frozen and killed addresses still do not answer. Each failover test writes once before its fault, so the fault still meets a mutation. |
+| `e726bb6` | `AutoscalerTest` passes the new total of pending operations | Same assertions, and one more test. |
+| `a1fa009`, `ba1c1a3`, `2c143f8` | `IsolationScenarioTest` extracts helpers and adds cases | Existing cases keep their bound; a new one that cuts off half of the fleet allows 4 s. The case of `a1fa009` cuts as soon as the new instances start, and so missed finding 13; cuts 1 or 3 s later showed it. |
+| `b86e66b`, `8bda37b` | Other directory names; a dropped partition is freed before the totals are checked | Same assertions. |
 
 ## Review of protocol changes
 
-These changes between `b0edf09` and `2336d6b` were read for a wrong answer or a loss. None was found.
+These changes between `b0edf09` and `2c143f8` were read for a wrong answer or a loss. None was found.
 
 | Change | What its safety depends on |
 |---|---|
@@ -149,8 +195,13 @@ These changes between `b0edf09` and `2336d6b` were read for a wrong answer or a 
 | The in-memory birth watermark | A written directory is cached with its birth time, or has raised the watermark by eviction or handoff. A takeover starts from the stored value. |
 | Filtered scans in a recursive delete | Emptiness is decided on the first page, which is unfiltered and full unless it is the last. Under the sticky bit nothing is omitted. |
 | The store's append path, log loading and recovery polling | Proposals keep their order on one loop. Syncs, checksums and the recovery gate's rules are unchanged, and statuses are requested after the replica opened. |
+| The time query, and a new id after "older than the retry history" | The id changes only if every earlier attempt was refused before it ran. A timeout, a closed connection, `UNAVAILABLE`, a resume or a caller's id keeps it. |
+| Dropped partitions are freed in passes | The cache is unlinked at once, so late fetches fill only unreachable objects. `PathMemo` answers nothing until all are freed. |
+| Reclaimed directories and their sharer records are dropped without an invalidation | The delete has invalidated the only path, and ids are never reused. The directory is dropped only once its removals are durable. |
+| `LostSharers` | Every registration cancels the sharer's expulsion record, also an unfinished one. Each expulsion queues a new drop, and a holder names its generation. |
+| Isolation, balancing, autoscaling and send pacing | They affect only assignment and timing. |
 
 ## Not covered
 
-File contents, the adapters, PostgreSQL, backup, security, fleets above 23 instances, subtrees of millions of files, and sustained overload.
-Full disks and `store add` were not repeated after `e3b9415`. Real-time order is checked among the eight clients of one machine, not between machines.
+File contents, the adapters, PostgreSQL, backup, security, fleets above 43 instances, subtrees of millions of files, and sustained overload.
+Full disks and `store add` were not repeated after `e3b9415`. Separate machines, network delay, power loss, old or empty disks and `store replace` were not repeated after `2336d6b`. Real-time order is checked among the eight clients of one machine, not between machines.
