@@ -32,7 +32,8 @@ used 14 shared cores of a 32-core AMD EPYC machine and three namenodes.
 
 We blamed the servers' CPU alone, and the failures at 28 showed a second limit in the test: one saturated client loop opens about 100 connections a second.
 With three instances, all 6,000 clients resumed in 42 s on one loop and in 18 s on twelve. The test now has a loop for each 500 clients.
-100 instances were not run again with it. Nothing stops an operator's minimum from starting more instances than the cores can carry.
+With 100 instances on 14 cores it then passed both runs, after the changes of [send-pacing.md](send-pacing.md) and the new collector; the first had 610 lapses.
+In the second, the test's own process briefly ran out of file descriptors. 6,000 clients on one loop were not run again. Nothing stops an operator's minimum from starting more instances than the cores can carry.
 
 **Left.** A client's first operation takes 12 ms, most of it the wait for the 10 ms timer after the routing reply. Each `SpateClient` has its own
 timer, so for thousands of sessions in a process, one `ClientCore` is much cheaper.
