@@ -155,7 +155,7 @@ Recovery from a power loss of all store nodes took at most 5.0 s.
 | 13 | In pass 5 a machine with three namenodes was cut off from the other namenodes, and operations stalled for 6.1 s. The three answered each other's pings, so they were isolated in sequence. | Reduced by `2336d6b` and `a1fa009`. In pass 7 one of 20 cuts, 4 s after a scale-out, still stalled operations for 8.1 s and put four healthy instances on probation: each change of the monitored peers reset an isolated instance's counts. In the simulator, 23 of 51 cuts left partitions on the host for over 2 s, and up to 11 s. Fixed in `ba1c1a3`: at most 1.4 s in the same 51. See finding 17. |
 | 14 | In pass 5 a frozen store leader stalled operations for 1,146 ms. One shard needed two terms, probably after a split vote. | Addressed in `971a70b`. Retested: at most 755 ms in ten faults on separate machines, and 637 ms in 44 on one machine, where a split vote is less likely. |
 | 15 | In pass 6, after the fast clock and the restart, two new mutations of light clients failed as "older than the retry history", also when resumed. Probably a client took its time from a server that had not learned the stored time yet. | Fixed in `790d6e6`. Retested in five restarts: no outcome stayed unknown, and the first mutation of each of 750 clients that started meanwhile succeeded. |
-| 16 | The growing fleet of `FaultIT` failed with `-DfullSize`. It passed after `17b0efb` allowed 28 instances in place of 100, and `b76f583` spread the 6,000 clients over 12 event loops. That is harder for the servers, but no longer tests so many clients on one runtime. | Open: it has not passed with 100 instances; see [edge-cases.md](edge-cases.md). The sizes of a normal build are unaffected. Not retested. |
+| 16 | The growing fleet of `FaultIT` failed with `-DfullSize`. It passed after `17b0efb` allowed 28 instances in place of 100, and `b76f583` spread the 6,000 clients over 12 event loops. That is harder for the servers, but no longer tests so many clients on one runtime. | Open for 6,000 clients on one runtime. The developers report two passes with 100 instances in [edge-cases.md](edge-cases.md); the audit did not retest it. |
 | 17 | In pass 8, five of 15 cuts of a host from its peers during resizes stalled operations for 2.7 to 6.9 s, of a 7 s cut. In the three longest, the host's last instance was demoted only when other probations ended or the active fleet grew. The probable cause: at most a third of the fleet may be on probation, and draining instances do not count. Draining instances of the isolated host were also reactivated as replacements. | Reduced by `2c143f8`. Retested with the same schedule: no stall lasted for the cut, but two of 15 exceeded 2 s. The longer, 2.8 s, had the cores 98% busy, and another host's instance lapsed. A host with over half of the fleet was not tested. |
 
 ## Changes to fault tests

@@ -47,7 +47,22 @@ for 60% of the time. Two runs for each threshold, with a ramp of 35 s; the host 
 | **8%** | 276, 125 ms | 109, 104 µs | 67k, 71k | 173k, 193k |
 | 13% | 371, 162 ms | 110, 112 µs | 70k, 71k | 200k, 195k |
 
-Unpaced, 1,000 workers on those 16 instances got 249k and 261k on a quiet host. That loss of about 28% is the price of the burst's p99; `transport.send.interval=0ms` turns pacing off.
+Unpaced, 1,000 workers on those 16 instances got 249k and 261k on a quiet host. That loss is the price of the burst's p99; `transport.send.interval=0ms` turns pacing off.
+
+## Result
+
+Alternately, on a machine that ran nothing else. The host withheld 262, 24 and 2 core-seconds from the old runs, and 44, 2 and 3 from the longer new ones. Each version has its own generator.
+
+| | 3183e12 | 2c143f8 |
+|---|---|---|
+| Burst, read p99 | 1,950, 1,229, 494 ms | 487, 253, 166 ms |
+| Burst, write p99 | 2,064, 1,352, 618 ms | 582, 324, 215 ms |
+| Its server CPU per operation | 119, 123, 122 µs | 106, 101, 102 µs |
+| 128 workers | 48k, 70k, 71k | 66k, 72k, 69k |
+| 1,000 workers | 155k, 273k, 262k | 198k, 246k, 228k |
+| Saturated, 11 instances | 353k, 421k, 444k | 398k, 417k, 423k |
+
+Four saturated instances got 224–239k. They had 252–285k at b86e66b on another machine, so the tenuring age of 1 may cost a small fleet 10%. That was not separated.
 
 ## Failover changes, measured together
 
