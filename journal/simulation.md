@@ -66,3 +66,8 @@ without having seen that table, and published a different one under the same ver
 wrong base, and two namenodes forwarded one partition to each other for good. No answer was wrong. A version now includes an offset that is
 specific to the coordinator process. The offset comes from the clock and not from the seeded generator, so the seed replays the same faults, and it passes.
 With that fix, at e9138fa, seeds 1 to 100,005 pass. After the changes of [takeover.md](takeover.md), at 2336d6b, seeds 1 to 100,000 pass: 66.7 million operations.
+
+## A successor that outlived its table
+
+Seed 11,468 at 2c143f8 made no progress. An owner handed a partition to an instance with a newer table; that instance and all coordinators then exited.
+No newer table was ever published, so the old owner forwarded to the dead successor for good. It now forgets a successor after 3 s, and the same fault sequence recovers.

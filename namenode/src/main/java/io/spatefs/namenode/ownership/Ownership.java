@@ -32,6 +32,9 @@ public final class Ownership {
 
   private static final int FLUSH_STEPS_PER_ROUND = 4;
 
+  /** A successor's table never arrives if it is lost with the successor and all coordinators. */
+  private static final Duration SUCCESSOR_TIMEOUT = Duration.ofSeconds(3);
+
   private final Instance instance;
   private final Listener listener;
   private final HandoffReceiver handoffs;
@@ -172,6 +175,13 @@ public final class Ownership {
   void releaseTo(int partition, HandoffRequest request) {
     if (request.getRoutingVersion() > instance.getRouting().getVersion()) {
       successors.put(partition, request);
+      instance.loop.schedule(
+          SUCCESSOR_TIMEOUT,
+          () -> {
+            if (successors.remove(partition, request)) {
+              acquireIfAssigned(partition);
+            }
+          });
     }
     abandon(partition);
   }
