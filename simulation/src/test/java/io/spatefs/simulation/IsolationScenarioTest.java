@@ -292,9 +292,7 @@ class IsolationScenarioTest {
   }
 
   private static List<SpatePath> makeDirectories(Scenario scenario) {
-    return IntStream.range(0, 2 * PARTITION_COUNT)
-        .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("d" + index)))
-        .toList();
+    return scenario.makeDirectories(SpatePath.ROOT, "d", 2 * PARTITION_COUNT);
   }
 
   private static void createFileInEach(Scenario scenario, List<SpatePath> directories) {

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A cluster without random faults, with two clients, for tests that place each fault themselves.
@@ -69,6 +70,12 @@ final class Scenario {
   SpatePath makeDirectory(SpatePath path) {
     runSuccessfully(second, Requests.mkdir(path, Requests.DEFAULT_DIRECTORY_MODE));
     return path;
+  }
+
+  List<SpatePath> makeDirectories(SpatePath parent, String namePrefix, int directoryCount) {
+    return IntStream.range(0, directoryCount)
+        .mapToObj(index -> makeDirectory(parent.resolve(namePrefix + index)))
+        .toList();
   }
 
   /** Makes a directory whose children belong to an instance that owns none of their ancestors. */

@@ -21,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Durations here are simulated, with a round trip of about 2 ms. */
@@ -73,15 +72,8 @@ class SharingScenarioTest {
   void invalidationOfManySharersGoesThroughRelaysAndSurvivesAFrozenOne() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(80, 512));
     scenario.makeDirectory(TOP);
-    List<SpatePath> directories =
-        IntStream.range(0, 300)
-            .mapToObj(index -> scenario.makeDirectory(TOP.resolve("d" + index)))
-            .toList();
-    Supplier<List<Status>> listAll =
-        () ->
-            scenario.runConcurrently(
-                directories.stream().map(path -> Requests.list(path, 1)).toList());
-    assertThat(listAll.get()).containsOnly(Status.OK);
+    List<SpatePath> directories = scenario.makeDirectories(TOP, "d", 300);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
     SimulatedProcess owner = scenario.getOwner(SpatePath.ROOT);
     Set<SimulatedProcess> recipients = new LinkedHashSet<>();
     scenario
@@ -100,28 +92,21 @@ class SharingScenarioTest {
     runSuccessfully(scenario.second, Requests.setAttributes(TOP).setMode(0750));
     assertThat(recipients).hasSize(8);
 
-    assertThat(listAll.get()).containsOnly(Status.OK);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
     recipients.iterator().next().freeze(Scheduler.SECOND, StoppedClocks.NONE);
     assertThat(
             scenario.measureDuration(
                 () -> runSuccessfully(scenario.second, Requests.rename(TOP, MOVED, false))))
         .isLessThanOrEqualTo(Duration.ofMillis(350));
-    assertThat(listAll.get()).containsOnly(Status.NOT_FOUND);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.NOT_FOUND);
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
   @Test
   void lostSharerIsExpelledOnceAndInvalidatedAgainAfterItReturns() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 64));
-    List<SpatePath> directories =
-        IntStream.range(0, 120)
-            .mapToObj(index -> scenario.makeDirectory(SpatePath.ROOT.resolve("s" + index)))
-            .toList();
-    Supplier<List<Status>> listAll =
-        () ->
-            scenario.runConcurrently(
-                directories.stream().map(path -> Requests.list(path, 1)).toList());
-    assertThat(listAll.get()).containsOnly(Status.OK);
+    List<SpatePath> directories = scenario.makeDirectories(SpatePath.ROOT, "s", 120);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
     scenario
         .getOwner(scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT))
         .freeze(900 * Scheduler.MILLISECOND, StoppedClocks.NONE);
@@ -146,9 +131,9 @@ class SharingScenarioTest {
     // A third of these writes have the lost sharer, and one query is six requests.
     assertThat(expulsions).hasSizeBetween(1, 24);
     scenario.scheduler.runFor(10 * Scheduler.SECOND);
-    assertThat(listAll.get()).containsOnly(Status.OK);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
     directories.forEach(path -> runSuccessfully(scenario.second, Requests.delete(path, false)));
-    assertThat(listAll.get()).containsOnly(Status.NOT_FOUND);
+    assertThat(listEach(scenario, directories)).containsOnly(Status.NOT_FOUND);
   }
 
   @Test
@@ -171,5 +156,10 @@ class SharingScenarioTest {
       path = scenario.makeDirectory(path.resolve("d"));
     }
     return path;
+  }
+
+  private static List<Status> listEach(Scenario scenario, List<SpatePath> directories) {
+    return scenario.runConcurrently(
+        directories.stream().map(path -> Requests.list(path, 1)).toList());
   }
 }
