@@ -51,6 +51,9 @@ final class AuditFile implements AuditLog {
             .put(
                 "request_id",
                 Long.toHexString(request.getSessionId()) + "-" + request.getSequence());
+    if (request.getExpectedId() != 0) {
+      line.put("id", Long.toUnsignedString(request.getExpectedId()));
+    }
     if (!request.getDestination().isEmpty()) {
       line.put("destination", request.getDestination().toStringUtf8());
     }

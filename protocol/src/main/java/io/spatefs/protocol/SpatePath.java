@@ -15,6 +15,9 @@ public final class SpatePath {
   public static final int MAX_DEPTH = 1_000;
   public static final SpatePath ROOT = new SpatePath(new byte[] {'/'}, new int[] {0}, 0);
 
+  /** The parent of the home directories, by the convention of Hadoop. */
+  public static final SpatePath HOME_ROOT = parse("/user");
+
   /** May extend past this path: ancestors share the arrays of their descendant. */
   private final byte[] bytes;
 

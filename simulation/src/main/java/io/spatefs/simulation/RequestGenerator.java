@@ -51,6 +51,7 @@ final class RequestGenerator {
 
   private List<SpatePath> directories = List.of(SpatePath.ROOT);
   private long refreshNanos;
+  private int requestCount;
 
   RequestGenerator(SimulatedCluster cluster) {
     scheduler = cluster.getScheduler();
@@ -79,6 +80,7 @@ final class RequestGenerator {
 
   ClientRequest.Builder drawRequest() {
     RandomGenerator random = scheduler.getRandom();
+    boolean hdfsOptions = ++requestCount % 3 == 0;
     OperationType type = scheduler.drawElement(types);
     SpatePath path =
         drawPath(type == OperationType.MKDIR || type == OperationType.CREATE ? 0 : 0.5);
@@ -93,19 +95,31 @@ final class RequestGenerator {
                       scheduler.drawBoolean(0.2) ? scheduler.drawElement(names) : ""))
               .setExpectedId(expectedId);
       case MKDIR ->
-          Requests.mkdir(path, scheduler.drawBoolean(0.8) ? 0777 : scheduler.drawElement(MODES));
+          scheduler.drawBoolean(0.8)
+              ? Requests.mkdir(path, 0777).setInheritGroup(hdfsOptions)
+              : Requests.mkdir(path, scheduler.drawElement(MODES));
       case CREATE -> {
-        ClientRequest.Builder request = Requests.create(path, 0666, random.nextBoolean());
+        ClientRequest.Builder request =
+            Requests.create(path, 0666, random.nextBoolean())
+                .setInheritGroup(hdfsOptions)
+                .setRequireWritable(hdfsOptions)
+                .setFollowSymlink(hdfsOptions);
         yield withContents ? addWriter(request) : request.setSize(random.nextInt(1_000));
       }
-      case OPEN_FOR_WRITE -> addWriter(Requests.openForWrite(path, scheduler.drawBoolean(0.3)));
+      case OPEN_FOR_WRITE ->
+          addWriter(
+              Requests.openForWrite(path, scheduler.drawBoolean(0.3))
+                  .setFollowSymlink(hdfsOptions));
       case OPEN_FOR_READ -> Requests.openForRead(path);
       case COMMIT_CONTENT ->
           appends.isEmpty() ? Requests.stat(path) : appends.remove(random.nextInt(appends.size()));
-      case CREATE_SYMLINK -> Requests.createSymlink(path, "target");
+      case CREATE_SYMLINK ->
+          Requests.createSymlink(path, "target" + requestCount).setInheritGroup(hdfsOptions);
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
-      case SET_ATTRIBUTES -> drawChange(Requests.setAttributes(path).setExpectedId(expectedId));
+      case SET_ATTRIBUTES ->
+          drawChange(
+              Requests.setAttributes(path).setExpectedId(expectedId).setFollowSymlink(hdfsOptions));
       case GET_CHILD_CHANGE_TIME -> Requests.getChildChangeTime(path);
       default -> Requests.stat(path);
     };

@@ -90,7 +90,7 @@ final class ModelStep {
       case DELETE -> deleteEntry(path);
       case SET_ATTRIBUTES -> setAttributes(path);
       case GET_CHILD_CHANGE_TIME -> {
-        require(resolveNode(path).isDirectory(), Status.NOT_DIRECTORY);
+        requireDirectory(resolveNode(path));
         putNode(path, matchReply(resolveNode(path)));
       }
       default -> throw new IllegalArgumentException("the model has no " + request.getType());
@@ -99,7 +99,7 @@ final class ModelStep {
 
   private void listDirectory(List<ByteString> path) throws StepFailure {
     ModelNode directory = resolveNode(path);
-    require(directory.isDirectory(), Status.NOT_DIRECTORY);
+    requireDirectory(directory);
     requireExpectedId(directory);
     requirePermission(permissions.mayAccess(directory, ModelPermissions.READ));
     ByteString encoded = Objects.requireNonNull(operation.reply()).getPage();
@@ -136,10 +136,17 @@ final class ModelStep {
         Status.ALREADY_EXISTS);
     require(existing == null || !existing.isDirectory(), Status.IS_DIRECTORY);
     ModelNode parent = resolveParent(path);
+    if (existing != null) {
+      stopAtFollowedSymlink(existing);
+      requirePermission(
+          !request.getRequireWritable() || permissions.mayAccess(existing, ModelPermissions.WRITE));
+    }
     requirePermission(permissions.mayChangeChild(parent, existing));
     Principal caller = operation.caller();
     boolean inheritsGroup =
-        (parent.attributes().getMode() & SETGID) != 0 || caller.groups().isEmpty();
+        request.getInheritGroup()
+            || (parent.attributes().getMode() & SETGID) != 0
+            || caller.groups().isEmpty();
     Attributes.Builder created =
         Attributes.newBuilder()
             .setId(UNKNOWN)
@@ -156,6 +163,13 @@ final class ModelStep {
           .setSize(request.getDestination().size());
     } else if (type == EntryType.DIRECTORY) {
       created.setMode(created.getMode() | (parent.attributes().getMode() & SETGID));
+    }
+    if (request.getHomeRoot()) {
+      Attributes inherited = parent.attributes();
+      created
+          .setOwner(inherited.getOwner())
+          .setGroup(inherited.getGroup())
+          .setMode(inherited.getMode());
     }
     putNode(path, matchReply(ModelNode.fromAttributes(created.build())));
   }
@@ -197,6 +211,7 @@ final class ModelStep {
 
   private void setAttributes(List<ByteString> path) throws StepFailure {
     ModelNode node = resolveNode(path);
+    stopAtFollowedSymlink(node);
     requireExpectedId(node);
     require(!request.hasSize() || !node.isDirectory(), Status.IS_DIRECTORY);
     require(
@@ -224,6 +239,7 @@ final class ModelStep {
 
   private void openFile(List<ByteString> path) throws StepFailure {
     ModelNode node = resolveNode(path);
+    stopAtFollowedSymlink(node);
     require(!node.isDirectory(), Status.IS_DIRECTORY);
     require(node.attributes().getType() == EntryType.FILE, Status.INVALID_ARGUMENT);
     requirePermission(permissions.mayAccess(node, ModelPermissions.WRITE));
@@ -280,11 +296,26 @@ final class ModelStep {
       if (node == null) {
         throw new StepFailure(Status.NOT_FOUND);
       }
-      require(node.isDirectory(), Status.NOT_DIRECTORY);
+      requireDirectory(node);
       requirePermission(permissions.mayAccess(node, ModelPermissions.EXECUTE));
       node = node.children().get(name);
     }
     return node;
+  }
+
+  private void stopAtFollowedSymlink(ModelNode node) throws StepFailure {
+    if (request.getFollowSymlink() && node.attributes().getType() == EntryType.SYMLINK) {
+      requireDirectory(node);
+    }
+  }
+
+  /** The error names the target of a symbolic link, and none for a file. */
+  private void requireDirectory(ModelNode node) throws StepFailure {
+    ClientReply reply = operation.reply();
+    if (!node.isDirectory() && reply != null) {
+      requireMatch(reply.getSymlink().getTarget().equals(node.attributes().getSymlinkTarget()));
+    }
+    require(node.isDirectory(), Status.NOT_DIRECTORY);
   }
 
   private void putNode(List<ByteString> path, @Nullable ModelNode node) {

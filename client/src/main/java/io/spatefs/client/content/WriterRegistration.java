@@ -88,6 +88,10 @@ final class WriterRegistration {
         return FileSnapshot.decode(reply);
       }
       commitTemplate.getContentBuilder().setLocator(reply.getContent().getLocator());
+      // A forwarding record of storage format 1 has no path.
+      if (!reply.getContent().getMovedPath().isEmpty()) {
+        commitTemplate.setPath(reply.getContent().getMovedPath());
+      }
     }
   }
 

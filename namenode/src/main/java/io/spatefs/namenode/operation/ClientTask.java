@@ -102,6 +102,13 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
         driver.reader.resolveDirectory(this, principal, path, path.getDepth()), path.getDepth());
   }
 
+  /** Applies {@code follow_symlink} to the entry at {@link #path}. */
+  final void stopAtFollowedSymlink(Attributes entry) {
+    if (request.getFollowSymlink()) {
+      stopAtSymlink(path, entry);
+    }
+  }
+
   final void requireExpectedId(Attributes attributes) {
     requireId(request.getExpectedId(), attributes);
   }
@@ -142,6 +149,7 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
     return switch (status) {
       case REDIRECT -> reply.setRedirectPartition(redirectPartition);
       case NOT_FOUND -> reply.setMissingDepth(missingDepth);
+      case NOT_DIRECTORY -> symlink == null ? reply : reply.setSymlink(symlink);
       default -> reply;
     };
   }

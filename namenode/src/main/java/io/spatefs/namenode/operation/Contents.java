@@ -7,6 +7,7 @@ import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.ClientReply;
@@ -154,9 +155,16 @@ final class Contents {
    * writer's expiry as their timestamp, so those of a dead writer expire by themselves.
    */
   static void appendForwardingRecords(
-      OwnedPartition partition, Attributes file, EntryLocator source, EntryLocator destination) {
+      OwnedPartition partition,
+      Attributes file,
+      EntryLocator source,
+      EntryLocator destination,
+      SpatePath destinationPath) {
     ContentReply.Builder moved =
-        ContentReply.newBuilder().setResult(ContentReply.Result.MOVED).setLocator(destination);
+        ContentReply.newBuilder()
+            .setResult(ContentReply.Result.MOVED)
+            .setLocator(destination)
+            .setMovedPath(destinationPath.encode());
     for (ContentWriter writer : file.getContent().getWritersList()) {
       partition
           .getLog()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 
@@ -19,6 +20,12 @@ final class Create extends MutationTask {
     this.type = type;
     this.mode = request.hasMode() ? request.getMode() : defaultMode;
     requireArgument(request.getSize() >= 0, "size must not be negative");
+    requireArgument(
+        !request.getInheritGroup() || (mode & Permissions.SET_GROUP_ID) == 0,
+        "mode must not have the setgid bit if the entry takes its parent's group");
+    requireArgument(
+        !request.getHomeRoot() || (type == EntryType.DIRECTORY && path.equals(SpatePath.HOME_ROOT)),
+        "home_root is valid only for the directory /user");
     if (request.hasContent()) {
       requireArgument(
           type == EntryType.FILE && request.getSize() == 0,
@@ -49,7 +56,11 @@ final class Create extends MutationTask {
       Permissions.requireAccess(principal, parent, Permissions.WRITE);
     } else {
       Replacement.requireCompatible(type, replaced, request.getReplace() && type == EntryType.FILE);
+      stopAtFollowedSymlink(replaced);
       Permissions.requireRemovable(principal, parent, replaced);
+      if (request.getRequireWritable()) {
+        Permissions.requireAccess(principal, replaced, Permissions.WRITE);
+      }
     }
     driver.writer.prepare(this, parent, name);
 
@@ -73,7 +84,7 @@ final class Create extends MutationTask {
             .setMode(mode)
             .setOwner(principal.user())
             .setGroup(
-                inheritedBits != 0 || principal.groups().isEmpty()
+                request.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty()
                     ? parent.getGroup()
                     : principal.groups().getFirst())
             .setMtimeMicros(nowMicros)
@@ -90,6 +101,9 @@ final class Create extends MutationTask {
               .setSymlinkTargetBytes(request.getDestination())
               .setSize(request.getDestination().size());
       default -> attributes.setSize(request.getSize());
+    }
+    if (request.getHomeRoot()) {
+      attributes.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
     }
     if (request.hasContent()) {
       Contents.putWriter(

@@ -56,7 +56,9 @@ abstract class MutationTask extends ClientTask {
     if (reply.getStatus() == Status.OK || request.getAttempt() != 1) {
       driver.outcomes.store(this, reply.build());
     }
-    if (driver.auditLog != AuditLog.DISABLED && reply.getStatus() != Status.REDIRECT) {
+    if (driver.auditLog != AuditLog.DISABLED
+        && reply.getStatus() != Status.REDIRECT
+        && reply.getContent().getResult() != ContentReply.Result.MOVED) {
       driver.auditLog.record(instance.clock.readMicros(), principal, request, reply.getStatus());
     }
     return reply;

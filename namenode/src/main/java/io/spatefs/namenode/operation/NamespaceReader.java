@@ -119,6 +119,7 @@ final class NamespaceReader {
       task.missingDepth = entry.exists() ? 0 : index + 1;
       directory = requireExisting(entry);
       if (directory.getType() != EntryType.DIRECTORY) {
+        task.stopAtSymlink(path.getPrefix(index + 1), directory);
         throw new OperationException(Status.NOT_DIRECTORY);
       }
     }

@@ -19,6 +19,7 @@ final class OpenForWrite extends MutationTask {
     Attributes parent = resolveParent();
     Name name = getEntryName(path);
     Attributes file = driver.reader.getExisting(this, parent, name);
+    stopAtFollowedSymlink(file);
     requireExpectedId(file);
     if (file.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);

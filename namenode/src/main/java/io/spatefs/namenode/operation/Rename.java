@@ -101,7 +101,8 @@ final class Rename extends MutationTask {
           partition,
           source,
           Contents.locateEntry(sourceParent, sourceName),
-          Contents.locateEntry(targetParent, targetName));
+          Contents.locateEntry(targetParent, targetName),
+          destination);
     }
     driver.writer.remove(this, sourceParent, sourceName);
     driver.writer.recordChildChange(partition, sourceParent, instance.clock.issueMicros());

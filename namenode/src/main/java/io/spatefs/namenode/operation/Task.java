@@ -9,9 +9,13 @@ import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Symlink;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +48,9 @@ abstract class Task<R> implements LockHolder {
 
   /** The depth of the missing ancestor that ended the last run, or 0. */
   int missingDepth;
+
+  /** The symbolic link that ended the last run, if one did. */
+  @Nullable Symlink symlink;
 
   boolean leaseConfirmed;
   boolean missedCache;
@@ -108,6 +115,18 @@ abstract class Task<R> implements LockHolder {
 
   final void extendDeadline() {
     deadlineNanos = instance.loop.getMonotonicNanos() + getTimeout().toNanos();
+  }
+
+  /** Ends the run if {@code entry}, which is at {@code entryPath}, is a symbolic link. */
+  final void stopAtSymlink(SpatePath entryPath, Attributes entry) {
+    if (entry.getType() == EntryType.SYMLINK) {
+      symlink =
+          Symlink.newBuilder()
+              .setPathBytes(entryPath.encode())
+              .setTarget(entry.getSymlinkTarget())
+              .build();
+      throw new OperationException(Status.NOT_DIRECTORY);
+    }
   }
 
   final void requireDurable(long sequence) {
