@@ -3,14 +3,12 @@ package io.spatefs.admin.source;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import com.google.protobuf.ByteString;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
-import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +35,7 @@ public final class ListingReader implements EntryReader {
 
   private final Path file;
   private final Consumer<String> warnings;
+  private final LineEndingCheck lineEndings = new LineEndingCheck();
 
   public ListingReader(Path file, Consumer<String> warnings) {
     this.file = file;
@@ -46,16 +45,22 @@ public final class ListingReader implements EntryReader {
   @Override
   public void readEntries(EntrySink sink) throws IOException {
     checkArgument(!Files.isDirectory(file), "%s is a directory; use --tree", file);
-    // Lines are split as bytes and decoded one by one, so that invalid UTF-8 has a line number.
-    try (BufferedReader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
-      long lineNumber = 0;
-      for (String rawLine = reader.readLine(); rawLine != null; rawLine = reader.readLine()) {
-        String origin = file + ", line " + ++lineNumber;
-        ByteString bytes = ByteString.copyFrom(rawLine, StandardCharsets.ISO_8859_1);
-        String line = bytes.toStringUtf8();
+    try (InputStream stream = Files.newInputStream(file)) {
+      ListingInput input = new ListingInput(stream);
+      String unit = input.isNulTerminated() ? ", entry " : ", line ";
+      for (long number = 1; ; number++) {
+        String origin = file + unit + number;
         try {
-          checkArgument(bytes.isValidUtf8(), "invalid UTF-8");
-          parseLine(line.startsWith("\uFEFF") ? line.substring(1) : line, origin, sink);
+          String token = input.readToken();
+          if (token == null) {
+            return;
+          }
+          String text = token.startsWith("\uFEFF") ? token.substring(1) : token;
+          if (input.isNulTerminated()) {
+            parseNulTerminated(text, input, origin, sink);
+          } else {
+            parseLine(text, input.isTerminated(), origin, sink);
+          }
         } catch (IllegalArgumentException e) {
           throw new IllegalArgumentException(origin + ": " + e.getMessage(), e);
         }
@@ -63,8 +68,25 @@ public final class ListingReader implements EntryReader {
     }
   }
 
-  private void parseLine(String line, String origin, EntrySink sink) {
+  private void parseNulTerminated(String text, ListingInput input, String origin, EntrySink sink)
+      throws IOException {
+    if (text.isBlank() && !input.isTerminated()) {
+      return;
+    }
+    List<String> fields = Splitter.on('\t').limit(PATH_COLUMN + 1).splitToList(text);
+    String target = input.readToken();
+    if (fields.size() <= PATH_COLUMN || target == null || !input.isTerminated()) {
+      throw new IllegalArgumentException(
+          "expected six tab-terminated fields, then a path and a target that each end with NUL");
+    }
+    addEntry(fields, parseAttributes(fields, target), origin, sink);
+  }
+
+  private void parseLine(String text, boolean terminated, String origin, EntrySink sink) {
+    String line = text.endsWith("\r") ? text.substring(0, text.length() - 1) : text;
+    String ending = text.substring(line.length()) + (terminated ? "\n" : "");
     if (line.isBlank()) {
+      lineEndings.checkBlankLine(line);
       return;
     }
     List<String> fields = Splitter.on('\t').splitToList(line);
@@ -72,6 +94,29 @@ public final class ListingReader implements EntryReader {
         fields.size() == PATH_COLUMN + 1 || fields.size() == PATH_COLUMN + 2,
         "found %s tab-separated fields; expected type, mode, owner, group, size, mtime, path and, for a link, target",
         fields.size());
+    String path = fields.get(PATH_COLUMN);
+    boolean hasTarget = fields.size() > PATH_COLUMN + 1;
+    String target = hasTarget ? fields.getLast() : "";
+    boolean link = fields.getFirst().strip().equals("l");
+    Attributes attributes = parseAttributes(fields, link ? target : target.strip());
+    checkArgument(
+        !isPadded(path)
+            || (hasTarget
+                && !isPadded(target)
+                && fields.stream().limit(PATH_COLUMN).noneMatch(ListingReader::isPadded)),
+        "the spaces around path '%s' are ambiguous; remove them, or end the path with a tab and pad no other field",
+        path);
+    checkArgument(
+        !link || !isPadded(target), "the spaces around target '%s' are ambiguous", target);
+    lineEndings.checkEntry(attributes, hasTarget, ending, origin);
+    addEntry(fields, attributes, origin, sink);
+  }
+
+  private static boolean isPadded(String field) {
+    return !field.equals(field.strip());
+  }
+
+  private static Attributes parseAttributes(List<String> fields, String target) {
     List<String> values = fields.subList(0, PATH_COLUMN).stream().map(String::strip).toList();
     for (int index = 0; index < PATH_COLUMN; index++) {
       Column column = COLUMNS.get(index);
@@ -82,40 +127,35 @@ public final class ListingReader implements EntryReader {
           values.get(index),
           column.expected);
     }
-    String path = fields.get(PATH_COLUMN);
-    boolean hasTarget = fields.size() > PATH_COLUMN + 1;
-    String target = hasTarget ? fields.getLast() : "";
-    checkArgument(
-        path.equals(path.strip()) || (hasTarget && values.equals(fields.subList(0, PATH_COLUMN))),
-        "the spaces around path '%s' are ambiguous; remove them, or end the path with a tab and pad no other field",
-        path);
     long mtimeMicros = new BigDecimal(values.get(5)).movePointRight(6).longValue();
     Attributes.Builder attributes =
         Attributes.newBuilder()
             .setMode(Integer.parseInt(values.get(1), 8))
             .setOwner(values.get(2))
             .setGroup(values.get(3))
+            .setSize(Long.parseLong(values.get(4)))
             .setMtimeMicros(mtimeMicros)
             .setCtimeMicros(mtimeMicros);
-    switch (values.getFirst()) {
-      case "f" -> attributes.setSize(Long.parseLong(values.get(4)));
-      case "d" -> attributes.setType(EntryType.DIRECTORY);
-      case "l" -> attributes.setType(EntryType.SYMLINK).setSymlinkTarget(target);
-      default -> {
-        warnings.accept(origin + ": skipped a device, pipe or socket");
-        return;
-      }
+    if (values.getFirst().equals("l")) {
+      return attributes.setType(EntryType.SYMLINK).setSymlinkTarget(target).build();
     }
-    if (attributes.getType() == EntryType.SYMLINK) {
-      checkArgument(
-          target.equals(target.strip()), "the spaces around target '%s' are ambiguous", target);
-    } else {
-      checkArgument(target.isBlank(), "target is '%s', but the entry is not a link", target);
+    checkArgument(target.isEmpty(), "target is '%s', but the entry is not a link", target);
+    if (values.getFirst().equals("d")) {
+      attributes.setType(EntryType.DIRECTORY).clearSize();
     }
+    return attributes.build();
+  }
+
+  private void addEntry(List<String> fields, Attributes attributes, String origin, EntrySink sink) {
+    if (!"fdl".contains(fields.getFirst().strip())) {
+      warnings.accept(origin + ": skipped a device, pipe or socket");
+      return;
+    }
+    String path = fields.get(PATH_COLUMN);
     sink.addEntry(
         SpatePath.parse(
             "/" + (path.equals(".") || path.startsWith("./") ? path.substring(1) : path)),
-        attributes.build(),
+        attributes,
         origin);
   }
 }

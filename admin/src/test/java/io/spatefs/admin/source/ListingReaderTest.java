@@ -1,19 +1,24 @@
 package io.spatefs.admin.source;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListingReaderTest {
   /** Commas stand for tabs. A child precedes its parent. */
@@ -91,9 +96,83 @@ class ListingReaderTest {
           f,640,ann,lab,1,1, x      | are ambiguous
           """)
   void namesTheLineOfAnError(String line, String expectedMessage) {
-    assertThatThrownBy(() -> stageListing(LISTING + line))
+    assertThatThrownBy(() -> stageListing(LISTING + line + "\n"))
         .hasMessageContainingAll("listing, line 4: ", expectedMessage);
     assertThat(directory.toFile().list()).containsExactly("listing");
+  }
+
+  /** Returns the name and the target of each child of the top directory. */
+  private List<String> readNames(String listing) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (StagedTree tree = stageListing(listing)) {
+      tree.visitChildren(0, (_, name, entry) -> names.add(name + ">" + entry.getSymlinkTarget()));
+    }
+    return names;
+  }
+
+  /** Returns every string of one to three characters that a listing's syntax also uses. */
+  private static Stream<String> generateSpecialTexts() {
+    List<String> alphabet = List.of("", "a", " ", ",", "\r", "\n", "\uFEFF");
+    return Lists.cartesianProduct(alphabet, alphabet, alphabet).stream()
+        .map(characters -> String.join("", characters))
+        .filter(text -> !text.isEmpty())
+        .distinct();
+  }
+
+  private List<String> parseNames(String listing) throws IOException {
+    List<String> names = new ArrayList<>();
+    Path file = Files.writeString(directory.resolve("listing"), listing.replace(',', '\t'));
+    new ListingReader(file, _ -> {})
+        .readEntries(
+            (path, entry, _) -> {
+              // StagedTree, which is too slow for this many listings, refuses an empty target.
+              checkArgument(entry.getMode() != 0777 || !entry.getSymlinkTarget().isEmpty());
+              names.add(path + ">" + entry.getSymlinkTarget());
+            });
+    return names.stream().map(name -> name.replace('\t', ',')).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",%s\n", ",%s\r\n", "\0%s\0"})
+  void namesAndTargetsSurviveExactlyOrAreRefused(String targetFormat) throws IOException {
+    String top = "d,755,u,g,0,1," + targetFormat.formatted("");
+    for (String text : generateSpecialTexts().toList()) {
+      int size = text.getBytes(StandardCharsets.UTF_8).length;
+      Map<String, String> expectedByEntry =
+          Map.of(
+              "f,644,u,g,0,1," + text + targetFormat.formatted(""), "/" + text + ">",
+              "l,777,u,g,1,1," + text + targetFormat.formatted("t"), "/" + text + ">t",
+              "l,777,u,g," + size + ",1,n" + targetFormat.formatted(text), "/n>" + text);
+      for (var expected : expectedByEntry.entrySet()) {
+        try {
+          assertThat(parseNames(top + expected.getKey()))
+              .containsExactly("/>", expected.getValue());
+        } catch (IllegalArgumentException e) {
+          assertThat(targetFormat).as("%s", e).doesNotContain("\0");
+          assertThat(e).hasMessageContaining("listing, line ");
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsCarriageReturnsInNames() throws IOException {
+    assertThat(readNames("f,644,u,g,0,1,Icon\r,\nf,644,u,g,0,1,a\rb,\r\n"))
+        .containsExactly("Icon\r>", "a\rb>");
+    assertThat(readNames("f,644,u,g,0,1,a\r\nf,644,u,g,0,1,b\r\n")).containsExactly("a>", "b>");
+    assertThat(readNames("f,644,u,g,0,1,a\rf,644,u,g,0,1,b\r")).containsExactly("a>", "b>");
+    assertThatThrownBy(() -> readNames("f,644,u,g,0,1,Icon\r\nf,644,u,g,0,1,b\n"))
+        .hasMessageContainingAll("line endings are mixed", "line 1 may belong to a name");
+  }
+
+  @Test
+  void rejectsTruncatedListing() {
+    assertThatThrownBy(() -> readNames(LISTING + "f,644,u,g,0,1,nam"))
+        .hasMessageContaining("line 4: the last line has no line ending");
+    assertThatThrownBy(() -> readNames("f,644,u,g,0,1,a\0\0f,644,u,g,0,1,nam"))
+        .hasMessageContaining("entry 2: expected six tab-terminated fields");
+    assertThatThrownBy(() -> readNames(LISTING + "x".repeat(100_000)))
+        .hasMessageContaining("line 4: no line ending within");
   }
 
   @Test
