@@ -4,9 +4,7 @@ import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,13 +20,7 @@ abstract class SecretUpdate implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Path file = config.loadSettings().getPath(Setting.SECRET_FILE).toRealPath();
-    // Without the lock, concurrent commands could drop a revocation or a key.
-    try (var lockFile =
-        FileChannel.open(
-            Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      lockFile.lock();
-      updateSecret(ClusterSecret.read(file)).write(file);
-    }
+    ClusterSecret.updateFile(file, this::updateSecret);
     spec.commandLine()
         .getOut()
         .printf(

@@ -70,7 +70,11 @@ class SecurityCommandsTest {
     assertThat(secretFile).content().contains(previousKey).hasLineCount(2);
     assertThat(issueToken().getClaims().getKeyId()).isNotEqualTo(previousKeyId);
     assertThat(runCommand("secret", "rotate", "--retire", secretOption)).isZero();
-    assertThat(secretFile).content().doesNotContain(previousKey).hasLineCount(1);
+    assertThat(secretFile)
+        .content()
+        .doesNotContain(previousKey)
+        .hasLineCount(2)
+        .endsWith("retired." + Long.toHexString(previousKeyId) + "\n");
   }
 
   @Test

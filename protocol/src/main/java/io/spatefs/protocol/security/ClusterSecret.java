@@ -3,7 +3,10 @@ package io.spatefs.protocol.security;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.TokenClaims;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,32 +17,53 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** The keys that servers share, newest first, and the ids of revoked tokens. Immutable. */
 public final class ClusterSecret extends Credentials {
   private static final String KEY_PREFIX = "spate-key-1.";
   private static final String REVOKED_PREFIX = "revoked.";
+  private static final String RETIRED_PREFIX = "retired.";
   private static final int MAX_CLAIMS_BYTES = 6_000;
 
   private final Map<Long, SigningKey> keys = new LinkedHashMap<>();
   private final Set<String> revokedTokenIds;
 
-  private ClusterSecret(Collection<SigningKey> keys, Set<String> revokedTokenIds) {
+  /** Recorded so that restoring an older backup does not make these keys valid again. */
+  private final Set<Long> retiredKeyIds;
+
+  private ClusterSecret(
+      Collection<SigningKey> keys, Set<String> revokedTokenIds, Set<Long> retiredKeyIds) {
     for (SigningKey key : keys) {
       this.keys.put(key.computeId(), key);
     }
+    this.retiredKeyIds = retiredKeyIds;
     this.revokedTokenIds = revokedTokenIds;
   }
 
   public static ClusterSecret generate() {
-    return new ClusterSecret(List.of(), Set.of()).addKey();
+    return new ClusterSecret(List.of(), Set.of(), Set.of()).addKey();
   }
 
   public static ClusterSecret read(Path file) {
     return CredentialFiles.read(file, "secret", ClusterSecret::parse);
   }
 
-  private static ClusterSecret parse(List<String> lines) {
+  /** Replaces the secret in {@code file}. Its lock keeps concurrent updates from being lost. */
+  public static void updateFile(Path file, UnaryOperator<ClusterSecret> update) throws IOException {
+    try (var lockFile =
+        FileChannel.open(
+            Path.of(file.toRealPath() + ".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lockFile.lock();
+      update.apply(read(file)).write(file);
+    }
+  }
+
+  /** The inverse of {@link #formatLines}. */
+  public static ClusterSecret parse(List<String> lines) {
+    Set<Long> retiredKeyIds = new LinkedHashSet<>();
     List<SigningKey> keys = new ArrayList<>();
     Set<String> revokedTokenIds = new LinkedHashSet<>();
     for (String line : lines) {
@@ -47,35 +71,69 @@ public final class ClusterSecret extends Credentials {
         keys.add(SigningKey.decode(line.substring(KEY_PREFIX.length())));
       } else if (line.startsWith(REVOKED_PREFIX)) {
         revokedTokenIds.add(line.substring(REVOKED_PREFIX.length()));
+      } else if (line.startsWith(RETIRED_PREFIX)) {
+        retiredKeyIds.add(Long.parseUnsignedLong(line.substring(RETIRED_PREFIX.length()), 16));
       } else {
         throw new IllegalArgumentException(
-            "expected each line to start with '" + KEY_PREFIX + "' or '" + REVOKED_PREFIX + "'");
+            "expected each line to start with '%s', '%s' or '%s'"
+                .formatted(KEY_PREFIX, REVOKED_PREFIX, RETIRED_PREFIX));
       }
     }
     if (keys.isEmpty()) {
       throw new IllegalArgumentException("it contains no key");
     }
-    return new ClusterSecret(keys, revokedTokenIds);
+    return new ClusterSecret(keys, revokedTokenIds, retiredKeyIds);
   }
 
   /** Writes an owner-only file, atomically. */
   public void write(Path file) {
+    CredentialFiles.write(file, formatLines());
+  }
+
+  /** Returns the lines of the secret file. */
+  public List<String> formatLines() {
     List<String> lines = new ArrayList<>();
     keys.values().forEach(key -> lines.add(KEY_PREFIX + key.encode()));
     revokedTokenIds.forEach(id -> lines.add(REVOKED_PREFIX + id));
-    CredentialFiles.write(file, lines);
+    retiredKeyIds.forEach(id -> lines.add(RETIRED_PREFIX + Long.toHexString(id)));
+    return lines;
+  }
+
+  /** Returns the public ids of the valid and the retired keys, which identify the cluster. */
+  public Set<Long> listKeyIds() {
+    Set<Long> ids = new LinkedHashSet<>(keys.keySet());
+    ids.addAll(retiredKeyIds);
+    return ids;
+  }
+
+  /**
+   * Returns a copy that also has the revocations of {@code other}, and those of its keys that this
+   * secret has not retired. The signing key stays the same.
+   */
+  public ClusterSecret mergeSecret(ClusterSecret other) {
+    Map<Long, SigningKey> mergedKeys = new LinkedHashMap<>(keys);
+    other.keys.forEach(mergedKeys::putIfAbsent);
+    mergedKeys.keySet().removeAll(retiredKeyIds);
+    Set<String> revokedIds = new LinkedHashSet<>(revokedTokenIds);
+    revokedIds.addAll(other.revokedTokenIds);
+    Set<Long> retiredIds = new LinkedHashSet<>(retiredKeyIds);
+    retiredIds.addAll(other.retiredKeyIds);
+    retiredIds.removeAll(mergedKeys.keySet());
+    return new ClusterSecret(mergedKeys.values(), revokedIds, retiredIds);
   }
 
   /** Returns a copy with a new key that signs from now on. The previous keys stay valid. */
   public ClusterSecret addKey() {
     List<SigningKey> newKeys = new ArrayList<>(keys.values());
     newKeys.add(0, new SigningKey(SigningKey.generateRandomBytes()));
-    return new ClusterSecret(newKeys, revokedTokenIds);
+    return new ClusterSecret(newKeys, revokedTokenIds, retiredKeyIds);
   }
 
   /** Returns a copy with the newest key only, which invalidates the tokens of the others. */
   public ClusterSecret retirePreviousKeys() {
-    return new ClusterSecret(List.of(getNewestKey()), revokedTokenIds);
+    Set<Long> retiredIds = listKeyIds();
+    retiredIds.remove(getNewestKey().computeId());
+    return new ClusterSecret(List.of(getNewestKey()), revokedTokenIds, retiredIds);
   }
 
   /** Returns a copy that refuses the token with {@code tokenId}. */
@@ -85,7 +143,7 @@ public final class ClusterSecret extends Credentials {
     }
     Set<String> ids = new LinkedHashSet<>(revokedTokenIds);
     ids.add(tokenId);
-    return new ClusterSecret(keys.values(), ids);
+    return new ClusterSecret(keys.values(), ids, retiredKeyIds);
   }
 
   /** Signs a token. The first of {@code groups} is the primary group, by default {@code user}. */
