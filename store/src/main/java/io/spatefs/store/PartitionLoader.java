@@ -96,6 +96,19 @@ public final class PartitionLoader implements AutoCloseable {
     }
   }
 
+  /** Deletes a row, in order with the added ones. Deletions always go in ordinary commits. */
+  public void deleteRow(Table table, ByteString key) {
+    if (fileWriter != null) {
+      sendRows();
+    }
+    sorted = false;
+    bufferedRows.add(Mutation.newBuilder().setTable(table).setKey(key).build());
+    unsentBytes += key.size() + ROW_OVERHEAD_BYTES;
+    if (unsentBytes >= MIN_FILE_BYTES) {
+      sendRows();
+    }
+  }
+
   /** Returns once all added rows are durable. {@code newHeader} is written with the last ones. */
   public void commitHeader(ByteString newHeader) {
     header = newHeader;
