@@ -19,7 +19,7 @@ import java.nio.ByteBuffer;
  *            'p' 'd' rename id            PendingRecord.decision
  *            'p' 'i' rename id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation
- * OUTCOMES   timestamp, session, sequence ClientReply
+ * OUTCOMES   timestamp, session, sequence, user   ClientReply; store format 1 has no user
  * </pre>
  */
 public final class RecordKeys {
@@ -99,6 +99,7 @@ public final class RecordKeys {
     };
   }
 
+  /** Returns the key of an outcome up to its user. */
   public static ByteString encodeOutcomeKey(long timestampMicros, long sessionId, long sequence) {
     return wrap(
         ByteBuffer.allocate(3 * Long.BYTES)

@@ -115,6 +115,25 @@ final class Scenario {
     };
   }
 
+  /** Sends one attempt, unchanged, from a new process of {@code user} to the owner of its path. */
+  ClientReply sendAttempt(String user, ClientRequest attempt) {
+    String address = getOwnerInstance(SpatePath.decode(attempt.getPath()).getParent()).address();
+    return callServer(
+            address,
+            new Principal(user, List.of(), false, false),
+            Envelope.newBuilder().setClientRequest(attempt))
+        .getClientReply();
+  }
+
+  /** Sends {@code request} from a new process of {@code caller}, and runs until its reply. */
+  Envelope callServer(String address, Principal caller, Envelope.Builder request) {
+    SimulatedProcess process = cluster.createProcess(caller.user(), caller);
+    List<Envelope> replies = new ArrayList<>();
+    new RpcClient(process, cluster.getNetwork().attachProcess(process))
+        .call(address, request, Duration.ofMinutes(1), replies::add);
+    return awaitElement(replies);
+  }
+
   private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
     int partition = Partitioning.hashDirectory(directory, cluster.getPartitionCount());
     Holder owner = cluster.getStore().getContents().getState(partition).getOwner();

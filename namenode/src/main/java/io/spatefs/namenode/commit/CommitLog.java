@@ -149,6 +149,14 @@ public final class CommitLog {
     append(RecordKeys.encodePendingKey(record), ByteString.EMPTY);
   }
 
+  /**
+   * Returns a commit that has not been sent yet. Its success proves, without any clock, that this
+   * epoch was still the latest when this method was called (L7).
+   */
+  public long appendFence() {
+    return getOpenBatch().commit.getSequence();
+  }
+
   /** Marks a boundary between operations: only there may a full batch end. */
   public void endOperation() {
     Batch last = batches.peekLast();

@@ -73,6 +73,8 @@ public final class Driver implements Ownership.Listener {
     forwarder.start();
 
     instance.loop.scheduleRepeating(TIMEOUT_CHECK_INTERVAL, this::expireTasks);
+    instance.loop.scheduleRepeating(
+        outcomes.getSweepInterval(), () -> ownership.forEachServing(outcomes::expireIdle));
   }
 
   public Ownership getOwnership() {

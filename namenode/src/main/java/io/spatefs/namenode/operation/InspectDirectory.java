@@ -34,6 +34,13 @@ final class InspectDirectory extends PeerTask {
 
   @Override
   PartitionReply.Builder execute() {
+    PartitionReply.Builder summary = inspectRange();
+    // The answer may let the caller remove the directory (L7).
+    requireDurable(getPartition().getLog().appendFence());
+    return summary;
+  }
+
+  private PartitionReply.Builder inspectRange() {
     Name start = getKey().name();
     if (!start.equals(Name.MIN)) {
       return scanStore(request.getDirectory(), start);

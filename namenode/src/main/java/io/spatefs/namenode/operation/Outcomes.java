@@ -3,6 +3,7 @@ package io.spatefs.namenode.operation;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ClientReply;
@@ -12,6 +13,7 @@ import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +32,15 @@ final class Outcomes {
   private final long retentionMicros;
   private final Map<RequestId, MutationTask> undecided = new HashMap<>();
 
-  private record RequestId(int partition, long timestampMicros, long sessionId, long sequence) {
-    ByteString encodeKey() {
+  /** A caller can choose the other components, so only the user keeps outcomes private. */
+  private record RequestId(
+      int partition, long timestampMicros, long sessionId, long sequence, String user) {
+    ByteString encodeKeyPrefix() {
       return RecordKeys.encodeOutcomeKey(timestampMicros, sessionId, sequence);
+    }
+
+    ByteString encodeKey() {
+      return encodeKeyPrefix().concat(ByteString.copyFromUtf8(user));
     }
   }
 
@@ -45,6 +53,9 @@ final class Outcomes {
 
     private boolean sent;
     private @Nullable ReadResult result;
+
+    /** The lookup of the key without a user, under which release 0.1 stored outcomes. */
+    private @Nullable ReadResult unattributedResult;
 
     private Lookup(RequestId id, long sequence) {
       this.id = id;
@@ -62,16 +73,21 @@ final class Outcomes {
     CommitLog log = task.getPartition().getLog();
     Lookup lookup = task.outcomeLookup != null ? task.outcomeLookup : register(task, log);
     ReadResult result = lookup.result;
-    if (result == null) {
+    ReadResult unattributed = lookup.unattributedResult;
+    if (result == null || unattributed == null) {
       task.awaitDurable(log, lookup.sequence);
       sendLookup(task, lookup, log);
       throw new Suspension();
     }
-    if (result.getFenced()) {
+    if (result.getFenced() || unattributed.getFenced()) {
       throw new OperationException(Status.UNAVAILABLE, "the partition changed owner");
     }
     if (result.getValuesCount() > 0) {
       return Messages.parse(ClientReply.parser(), result.getValues(0)).toBuilder();
+    }
+    if (unattributed.getValuesCount() > 0) {
+      return revealUnattributed(
+          Messages.parse(ClientReply.parser(), unattributed.getValues(0)), task.request);
     }
     if (lookup.id.timestampMicros < log.getHeader().getOutcomeHorizonMicros()) {
       throw new OperationException(
@@ -80,17 +96,33 @@ final class Outcomes {
     return null;
   }
 
+  /** Keys and writers' tokens go only to a request that proves to be the original by its token. */
+  private static ClientReply.Builder revealUnattributed(
+      ClientReply outcome, ClientRequest request) {
+    ByteString token = request.getContent().getWriter().getToken();
+    if (!outcome.hasContent()
+        || outcome.getContent().getContent().getWritersList().stream()
+            .anyMatch(writer -> writer.getToken().equals(token))) {
+      return outcome.toBuilder();
+    }
+    throw new OperationException(
+        Status.OUTCOME_UNKNOWN, "the outcome was stored by release 0.1, without its user");
+  }
+
   /** Appends the outcome of {@code task} to the commit that has its writes. */
   void store(MutationTask task, ClientReply outcome) {
     CommitLog log = task.getPartition().getLog();
     expire(log, task.partitionIndex);
     log.getHeader().setFleetTimeMicros(instance.lease.getFleetTimeMicros());
-    ByteString key = Objects.requireNonNull(task.outcomeLookup).id.encodeKey();
+    RequestId id = Objects.requireNonNull(task.outcomeLookup).id;
+    log.getHeader()
+        .setNewestOutcomeMicros(
+            Math.max(log.getHeader().getNewestOutcomeMicros(), id.timestampMicros));
     task.requireDurable(
         log.append(
             Mutation.newBuilder()
                 .setTable(Table.OUTCOMES)
-                .setKey(key)
+                .setKey(id.encodeKey())
                 .setValue(outcome.toByteString())));
   }
 
@@ -114,7 +146,11 @@ final class Outcomes {
     }
     RequestId id =
         new RequestId(
-            task.partitionIndex, timestampMicros, request.getSessionId(), request.getSequence());
+            task.partitionIndex,
+            timestampMicros,
+            request.getSessionId(),
+            request.getSequence(),
+            task.principal.user());
     MutationTask running = undecided.putIfAbsent(id, task);
     if (running != null) {
       if (request.getAttempt() > running.request.getAttempt()) {
@@ -125,6 +161,7 @@ final class Outcomes {
     Lookup lookup = new Lookup(id, log.getLastSequence());
     if (timestampMicros > header.getRetryWatermarkMicros()) {
       lookup.result = ReadResult.getDefaultInstance();
+      lookup.unattributedResult = lookup.result;
     }
     task.outcomeLookup = lookup;
     return lookup;
@@ -141,18 +178,43 @@ final class Outcomes {
   private void sendLookup(MutationTask task, Lookup lookup, CommitLog log) {
     if (!lookup.sent) {
       task.driver.reader.getLoader().requireStoreCapacity();
-      task.driver
-          .reader
-          .getLoader()
-          .readStore(
-              task.getPartition(),
-              log.createRead(lookup.id.encodeKey()).setTable(Table.OUTCOMES),
-              true,
-              result -> {
-                lookup.result = result;
-                task.driver.enqueue(task);
-              });
+      readOutcome(task, log, lookup.id.encodeKey(), result -> lookup.result = result);
+      readOutcome(
+          task, log, lookup.id.encodeKeyPrefix(), result -> lookup.unattributedResult = result);
       lookup.sent = true;
+    }
+  }
+
+  private static void readOutcome(
+      MutationTask task, CommitLog log, ByteString key, Consumer<ReadResult> callback) {
+    task.driver
+        .reader
+        .getLoader()
+        .readStore(
+            task.getPartition(),
+            log.createRead(key).setTable(Table.OUTCOMES),
+            true,
+            result -> {
+              callback.accept(result);
+              task.driver.enqueue(task);
+            });
+  }
+
+  /** Returns how often {@link #expireIdle} has to be called. */
+  Duration getSweepInterval() {
+    return instance.options.outcomeRetention().dividedBy(16);
+  }
+
+  /** Deletes the outcomes of a partition that has had no mutation for the retention. */
+  void expireIdle(OwnedPartition partition) {
+    PartitionHeader.Builder header = partition.getLog().getHeader();
+    // Release 0.1 recorded only the time of the last mutation.
+    long newestMicros = Math.max(header.getNewestOutcomeMicros(), header.getFleetTimeMicros());
+    long horizon = instance.clock.readMicros() - retentionMicros;
+    if (newestMicros != 0
+        && header.getOutcomeHorizonMicros() <= newestMicros
+        && newestMicros < horizon) {
+      deleteBefore(partition.getLog(), horizon);
     }
   }
 
@@ -161,15 +223,19 @@ final class Outcomes {
     long horizon = instance.clock.getLastMicros() - retentionMicros;
     // Range deletions are costly, so they are rare, and spread over the partitions.
     long interval = retentionMicros / 128 * (64 + partition % 64);
-    if (horizon - previousHorizon > interval) {
+    if (previousHorizon == 0) {
       log.getHeader().setOutcomeHorizonMicros(horizon);
-      if (previousHorizon != 0) {
-        log.append(
-            Mutation.newBuilder()
-                .setTable(Table.OUTCOMES)
-                .setKey(RecordKeys.encodeOutcomeKey(0, 0, 0))
-                .setEndKey(RecordKeys.encodeOutcomeKey(horizon, 0, 0)));
-      }
+    } else if (horizon - previousHorizon > interval) {
+      deleteBefore(log, horizon);
     }
+  }
+
+  private static void deleteBefore(CommitLog log, long horizonMicros) {
+    log.getHeader().setOutcomeHorizonMicros(horizonMicros);
+    log.append(
+        Mutation.newBuilder()
+            .setTable(Table.OUTCOMES)
+            .setKey(RecordKeys.encodeOutcomeKey(0, 0, 0))
+            .setEndKey(RecordKeys.encodeOutcomeKey(horizonMicros, 0, 0)));
   }
 }

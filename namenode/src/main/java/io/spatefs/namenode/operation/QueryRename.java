@@ -2,6 +2,7 @@ package io.spatefs.namenode.operation;
 
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Status;
 
 /**
  * Asks the source partition for the outcome of a rename. Without a decision the rename is aborted
@@ -14,6 +15,10 @@ final class QueryRename extends PeerTask {
 
   @Override
   PartitionReply.Builder execute() {
+    if (getPartition().getLog().getEpoch() < request.getRenameId().getSourceEpoch()) {
+      // This owner has been replaced, so it cannot know of the decision (L7).
+      throw new OperationException(Status.UNAVAILABLE);
+    }
     Decision decision = getPartition().getDecisions().get(request.getRenameId());
     if (decision != null) {
       requireDurable(getPartition().getLog().getLastSequence());

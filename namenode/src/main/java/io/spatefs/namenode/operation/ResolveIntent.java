@@ -20,7 +20,10 @@ final class ResolveIntent extends PeerTask {
     if (intent != null) {
       intent.resolve(request.getResolveRename());
     }
-    requireDurable(getPartition().getLog().getLastSequence());
+    if (request.getResolveRename() != 0) {
+      // A replaced owner lacks the intent too, and must not let the source drop its decision (L7).
+      requireDurable(getPartition().getLog().appendFence());
+    }
     return PartitionReply.newBuilder();
   }
 }

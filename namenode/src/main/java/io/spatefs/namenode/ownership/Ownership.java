@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,14 @@ public final class Ownership {
   public @Nullable OwnedPartition getServing(int partition) {
     OwnedPartition candidate = owned[partition];
     return candidate != null && candidate.isServing() ? candidate : null;
+  }
+
+  public void forEachServing(Consumer<OwnedPartition> action) {
+    for (OwnedPartition partition : owned) {
+      if (partition != null && partition.isServing()) {
+        action.accept(partition);
+      }
+    }
   }
 
   public int getOwnedCount() {
