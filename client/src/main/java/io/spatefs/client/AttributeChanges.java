@@ -1,7 +1,9 @@
 package io.spatefs.client;
 
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.ClientRequest;
+import java.time.Instant;
 
 /** The attributes that one atomic {@code setAttributes} changes. The others keep their values. */
 public final class AttributeChanges {
@@ -28,7 +30,28 @@ public final class AttributeChanges {
   }
 
   public AttributeChanges setMtimeMicros(long mtimeMicros) {
-    fields.setMtimeMicros(mtimeMicros);
+    fields.setMtimeMicros(mtimeMicros).clearMtimeExtraNanos();
+    return this;
+  }
+
+  /** Only the owner may set an explicit time. */
+  public AttributeChanges setMtime(Instant mtime) {
+    fields
+        .setMtimeMicros(Timestamps.toMicros(mtime))
+        .setMtimeExtraNanos(Timestamps.getExtraNanos(mtime));
+    return this;
+  }
+
+  public AttributeChanges setAtime(Instant atime) {
+    fields
+        .setAtimeMicros(Timestamps.toMicros(atime))
+        .setAtimeExtraNanos(Timestamps.getExtraNanos(atime));
+    return this;
+  }
+
+  /** Sets the atime and the mtime from the service's clock, which any writer may do. */
+  public AttributeChanges setTimesToNow() {
+    fields.setAtimeNow(true).setMtimeNow(true);
     return this;
   }
 
@@ -38,7 +61,7 @@ public final class AttributeChanges {
     return this;
   }
 
-  ClientRequest.Builder createRequest(SpatePath path) {
+  public ClientRequest.Builder createRequest(SpatePath path) {
     return Requests.setAttributes(path).mergeFrom(fields.build());
   }
 }

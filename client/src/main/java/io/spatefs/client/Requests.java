@@ -3,6 +3,7 @@ package io.spatefs.client;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.OperationType;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +39,14 @@ public final class Requests {
     return createBuilder(OperationType.CREATE, path).setMode(mode).setReplace(replace);
   }
 
+  /**
+   * Creates a FIFO, socket or device. {@code device} is the st_rdev of a device, and otherwise 0.
+   */
+  public static ClientRequest.Builder createSpecialFile(
+      SpatePath path, EntryType type, int mode, long device) {
+    return create(path, mode, false).setEntryType(type).setDevice(device);
+  }
+
   public static ClientRequest.Builder mkdir(SpatePath path, int mode) {
     return createBuilder(OperationType.MKDIR, path).setMode(mode);
   }
@@ -64,6 +73,23 @@ public final class Requests {
   /** Changes the attributes that are then set on the builder. */
   public static ClientRequest.Builder setAttributes(SpatePath path) {
     return createBuilder(OperationType.SET_ATTRIBUTES, path);
+  }
+
+  /** The reply's {@code xattrs} have values if the caller may read the entry. */
+  public static ClientRequest.Builder getXattrs(SpatePath path) {
+    return openForRead(path).setWithXattrs(true);
+  }
+
+  public static ClientRequest.Builder setXattr(SpatePath path, String name, ByteString value) {
+    ClientRequest.Builder request = setAttributes(path);
+    request.getXattrChangeBuilder().getXattrBuilder().setName(name).setValue(value);
+    return request;
+  }
+
+  public static ClientRequest.Builder removeXattr(SpatePath path, String name) {
+    ClientRequest.Builder request = setAttributes(path);
+    request.getXattrChangeBuilder().setExpectExisting(true).getXattrBuilder().setName(name);
+    return request;
   }
 
   public static ClientRequest.Builder getChildChangeTime(SpatePath directory) {

@@ -69,6 +69,12 @@ final class AuditFile implements AuditLog {
     if (request.hasGroup()) {
       line.put("group", request.getGroup());
     }
+    if (request.hasActingUser()) {
+      line.put("delegated", true);
+    }
+    if (request.hasXattrChange()) {
+      line.put("xattr", request.getXattrChange().getXattr().getName());
+    }
     if (request.hasSize()) {
       line.put("size", request.getSize());
     }

@@ -18,6 +18,9 @@ import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.Invalidation;
@@ -27,6 +30,7 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RelayedRequest;
 import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
 import java.util.function.Consumer;
 
@@ -96,10 +100,9 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     long callId = envelope.getCallId();
     switch (envelope.getBodyCase()) {
       case CLIENT_REQUEST ->
-          admission.admit(
+          onClientRequest(
               connection,
               envelope.getClientRequest(),
-              connection.getPrincipal(),
               reply -> {
                 clients.addAdvice(connection, reply);
                 connection.reply(callId, Envelope.newBuilder().setClientReply(reply));
@@ -115,6 +118,23 @@ public final class Namenode implements Network.Handler, Lease.Listener {
               reply -> connection.reply(callId, Envelope.newBuilder().setPeer(reply)));
       default -> connection.close();
     }
+  }
+
+  private void onClientRequest(
+      Connection connection, ClientRequest request, Consumer<ClientReply.Builder> responder) {
+    Principal principal = connection.getPrincipal();
+    if (request.hasActingUser()) {
+      try {
+        principal = principal.delegation().authorizeRequest(request);
+      } catch (AuthenticationException e) {
+        responder.accept(
+            ClientReply.newBuilder()
+                .setStatus(Status.PERMISSION_DENIED)
+                .setMessage(String.valueOf(e.getMessage())));
+        return;
+      }
+    }
+    admission.admit(connection, request, principal, responder);
   }
 
   private void onPeerMessage(

@@ -8,9 +8,16 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A validated absolute path in canonical form: {@code /}, or {@code /name} repeated. */
+/**
+ * A validated absolute path in canonical form: {@code /}, or {@code /name} repeated. Names are in
+ * the text form of {@link FileNames}.
+ */
 public final class SpatePath {
   public static final int MAX_NAME_BYTES = 255;
+
+  /** The limit of a name's text form, if every byte is escaped. */
+  public static final int MAX_ESCAPED_NAME_BYTES = MAX_NAME_BYTES * FileNames.ESCAPE_LENGTH;
+
   public static final int MAX_PATH_BYTES = 16_384;
   public static final int MAX_DEPTH = 1_000;
   public static final SpatePath ROOT = new SpatePath(new byte[] {'/'}, new int[] {0}, 0);
@@ -80,15 +87,17 @@ public final class SpatePath {
     }
     int[] separators = new int[16];
     int depth = 0;
+    boolean escaped = false;
     for (int index = 1; index <= bytes.length; index++) {
       if (index == bytes.length || bytes[index] == '/') {
-        validateName(bytes, separators[depth] + 1, index);
+        validateName(bytes, separators[depth] + 1, index, escaped);
+        escaped = false;
         if (++depth == separators.length) {
           separators = Arrays.copyOf(separators, depth * 2);
         }
         separators[depth] = index;
-      } else if (bytes[index] == 0) {
-        throw new IllegalArgumentException("path contains NUL");
+      } else if (bytes[index] == FileNames.ESCAPE) {
+        escaped = true;
       }
     }
     if (depth > MAX_DEPTH) {
@@ -97,8 +106,12 @@ public final class SpatePath {
     return new SpatePath(bytes, separators, depth);
   }
 
-  private static void validateName(byte[] bytes, int start, int end) {
-    int length = end - start;
+  private static void validateName(byte[] bytes, int start, int end, boolean escaped) {
+    int length =
+        escaped
+            ? FileNames.unescape(new String(bytes, start, end - start, StandardCharsets.UTF_8))
+                .length
+            : end - start;
     if (length == 0 || length > MAX_NAME_BYTES) {
       throw new IllegalArgumentException(
           "name has " + length + " bytes; expected 1 to " + MAX_NAME_BYTES);

@@ -2,6 +2,7 @@ package io.spatefs.simulation;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
@@ -10,7 +11,9 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.XattrChange;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
@@ -32,7 +35,7 @@ final class RequestGenerator {
   private static final int MAX_DEPTH = 4;
   private static final long REFRESH_NANOS = 20 * Scheduler.MILLISECOND;
   private static final List<Integer> MODES =
-      List.of(0777, 0777, 0777, 01777, 02777, 0775, 0755, 0733, 0700);
+      List.of(0777, 0777, 0777, 01777, 02777, 0775, 0755, 0733, 0700, 06777, 06766);
 
   private final Scheduler scheduler;
   private final InMemoryStore store;
@@ -58,7 +61,7 @@ final class RequestGenerator {
     store = cluster.getStore().getContents();
     partitionCount = cluster.getPartitionCount();
     // An imported directory has the name a0.
-    names = List.of("a", "b", "a0", "c").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
+    names = List.of("a", "b", "a0", "\0FF").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
     recentProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.85));
     addType(OperationType.STAT, 2, 30);
     addType(OperationType.LIST, 1, 20);
@@ -67,7 +70,8 @@ final class RequestGenerator {
     addType(OperationType.DELETE, 1, 8);
     addType(OperationType.CREATE, 0, 5);
     addType(OperationType.SET_ATTRIBUTES, 0, 8);
-    addType(OperationType.CREATE_SYMLINK, 0, 1);
+    addType(OperationType.CREATE_SYMLINK, 0, 2);
+    addType(OperationType.OPEN_FOR_READ, 0, 2);
     addType(OperationType.GET_CHILD_CHANGE_TIME, 0, 1);
     withContents = scheduler.drawBoolean(0.25);
     if (withContents) {
@@ -110,11 +114,13 @@ final class RequestGenerator {
           addWriter(
               Requests.openForWrite(path, scheduler.drawBoolean(0.3))
                   .setFollowSymlink(hdfsOptions));
-      case OPEN_FOR_READ -> Requests.openForRead(path);
+      case OPEN_FOR_READ -> Requests.getXattrs(path);
       case COMMIT_CONTENT ->
           appends.isEmpty() ? Requests.stat(path) : appends.remove(random.nextInt(appends.size()));
       case CREATE_SYMLINK ->
-          Requests.createSymlink(path, "target" + requestCount).setInheritGroup(hdfsOptions);
+          scheduler.drawBoolean(0.3)
+              ? drawSpecialFile(path)
+              : Requests.createSymlink(path, "target" + requestCount).setInheritGroup(hdfsOptions);
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
       case SET_ATTRIBUTES ->
@@ -163,13 +169,39 @@ final class RequestGenerator {
 
   private ClientRequest.Builder drawChange(ClientRequest.Builder request) {
     RandomGenerator random = scheduler.getRandom();
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(12)) {
       case 0 -> request.setOwner(scheduler.drawElement(List.of("alice", "bob")));
       case 1 -> request.setGroup(scheduler.drawElement(List.of("staff", "lab")));
       case 2 -> withContents ? request.setMtimeNow(true) : request.setSize(random.nextInt(1_000));
       case 3, 4 -> request.setMode(scheduler.drawElement(MODES));
-      default -> request.setMtimeMicros(random.nextInt(1_000_000));
+      case 5 ->
+          request
+              .setAtimeMicros(random.nextInt(1_000_000))
+              .setAtimeExtraNanos(random.nextInt(1_000));
+      case 6, 7 -> request.setXattrChange(drawXattrChange());
+      default ->
+          request
+              .setMtimeMicros(random.nextInt(1_000_000))
+              .setMtimeExtraNanos(random.nextInt(1_000));
     };
+  }
+
+  private ClientRequest.Builder drawSpecialFile(SpatePath path) {
+    EntryType type =
+        scheduler.drawElement(List.of(EntryType.FIFO, EntryType.SOCKET, EntryType.BLOCK_DEVICE));
+    return Requests.createSpecialFile(
+        path, type, scheduler.drawElement(MODES), EntryTypes.isDevice(type) ? 259 : 0);
+  }
+
+  private XattrChange.Builder drawXattrChange() {
+    XattrChange.Builder change = XattrChange.newBuilder();
+    change.getXattrBuilder().setName(scheduler.drawElement(List.of("user.a", "user.b")));
+    if (scheduler.drawBoolean(0.7)) {
+      change.getXattrBuilder().setValue(ByteString.copyFromUtf8(scheduler.drawElement(names)));
+    }
+    return scheduler.drawBoolean(0.3)
+        ? change.setExpectExisting(scheduler.drawBoolean(0.5))
+        : change;
   }
 
   private SpatePath drawPath(double directoryProbability) {

@@ -24,15 +24,21 @@ record ModelNode(
   private static final NavigableMap<ByteString, ModelNode> NO_CHILDREN =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
-  /** Returns a node without children, and without the attributes that only namenodes use. */
+  /** Returns a node with an explicit atime, and without children or what a stat does not show. */
   static ModelNode fromAttributes(Attributes attributes) {
-    Attributes visible =
+    Attributes.Builder visible =
         attributes.toBuilder()
             .clearChildPartition()
             .clearBirthMicros()
             .clearMtimeSetMicros()
-            .build();
-    return new ModelNode(visible, NO_CHILDREN, hashBytes(0, visible.toByteString()));
+            .clearXattrs();
+    if (!visible.hasAtimeMicros()) {
+      visible
+          .setAtimeMicros(visible.getMtimeMicros())
+          .setAtimeExtraNanos(visible.getMtimeExtraNanos());
+    }
+    Attributes built = visible.build();
+    return new ModelNode(built, NO_CHILDREN, hashBytes(0, built.toByteString()));
   }
 
   /** Returns the subtree of {@code entries} at {@code path}, which is empty for the root. */

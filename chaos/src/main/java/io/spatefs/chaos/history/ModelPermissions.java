@@ -3,6 +3,7 @@ package io.spatefs.chaos.history;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
 import org.jspecify.annotations.Nullable;
 
 /** The POSIX permission rules of the model, for one caller. */
@@ -41,9 +42,36 @@ record ModelPermissions(Principal caller) {
     return caller.superuser()
         || (!changesOwner
             && (!changesGroup || caller.groups().contains(request.getGroup()))
-            && (isOwner(node) || !(request.hasMode() || request.hasOwner() || request.hasGroup()))
+            && (isOwner(node)
+                || !(request.hasMode()
+                    || request.hasOwner()
+                    || request.hasGroup()
+                    || request.hasMtimeMicros()
+                    || request.hasAtimeMicros()))
             && (!request.hasSize() || mayAccess(node, WRITE))
             && (isOwner(node) || mayAccess(node, WRITE)));
+  }
+
+  boolean mayChangeXattr(ModelNode node) {
+    boolean sticky = (node.attributes().getMode() & STICKY) != 0;
+    return mayAccess(node, WRITE)
+        && (node.isDirectory()
+            ? !sticky || isOwner(node)
+            : node.attributes().getType() == EntryType.FILE);
+  }
+
+  boolean isInGroup(String group) {
+    return caller.superuser() || caller.groups().contains(group);
+  }
+
+  /** Returns the mode of {@code file} after a change of its owner or an unprivileged write. */
+  int clearSetIdBits(Attributes file) {
+    boolean groupExecutable = (file.getMode() & 010) != 0;
+    return file.getMode() & (groupExecutable || !isInGroup(file.getGroup()) ? 01777 : 03777);
+  }
+
+  int getModeAfterWrite(Attributes file) {
+    return caller.superuser() ? file.getMode() : clearSetIdBits(file);
   }
 
   private boolean isOwner(ModelNode node) {

@@ -3,6 +3,8 @@ package io.spatefs.chaos.history;
 import static io.spatefs.chaos.history.ModelNode.UNKNOWN;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
@@ -13,6 +15,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.XattrChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -81,9 +84,9 @@ final class ModelStep {
     switch (request.getType()) {
       case OPEN_FOR_WRITE -> openFile(path);
       case COMMIT_CONTENT -> commitEdit();
-      case STAT, OPEN_FOR_READ -> putNode(path, matchReply(resolveNode(path)));
+      case STAT, OPEN_FOR_READ -> readEntry(path);
       case LIST -> listDirectory(path);
-      case CREATE -> createEntry(path, EntryType.FILE, 0644);
+      case CREATE -> createEntry(path, request.getEntryType(), 0644);
       case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
       case CREATE_SYMLINK -> createEntry(path, EntryType.SYMLINK, 0777);
       case RENAME -> renameEntry(path, splitPath(request.getDestination()));
@@ -95,6 +98,20 @@ final class ModelStep {
       }
       default -> throw new IllegalArgumentException("the model has no " + request.getType());
     }
+  }
+
+  private void readEntry(List<ByteString> path) throws StepFailure {
+    ModelNode node = resolveNode(path);
+    ClientReply reply = operation.reply();
+    if (request.getWithXattrs() && reply != null) {
+      boolean readable = permissions.mayAccess(node, ModelPermissions.READ);
+      requireMatch(
+          node.attributes().getXattrsList().stream()
+              .map(xattr -> readable ? xattr : xattr.toBuilder().clearValue().build())
+              .toList()
+              .equals(reply.getXattrsList()));
+    }
+    putNode(path, matchReply(node));
   }
 
   private void listDirectory(List<ByteString> path) throws StepFailure {
@@ -143,6 +160,7 @@ final class ModelStep {
     }
     requirePermission(permissions.mayChangeChild(parent, existing));
     Principal caller = operation.caller();
+    requirePermission(caller.superuser() || !EntryTypes.isDevice(type));
     boolean inheritsGroup =
         request.getInheritGroup()
             || (parent.attributes().getMode() & SETGID) != 0
@@ -155,14 +173,17 @@ final class ModelStep {
             .setOwner(caller.user())
             .setGroup(inheritsGroup ? parent.attributes().getGroup() : caller.groups().get(0))
             .setSize(type == EntryType.FILE ? request.getSize() : 0)
+            .setDevice(request.getDevice())
             .setMtimeMicros(UNKNOWN)
             .setCtimeMicros(UNKNOWN);
     if (type == EntryType.SYMLINK) {
       created
           .setSymlinkTargetBytes(request.getDestination())
-          .setSize(request.getDestination().size());
+          .setSize(FileNames.unescape(created.getSymlinkTarget()).length);
     } else if (type == EntryType.DIRECTORY) {
       created.setMode(created.getMode() | (parent.attributes().getMode() & SETGID));
+    } else if ((created.getMode() & 010) != 0 && !permissions.isInGroup(created.getGroup())) {
+      created.setMode(created.getMode() & ~SETGID);
     }
     if (request.getHomeRoot()) {
       Attributes inherited = parent.attributes();
@@ -206,7 +227,8 @@ final class ModelStep {
       require(replaced.children().isEmpty(), Status.NOT_EMPTY);
     }
     putNode(source, null);
-    putNode(destination, matchReply(node));
+    Attributes moved = node.attributes().toBuilder().setCtimeMicros(UNKNOWN).build();
+    putNode(destination, matchReply(node.withAttributes(moved)));
   }
 
   private void setAttributes(List<ByteString> path) throws StepFailure {
@@ -218,23 +240,17 @@ final class ModelStep {
         !request.hasSize() || node.attributes().getType() == EntryType.FILE,
         Status.INVALID_ARGUMENT);
     requirePermission(permissions.maySetAttributes(node, request));
-    Attributes.Builder changed = node.attributes().toBuilder().setCtimeMicros(UNKNOWN);
-    if (request.hasMode()) {
-      changed.setMode(request.getMode());
+    Attributes changed = ModelChanges.applyChanges(node.attributes(), request, permissions);
+    if (request.hasXattrChange()) {
+      requirePermission(permissions.mayChangeXattr(node));
+      XattrChange change = request.getXattrChange();
+      boolean exists = ModelChanges.hasXattr(changed, change.getXattr().getName());
+      require(
+          !change.hasExpectExisting() || change.getExpectExisting() == exists,
+          exists ? Status.ALREADY_EXISTS : Status.XATTR_NOT_FOUND);
+      changed = ModelChanges.putXattr(changed, change.getXattr());
     }
-    if (request.hasOwner()) {
-      changed.setOwner(request.getOwner());
-    }
-    if (request.hasGroup()) {
-      changed.setGroup(request.getGroup());
-    }
-    if (request.hasSize()) {
-      changed.setSize(request.getSize()).setMtimeMicros(UNKNOWN);
-    }
-    if (request.hasMtimeMicros() || request.getMtimeNow()) {
-      changed.setMtimeMicros(request.getMtimeNow() ? UNKNOWN : request.getMtimeMicros());
-    }
-    putNode(path, matchReply(node.withAttributes(changed.build())));
+    putNode(path, matchReply(node.withAttributes(changed)));
   }
 
   private void openFile(List<ByteString> path) throws StepFailure {
@@ -272,7 +288,9 @@ final class ModelStep {
     return file.withAttributes(
         file.attributes().toBuilder()
             .setSize(size)
+            .setMode(permissions.getModeAfterWrite(file.attributes()))
             .setMtimeMicros(UNKNOWN)
+            .clearMtimeExtraNanos()
             .setCtimeMicros(UNKNOWN)
             .build());
   }
@@ -331,7 +349,11 @@ final class ModelStep {
 
   /** Returns {@code node} with its unknown fields taken from {@code reported}. */
   private ModelNode matchAttributes(ModelNode node, Attributes reported) throws StepFailure {
-    Attributes observed = ModelNode.fromAttributes(reported).attributes();
+    // A stat has only the count of the extended attributes.
+    Attributes observed =
+        ModelNode.fromAttributes(reported).attributes().toBuilder()
+            .addAllXattrs(node.attributes().getXattrsList())
+            .build();
     if (observed.equals(node.attributes())) {
       return node;
     }
@@ -343,6 +365,9 @@ final class ModelStep {
     }
     if (expected.getMtimeMicros() == UNKNOWN) {
       expected.setMtimeMicros(observed.getMtimeMicros());
+    }
+    if (expected.getAtimeMicros() == UNKNOWN) {
+      expected.setAtimeMicros(observed.getAtimeMicros());
     }
     if (expected.getCtimeMicros() == UNKNOWN) {
       expected.setCtimeMicros(observed.getCtimeMicros());

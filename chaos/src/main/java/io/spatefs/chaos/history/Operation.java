@@ -2,6 +2,7 @@ package io.spatefs.chaos.history;
 
 import com.google.protobuf.TextFormat;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -29,7 +30,10 @@ public record Operation(
     long endNanos) {
 
   public Operation {
-    if (reply != null && reply.getStatusValue() >= Status.REDIRECT_VALUE) {
+    if (reply != null
+        && (Statuses.isRetryable(reply.getStatus())
+            || reply.getStatus() == Status.REDIRECT
+            || reply.getStatus() == Status.OUTCOME_UNKNOWN)) {
       reply = null;
     }
   }

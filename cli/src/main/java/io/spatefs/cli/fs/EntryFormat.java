@@ -1,12 +1,13 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,14 +46,16 @@ final class EntryFormat {
               : name;
       case "a" -> Integer.toOctalString(attributes.getMode());
       case "A" -> Modes.formatMode(attributes);
-      case "F" ->
-          List.of("regular file", "directory", "symbolic link").get(attributes.getTypeValue());
+      case "F" -> EntryTypes.getDescription(attributes.getType());
       case "h" -> 1;
       case "i" -> Long.toUnsignedString(attributes.getId());
       case "s" -> attributes.getSize();
       case "U" -> attributes.getOwner();
       case "G" -> attributes.getGroup();
-      case "y" -> formatTime(attributes.getMtimeMicros());
+      case "r" -> Long.toUnsignedString(attributes.getDevice());
+      case "x" -> TIME.format(Timestamps.getAtime(attributes));
+      case "X" -> Timestamps.getAtime(attributes).getEpochSecond();
+      case "y" -> TIME.format(Timestamps.getMtime(attributes));
       case "Y" -> Math.floorDiv(attributes.getMtimeMicros(), 1_000_000);
       case "z" -> formatTime(attributes.getCtimeMicros());
       case "Z" -> Math.floorDiv(attributes.getCtimeMicros(), 1_000_000);

@@ -74,7 +74,7 @@ final class Modes {
   /** Returns the type and mode as in {@code drwxr-xr-x}. */
   static String formatMode(Attributes attributes) {
     char[] text = "-rwxrwxrwx".toCharArray();
-    text[0] = "-dl".charAt(attributes.getTypeValue());
+    text[0] = "-dlpscb".charAt(attributes.getTypeValue());
     for (int index = 0; index < 9; index++) {
       if ((attributes.getMode() & (0400 >> index)) == 0) {
         text[index + 1] = '-';

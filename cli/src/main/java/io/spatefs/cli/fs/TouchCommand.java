@@ -2,16 +2,14 @@ package io.spatefs.cli.fs;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.OperationFailedException;
-import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "touch", description = "Creates empty files, or sets the mtime of entries to now.")
+@Command(name = "touch", description = "Creates empty files, or sets the times of entries to now.")
 final class TouchCommand extends PathsCommand {
   @Option(
       names = {"-c", "--no-create"},
@@ -21,9 +19,7 @@ final class TouchCommand extends PathsCommand {
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
     try {
-      // The service's clock, unlike this machine's, is never behind an earlier write.
-      long nowMicros = client.execute(Requests.stat(SpatePath.parse(path))).getTimestampMicros();
-      client.setAttributes(path, new AttributeChanges().setMtimeMicros(nowMicros));
+      client.setAttributes(path, new AttributeChanges().setTimesToNow());
     } catch (OperationFailedException e) {
       Entries.ignoreStatus(e, Status.NOT_FOUND);
       if (!noCreate) {

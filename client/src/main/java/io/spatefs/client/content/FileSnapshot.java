@@ -1,6 +1,7 @@
 package io.spatefs.client.content;
 
 import io.spatefs.client.OperationFailedException;
+import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -29,6 +30,14 @@ public record FileSnapshot(Attributes attributes, ContentReply reply) {
     if (attributes.getType() == EntryType.SYMLINK) {
       throw new OperationFailedException(
           Status.INVALID_ARGUMENT, path + " is a symbolic link, which only a mount follows");
+    }
+    if (EntryTypes.isSpecial(attributes.getType())) {
+      throw new OperationFailedException(
+          Status.INVALID_ARGUMENT,
+          path
+              + " is a "
+              + EntryTypes.getDescription(attributes.getType())
+              + ", which has no contents");
     }
     if (!reply.getReadable()) {
       throw new OperationFailedException(

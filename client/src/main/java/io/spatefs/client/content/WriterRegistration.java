@@ -37,6 +37,9 @@ final class WriterRegistration {
             .setType(OperationType.COMMIT_CONTENT)
             .setPath(request.getPath())
             .setExpectedId(initialSnapshot.attributes().getId());
+    if (request.hasActingUser()) {
+      commitTemplate.setActingUser(request.getActingUser());
+    }
     // Under a repeated request id, the registered token is that of the first execution.
     updateRegistration(initialSnapshot.reply());
   }

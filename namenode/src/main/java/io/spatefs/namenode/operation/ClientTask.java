@@ -71,6 +71,15 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
     }
   }
 
+  /** Runs a check that throws {@link IllegalArgumentException} for a malformed request. */
+  static void validateArgument(Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException e) {
+      throw new OperationException(Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    }
+  }
+
   /** Returns the name of the entry at {@code entryPath} in its parent. */
   static Name getEntryName(SpatePath entryPath) {
     return entryPath.isRoot()

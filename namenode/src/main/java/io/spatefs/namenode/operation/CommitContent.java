@@ -66,7 +66,7 @@ final class CommitContent extends MutationTask {
   private ByteString publishEdit(Attributes parent, Name name, Attributes file, int writerIndex) {
     boolean readable = file.getContent().getWriters(writerIndex).getReadable();
     long nowMicros = instance.clock.issueMicros();
-    Attributes.Builder edited = Contents.applyEdit(file, content, nowMicros);
+    Attributes.Builder edited = Contents.applyEdit(file, content, principal, nowMicros);
     if (edited == null) {
       contentReply =
           Contents.createReply(file, readable).setResult(ContentReply.Result.CONFLICT).build();

@@ -5,9 +5,11 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.ClientReply;
@@ -60,7 +62,7 @@ final class Contents {
 
   /** Returns the edited file, or null if the client has to merge extents or merged stale ones. */
   static Attributes.@Nullable Builder applyEdit(
-      Attributes file, ContentRequest request, long nowMicros) {
+      Attributes file, ContentRequest request, Principal writer, long nowMicros) {
     Attributes.Builder edited = file.toBuilder();
     if (!request.hasEdit()) {
       return edited;
@@ -80,8 +82,7 @@ final class Contents {
         .setVersion(content.getVersion() + 1)
         .clearExtents()
         .addAllExtents(extents);
-    long micros = Math.max(nowMicros, file.getCtimeMicros());
-    return edited.setSize(size).setMtimeMicros(micros).setCtimeMicros(micros);
+    return AttributeRules.recordWrite(edited.setSize(size), edit, writer, nowMicros);
   }
 
   /** Registers {@code requested} last, and evicts the writers that have been idle the longest. */

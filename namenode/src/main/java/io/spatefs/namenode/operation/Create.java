@@ -3,21 +3,33 @@ package io.spatefs.namenode.operation;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 
-/** Creates a file, a directory or a symbolic link. */
+/** Creates an entry of any type. */
 final class Create extends MutationTask {
-  private static final int MAX_TARGET_BYTES = 4095;
-
   private final EntryType type;
   private final int mode;
 
   Create(ClientCall call, EntryType type, int defaultMode) {
     super(call);
-    this.type = type;
+    requireArgument(
+        request.getEntryType() == EntryType.FILE
+            || (type == EntryType.FILE
+                && EntryTypes.isSpecial(request.getEntryType())
+                && request.getSize() == 0
+                && !request.hasContent()
+                && !request.getReplace()),
+        "entry_type must be a FIFO, socket or device, created without size, writer or replace");
+    this.type = type == EntryType.FILE ? request.getEntryType() : type;
+    requireArgument(
+        request.getDevice() == 0 || EntryTypes.isDevice(this.type),
+        "only a device has a device number");
     this.mode = request.hasMode() ? request.getMode() : defaultMode;
     requireArgument(request.getSize() >= 0, "size must not be negative");
     requireArgument(
@@ -34,12 +46,8 @@ final class Create extends MutationTask {
     }
     if (type == EntryType.SYMLINK) {
       ByteString target = request.getDestination();
-      requireArgument(
-          !target.isEmpty()
-              && target.size() <= MAX_TARGET_BYTES
-              && target.isValidUtf8()
-              && target.toStringUtf8().indexOf(0) < 0,
-          "a link target must be 1 to " + MAX_TARGET_BYTES + " bytes of UTF-8 without NUL");
+      requireArgument(target.isValidUtf8(), "a link target must be escaped as UTF-8");
+      validateArgument(() -> FileNames.validateLinkTarget(target.toStringUtf8()));
     }
   }
 
@@ -62,6 +70,7 @@ final class Create extends MutationTask {
         Permissions.requireAccess(principal, replaced, Permissions.WRITE);
       }
     }
+    Permissions.require(principal.superuser() || !EntryTypes.isDevice(type));
     driver.writer.prepare(this, parent, name);
 
     long nowMicros = instance.clock.issueMicros();
@@ -99,9 +108,10 @@ final class Create extends MutationTask {
       case SYMLINK ->
           attributes
               .setSymlinkTargetBytes(request.getDestination())
-              .setSize(request.getDestination().size());
-      default -> attributes.setSize(request.getSize());
+              .setSize(FileNames.unescape(attributes.getSymlinkTarget()).length);
+      default -> attributes.setSize(request.getSize()).setDevice(request.getDevice());
     }
+    AttributeRules.restrictCreationMode(attributes, principal);
     if (request.getHomeRoot()) {
       attributes.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
     }

@@ -2,6 +2,7 @@ package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 
@@ -24,7 +25,7 @@ final class GetChildChangeTime extends ClientTask {
     long creationMicros =
         directory.getBirthMicros() != 0 ? directory.getBirthMicros() : directory.getMtimeMicros();
     return ClientReply.newBuilder()
-        .setAttributes(directory.toByteString())
+        .setAttributes(StoredAttributes.removeContent(directory.toByteString()))
         .setChildChangeMicros(micros != 0 ? micros : creationMicros);
   }
 }

@@ -18,7 +18,7 @@ final class ListDirectory extends ClientTask {
     super(call);
     ByteString startAfter = request.getStartAfter();
     requireArgument(
-        startAfter.size() <= SpatePath.MAX_NAME_BYTES && startAfter.isValidUtf8(),
+        startAfter.size() <= SpatePath.MAX_ESCAPED_NAME_BYTES && startAfter.isValidUtf8(),
         "start_after is not a valid name");
     start = startAfter.isEmpty() ? Name.MIN : Name.decode(startAfter).getSuccessor();
     limit =

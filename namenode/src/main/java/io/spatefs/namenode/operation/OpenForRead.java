@@ -3,6 +3,7 @@ package io.spatefs.namenode.operation;
 import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
+import java.util.List;
 
 /** Returns the attributes of an entry and, if the caller may read it, its extents. */
 final class OpenForRead extends ClientTask {
@@ -22,6 +23,7 @@ final class OpenForRead extends ClientTask {
     boolean readable = principal.hasAccess(entry, Permissions.READ);
     return ClientReply.newBuilder()
         .setAttributes(StoredAttributes.removeContent(entry.toByteString()))
+        .addAllXattrs(request.getWithXattrs() ? Xattrs.listVisible(entry, principal) : List.of())
         .setContent(Contents.createReply(entry, readable));
   }
 }

@@ -24,11 +24,11 @@ final class OpenForWrite extends MutationTask {
     if (file.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);
     }
-    requireArgument(file.getType() == EntryType.FILE, "a symbolic link cannot be opened");
+    requireArgument(file.getType() == EntryType.FILE, "only a regular file can be opened");
     Permissions.requireAccess(principal, file, Permissions.WRITE);
     ContentRequest content = request.getContent();
     long nowMicros = instance.clock.issueMicros();
-    Attributes.Builder opened = Contents.applyEdit(file, content, nowMicros);
+    Attributes.Builder opened = Contents.applyEdit(file, content, principal, nowMicros);
     if (opened == null) {
       throw new OperationException(Status.INVALID_ARGUMENT, "content.edit cannot be applied");
     }

@@ -31,6 +31,9 @@ final class Rename extends MutationTask {
   private final DirectoryCheck check = new DirectoryCheck(this);
   private @Nullable Preparation preparation;
 
+  /** Fixed by the first run that needs it, so that later runs ask for the same intent. */
+  private long changeMicros;
+
   /** One request for an intent. */
   private static final class Preparation {
     final RenameId id;
@@ -74,11 +77,18 @@ final class Rename extends MutationTask {
       Permissions.requireRemovable(principal, targetParent, ancestor);
       throw new OperationException(Status.NOT_EMPTY);
     }
+    if (changeMicros == 0) {
+      changeMicros = instance.clock.issueMicros();
+    }
+    Attributes moved =
+        source.toBuilder()
+            .setCtimeMicros(Math.max(changeMicros, source.getCtimeMicros() + 1))
+            .build();
     PartitionRequest target =
         PeerTask.createRequest(targetParent, targetName)
             .setRequiredOwner(Permissions.getRequiredOwner(principal, targetParent))
             .setPrepareRename(
-                PrepareRename.newBuilder().setAttributes(source).setReplace(request.getReplace()))
+                PrepareRename.newBuilder().setAttributes(moved).setReplace(request.getReplace()))
             .build();
 
     OwnedPartition partition = getPartition();
@@ -86,7 +96,7 @@ final class Rename extends MutationTask {
       abortPreparation();
       Attributes replaced = Replacement.prepareDestination(this, check, target);
       driver.writer.prepare(this, sourceParent, sourceName);
-      driver.writer.put(this, targetParent, targetName, source);
+      driver.writer.put(this, targetParent, targetName, moved);
       driver.writer.recordChildChange(partition, targetParent, instance.clock.issueMicros());
       if (replaced != null) {
         driver.writer.dispose(partition, replaced);
@@ -106,7 +116,7 @@ final class Rename extends MutationTask {
     }
     driver.writer.remove(this, sourceParent, sourceName);
     driver.writer.recordChildChange(partition, sourceParent, instance.clock.issueMicros());
-    return source.toByteString();
+    return moved.toByteString();
   }
 
   /**

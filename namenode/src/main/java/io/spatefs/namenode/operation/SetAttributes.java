@@ -2,12 +2,15 @@ package io.spatefs.namenode.operation;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 
-/** Changes the mode, owner, group, size or modification time of an entry. */
+/** Changes the mode, owner, group, size, times or an extended attribute of an entry. */
 final class SetAttributes extends MutationTask {
   SetAttributes(ClientCall call) {
     super(call);
@@ -16,6 +19,18 @@ final class SetAttributes extends MutationTask {
         (!request.hasOwner() || isValidIdentity(request.getOwnerBytes()))
             && (!request.hasGroup() || isValidIdentity(request.getGroupBytes())),
         "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
+    requireArgument(
+        isValidExtraNanos(request.getMtimeExtraNanos())
+            && isValidExtraNanos(request.getAtimeExtraNanos()),
+        "mtime_extra_nanos and atime_extra_nanos must be from 0 to 999");
+    if (request.hasXattrChange()) {
+      validateArgument(
+          () -> ExtendedAttributes.validateName(request.getXattrChange().getXattr().getName()));
+    }
+  }
+
+  private static boolean isValidExtraNanos(int nanos) {
+    return nanos >= 0 && nanos < Timestamps.NANOS_PER_MICRO;
   }
 
   private static boolean isValidIdentity(ByteString name) {
@@ -33,13 +48,19 @@ final class SetAttributes extends MutationTask {
       throw new OperationException(Status.IS_DIRECTORY);
     }
     requireArgument(
-        !request.hasSize() || current.getType() == EntryType.FILE, "a link has no settable size");
+        !request.hasSize() || current.getType() == EntryType.FILE,
+        "only a regular file has a settable size");
     requirePermissions(current);
     requireArgument(
         !request.hasSize() || !current.hasContent(),
         "size cannot be set on a file that has contents; truncate it");
+    Attributes.Builder updated =
+        AttributeRules.applyChanges(current, request, principal, instance.clock.issueMicros());
+    if (request.hasXattrChange()) {
+      Xattrs.applyChange(current, request.getXattrChange(), principal, updated);
+    }
     driver.writer.prepare(this, parent, name);
-    return driver.writer.put(this, parent, name, update(current));
+    return driver.writer.put(this, parent, name, updated.build());
   }
 
   private void requirePermissions(Attributes current) {
@@ -48,37 +69,18 @@ final class SetAttributes extends MutationTask {
     }
     boolean owner = Permissions.isOwner(principal, current);
     boolean writer = principal.hasAccess(current, Permissions.WRITE);
-    Permissions.require(
-        owner || (writer && !request.hasMode() && !request.hasOwner() && !request.hasGroup()));
+    boolean ownerOnly =
+        request.hasMode()
+            || request.hasOwner()
+            || request.hasGroup()
+            || (request.hasMtimeMicros() && !request.getMtimeNow())
+            || (request.hasAtimeMicros() && !request.getAtimeNow());
+    Permissions.require(owner || (writer && !ownerOnly));
     Permissions.require(writer || !request.hasSize());
     Permissions.require(!request.hasOwner() || request.getOwner().equals(current.getOwner()));
     Permissions.require(
         !request.hasGroup()
             || request.getGroup().equals(current.getGroup())
             || principal.groups().contains(request.getGroup()));
-  }
-
-  private Attributes update(Attributes current) {
-    long nowMicros = Math.max(instance.clock.issueMicros(), current.getCtimeMicros());
-    Attributes.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);
-    if (request.hasMode()) {
-      updated.setMode(request.getMode());
-    }
-    if (request.hasOwner()) {
-      updated.setOwner(request.getOwner());
-    }
-    if (request.hasGroup()) {
-      updated.setGroup(request.getGroup());
-    }
-    if (request.hasSize()) {
-      updated.setSize(request.getSize()).setMtimeMicros(nowMicros);
-    }
-    if (request.hasMtimeMicros() || request.getMtimeNow()) {
-      updated.setMtimeMicros(request.getMtimeNow() ? nowMicros : request.getMtimeMicros());
-      if (current.getType() == EntryType.DIRECTORY) {
-        updated.setMtimeSetMicros(nowMicros);
-      }
-    }
-    return updated.build();
   }
 }

@@ -1,5 +1,6 @@
 package io.spatefs.protocol.runtime;
 
+import io.spatefs.protocol.security.Delegation;
 import io.spatefs.protocol.wire.Attributes;
 import java.util.List;
 
@@ -8,9 +9,16 @@ import java.util.List;
  *
  * @param superuser passes every permission check and may read cluster status
  * @param server holds the cluster secret
+ * @param delegation the other users for whom it may send requests
  */
-public record Principal(String user, List<String> groups, boolean superuser, boolean server) {
+public record Principal(
+    String user, List<String> groups, boolean superuser, boolean server, Delegation delegation) {
   public static final Principal SERVER = new Principal("root", List.of("root"), true, true);
+
+  /** Creates an identity that can act for other users only if it is a superuser's. */
+  public Principal(String user, List<String> groups, boolean superuser, boolean server) {
+    this(user, groups, superuser, server, superuser ? Delegation.ALL_USERS : Delegation.NONE);
+  }
 
   /** Returns whether the mode grants {@code access}, a sum of 4 (read), 2 (write) and 1. */
   public boolean hasAccess(Attributes attributes, int access) {

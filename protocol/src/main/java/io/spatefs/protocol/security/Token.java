@@ -71,8 +71,13 @@ public final class Token extends Credentials {
   }
 
   static Principal createPrincipal(TokenClaims claims) {
-    return new Principal(
-        claims.getUser(), List.copyOf(claims.getGroupsList()), claims.getSuperuser(), false);
+    List<String> groups = List.copyOf(claims.getGroupsList());
+    if (!claims.getMount()) {
+      return new Principal(claims.getUser(), groups, claims.getSuperuser(), false);
+    }
+    Delegation delegation =
+        claims.getSuperuser() ? Delegation.ALL_USERS : Delegation.ORDINARY_USERS;
+    return new Principal(claims.getUser(), groups, false, false, delegation);
   }
 
   @Override

@@ -1,0 +1,98 @@
+package io.spatefs.protocol;
+
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryType;
+import java.time.Instant;
+
+/** The effects of POSIX calls on modes and times. Callers check permissions first. */
+public final class AttributeRules {
+  private static final int SET_USER_ID = 04000;
+  private static final int SET_GROUP_ID = 02000;
+  private static final int GROUP_EXECUTE = 010;
+
+  private AttributeRules() {}
+
+  /** Returns {@code current} after {@code request}, a {@code SET_ATTRIBUTES}. */
+  public static Attributes.Builder applyChanges(
+      Attributes current, ClientRequest request, Principal caller, long clockMicros) {
+    long nowMicros = Math.max(clockMicros, current.getCtimeMicros());
+    Instant now = Timestamps.toInstant(nowMicros, 0);
+    Attributes.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);
+    boolean directory = current.getType() == EntryType.DIRECTORY;
+    if (!directory && (request.hasOwner() || request.hasGroup() || request.getClearSetId())) {
+      updated.setMode(removeSetIdBits(current, caller));
+    }
+    if (request.hasOwner()) {
+      updated.setOwner(request.getOwner());
+    }
+    if (request.hasGroup()) {
+      updated.setGroup(request.getGroup());
+    }
+    if (request.hasSize()) {
+      recordModification(updated.setSize(request.getSize()), caller, nowMicros);
+    }
+    if (request.hasMode()) {
+      updated.setMode(request.getMode() & (isGroupMember(updated, caller) ? ~0 : ~SET_GROUP_ID));
+    }
+    if (request.hasMtimeMicros() || request.getMtimeNow()) {
+      Timestamps.setMtime(
+          updated,
+          request.getMtimeNow()
+              ? now
+              : Timestamps.toInstant(request.getMtimeMicros(), request.getMtimeExtraNanos()));
+      if (directory) {
+        updated.setMtimeSetMicros(nowMicros);
+      }
+    }
+    if (request.hasAtimeMicros() || request.getAtimeNow()) {
+      Timestamps.setAtime(
+          updated,
+          request.getAtimeNow()
+              ? now
+              : Timestamps.toInstant(request.getAtimeMicros(), request.getAtimeExtraNanos()));
+    }
+    return updated;
+  }
+
+  /**
+   * Applies the side effects of publishing {@code edit}. Its write time counts only between the
+   * file's last change and {@code nowMicros}, so that a writer cannot backdate the file.
+   */
+  public static Attributes.Builder recordWrite(
+      Attributes.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
+    long writeMicros =
+        edit.hasWriteTimeMicros() ? Math.min(edit.getWriteTimeMicros(), nowMicros) : nowMicros;
+    return recordModification(file, writer, Math.max(writeMicros, file.getCtimeMicros() + 1));
+  }
+
+  /** Stops a caller from creating a setgid program for a group that it inherited but is not in. */
+  public static void restrictCreationMode(Attributes.Builder created, Principal caller) {
+    if (created.getType() != EntryType.DIRECTORY
+        && (created.getMode() & GROUP_EXECUTE) != 0
+        && !isGroupMember(created, caller)) {
+      created.setMode(created.getMode() & ~SET_GROUP_ID);
+    }
+  }
+
+  /** Returns the mode without setuid, and without setgid unless that grants nothing new. */
+  public static int removeSetIdBits(AttributesOrBuilder file, Principal caller) {
+    boolean keepsSetGroupId = (file.getMode() & GROUP_EXECUTE) == 0 && isGroupMember(file, caller);
+    return file.getMode() & ~SET_USER_ID & (keepsSetGroupId ? ~0 : ~SET_GROUP_ID);
+  }
+
+  private static Attributes.Builder recordModification(
+      Attributes.Builder file, Principal writer, long micros) {
+    if (!writer.superuser()) {
+      file.setMode(removeSetIdBits(file, writer));
+    }
+    return Timestamps.setMtime(file, Timestamps.toInstant(micros, 0)).setCtimeMicros(micros);
+  }
+
+  private static boolean isGroupMember(AttributesOrBuilder entry, Principal caller) {
+    return caller.superuser() || caller.groups().contains(entry.getGroup());
+  }
+}

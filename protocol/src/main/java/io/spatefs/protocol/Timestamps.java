@@ -1,0 +1,67 @@
+package io.spatefs.protocol;
+
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.AttributesOrBuilder;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Reads and writes the times of an entry, which are microseconds and 0 to 999 extra nanoseconds.
+ */
+public final class Timestamps {
+  public static final int NANOS_PER_MICRO = 1_000;
+
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  /** About 290,000 years. Times further from the epoch are clamped, as Linux does. */
+  private static final long MAX_SECONDS = Long.MAX_VALUE / MICROS_PER_SECOND - 1;
+
+  private Timestamps() {}
+
+  public static Instant getMtime(AttributesOrBuilder attributes) {
+    return toInstant(attributes.getMtimeMicros(), attributes.getMtimeExtraNanos());
+  }
+
+  public static Instant getAtime(AttributesOrBuilder attributes) {
+    return attributes.hasAtimeMicros()
+        ? toInstant(attributes.getAtimeMicros(), attributes.getAtimeExtraNanos())
+        : getMtime(attributes);
+  }
+
+  public static Instant getCtime(AttributesOrBuilder attributes) {
+    return toInstant(attributes.getCtimeMicros(), 0);
+  }
+
+  /** Changes the mtime, and keeps the atime. */
+  public static Attributes.Builder setMtime(Attributes.Builder attributes, Instant mtime) {
+    return setTimes(attributes, getAtime(attributes), mtime);
+  }
+
+  public static Attributes.Builder setAtime(Attributes.Builder attributes, Instant atime) {
+    return setTimes(attributes, atime, getMtime(attributes));
+  }
+
+  /** Stores the atime only if it differs from the mtime. */
+  public static Attributes.Builder setTimes(
+      Attributes.Builder attributes, Instant atime, Instant mtime) {
+    attributes.setMtimeMicros(toMicros(mtime)).setMtimeExtraNanos(getExtraNanos(mtime));
+    return atime.equals(mtime)
+        ? attributes.clearAtimeMicros().clearAtimeExtraNanos()
+        : attributes.setAtimeMicros(toMicros(atime)).setAtimeExtraNanos(getExtraNanos(atime));
+  }
+
+  public static Instant toInstant(long micros, int extraNanos) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).plusNanos(extraNanos);
+  }
+
+  /** Rounds down. */
+  public static long toMicros(Instant time) {
+    long seconds = time.getEpochSecond();
+    return Math.max(-MAX_SECONDS, Math.min(MAX_SECONDS, seconds)) * MICROS_PER_SECOND
+        + time.getNano() / NANOS_PER_MICRO;
+  }
+
+  public static int getExtraNanos(Instant time) {
+    return time.getNano() % NANOS_PER_MICRO;
+  }
+}
