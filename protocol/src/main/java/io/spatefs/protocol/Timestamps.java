@@ -3,6 +3,7 @@ package io.spatefs.protocol;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 
 /**
@@ -62,6 +63,6 @@ public final class Timestamps {
   }
 
   public static int getExtraNanos(Instant time) {
-    return time.getNano() % NANOS_PER_MICRO;
+    return time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
   }
 }
