@@ -17,10 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code spate collector}. */
-@Command(
-    name = "collector",
-    description =
-        "Prepares content.directory, and deletes the bytes of deleted and replaced files.")
+@Command(name = "collector", description = "Deletes the bytes of deleted and replaced files.")
 final class CollectorCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectorCommand.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
@@ -30,6 +27,12 @@ final class CollectorCommand implements Callable<Integer> {
   @Option(names = "--once", description = "Makes one pass at full speed and exits.")
   boolean once;
 
+  @Option(
+      names = "--init",
+      description =
+          "Prepares content.directory, which must be mounted, and exits. Keeps its blobs.")
+  boolean initialize;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Settings settings = config.loadSettings();
@@ -38,7 +41,11 @@ final class CollectorCommand implements Callable<Integer> {
     Duration partitionDelay =
         settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(partitionCount);
     DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
-    blobStore.createLayout();
+    if (initialize) {
+      blobStore.initialize();
+      return 0;
+    }
+    blobStore.requireInitialized();
     try (SpateClient client = SpateClient.connect(settings)) {
       GarbageCollector collector =
           new GarbageCollector(client, blobStore, settings.getDuration(Setting.CONTENT_RETENTION));

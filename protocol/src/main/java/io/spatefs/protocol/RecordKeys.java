@@ -19,6 +19,9 @@ import java.nio.ByteBuffer;
  *            'p' 'd' rename id            PendingRecord.decision
  *            'p' 'i' rename id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation
+ *            'v' token                    PinSet
+ *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
+ *            'x' page key                 ExtentPage
  * OUTCOMES   timestamp, session, sequence, user   ClientReply; store format 1 has no user
  * </pre>
  */
@@ -45,6 +48,9 @@ public final class RecordKeys {
   public static final byte IMPORT_PLAN_TAG = 'i';
   public static final byte IMPORT_MARKER_TAG = 'j';
   public static final byte PENDING_TAG = 'p';
+  public static final byte PIN_SET_TAG = 'v';
+  public static final byte MAINTENANCE_TAG = 'w';
+  public static final byte PAGE_TAG = 'x';
   public static final ByteString PENDING_START = ByteString.copyFrom(new byte[] {PENDING_TAG});
   public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
 
@@ -80,6 +86,20 @@ public final class RecordKeys {
 
   public static ByteString encodeGarbageKey(long index) {
     return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
+  }
+
+  public static ByteString encodePinSetKey(ByteString token) {
+    return ByteString.copyFrom(new byte[] {PIN_SET_TAG}).concat(token);
+  }
+
+  /** Returns the key that lists an entry for the collector. It decodes like an entry key. */
+  public static ByteString encodeMaintenanceKey(long directoryId, byte[] name) {
+    return ByteString.copyFrom(new byte[] {MAINTENANCE_TAG})
+        .concat(encodeEntryKey(directoryId, name).substring(1));
+  }
+
+  public static ByteString encodePageKey(ByteString pageKey) {
+    return ByteString.copyFrom(new byte[] {PAGE_TAG}).concat(pageKey);
   }
 
   /** Returns the key of an import's plan or marker, as {@code tag} selects. */

@@ -8,13 +8,18 @@ import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each blob in a file {@code XXX/FILE_ID-KEY} of a directory that all clients mount.
@@ -27,8 +32,15 @@ public final class DirectoryBlobStore implements BlobStore {
   private static final int ROOT_MODE = 0711;
   private static final int SUBDIRECTORY_MODE = 01733;
   private static final int BLOB_MODE = 0444;
+  private static final String MARKER_NAME = "spate-contents";
+  private static final String MARKER_TEXT = "format 2\n";
+
+  /** File systems on which the name of a new file is durable once the file has been synced. */
+  private static final Set<String> NAME_SYNCING_TYPES =
+      Set.of("ext4", "xfs", "btrfs", "nfs", "nfs4", "lustre");
 
   private final Path root;
+  private volatile @Nullable String fileSystemType;
 
   public DirectoryBlobStore(Path root) {
     this.root = root;
@@ -38,8 +50,24 @@ public final class DirectoryBlobStore implements BlobStore {
     this(settings.getPath(Setting.CONTENT_DIRECTORY));
   }
 
-  /** Creates the subdirectories. Clients never do, because a directory's owner can list it. */
-  public void createLayout() throws IOException {
+  /** Returns whether the directory has the marker that only {@link #initialize} writes. */
+  public boolean isInitialized() {
+    return Files.isRegularFile(root.resolve(MARKER_NAME));
+  }
+
+  /** Returns whether the directory has all subdirectories, as one of format 1 does. */
+  public boolean hasLayout() {
+    return Files.isDirectory(getSubdirectory(SUBDIRECTORY_COUNT - 1));
+  }
+
+  /**
+   * Creates the subdirectories, and then the marker. Idempotent, and keeps existing blobs. Only an
+   * operator's command may call it: a server that did would prepare an empty mount point.
+   */
+  public void initialize() throws IOException {
+    if (isInitialized()) {
+      return;
+    }
     setMode(Files.createDirectories(root), ROOT_MODE);
     for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
       // Private from the start: a descriptor opened before the chmod could list it later.
@@ -50,52 +78,75 @@ public final class DirectoryBlobStore implements BlobStore {
           SUBDIRECTORY_MODE);
     }
     syncDirectory(root);
+    Files.writeString(root.resolve(MARKER_NAME), MARKER_TEXT);
+    setMode(root.resolve(MARKER_NAME), BLOB_MODE);
+    syncDirectory(root);
+  }
+
+  /** Throws unless the directory {@linkplain #isInitialized is initialized}. */
+  public void requireInitialized() throws IOException {
+    if (!isInitialized()) {
+      throw new IOException(
+          "content.directory %s has no file %s: mount the directory or, if it is new or from"
+                  .formatted(root, MARKER_NAME)
+              + " version 0.1, run 'spate collector --init' once");
+    }
+  }
+
+  public Path getBlobPath(long fileId, ByteString key) {
+    return getSubdirectory(key).resolve(fileId + "-" + HexFormat.of().formatHex(key.toByteArray()));
   }
 
   @Override
   public WritableBlob createBlob(long fileId, ByteString key) throws IOException {
     Path path = getBlobPath(fileId, key);
-    requireLayout(key);
-    return new FileBlob(
-        path,
+    requireInitialized();
+    FileChannel channel =
         FileChannel.open(
             path,
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+            Set.of(
+                StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("r--------")));
+    try {
+      // The umask does not apply to a chmod.
+      setMode(path, BLOB_MODE);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    return new FileBlob(path, channel);
   }
 
   @Override
   public Blob openBlob(long fileId, ByteString key) throws IOException {
     Path path = getBlobPath(fileId, key);
-    return new FileBlob(path, openForReading(path));
+    try {
+      return new FileBlob(path, openForReading(path));
+    } catch (NoSuchFileException e) {
+      if (!hasLayout()) {
+        requireInitialized();
+      }
+      throw e;
+    }
   }
 
   @Override
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
-    requireLayout(key);
+    requireInitialized();
     Path path = getBlobPath(fileId, key);
     // A user who put a directory there must not block the collection of a partition.
-    return !Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path);
+    if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path)) {
+      return true;
+    }
+    // The directory may have been unmounted since the first check.
+    requireInitialized();
+    return false;
   }
 
   @Override
   public Capacity getCapacity() throws IOException {
     FileStore store = Files.getFileStore(root);
     return new Capacity(store.getTotalSpace(), store.getUsableSpace());
-  }
-
-  private void requireLayout(ByteString key) throws IOException {
-    if (!Files.isDirectory(getSubdirectory(key))) {
-      throw new IOException(
-          "content.directory "
-              + root
-              + " is not mounted, or 'spate collector' has not prepared it");
-    }
-  }
-
-  private Path getBlobPath(long fileId, ByteString key) {
-    return getSubdirectory(key).resolve(fileId + "-" + HexFormat.of().formatHex(key.toByteArray()));
   }
 
   private Path getSubdirectory(ByteString key) {
@@ -106,8 +157,14 @@ public final class DirectoryBlobStore implements BlobStore {
     return root.resolve(HexFormat.of().toHexDigits(index, 3));
   }
 
-  /** A symbolic link in place of a blob would make the reader disclose a file of its own. */
+  /** In place of a blob, a link would disclose a file of the reader, and a FIFO would block it. */
   private static FileChannel openForReading(Path path) throws IOException {
+    if (!Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .isRegularFile()) {
+      throw new ContentException(
+          ContentException.Kind.DAMAGED,
+          "a blob in " + path.getParent() + " is not a regular file");
+    }
     return FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
   }
 
@@ -115,19 +172,34 @@ public final class DirectoryBlobStore implements BlobStore {
     Files.setAttribute(path, "unix:mode", mode);
   }
 
-  /**
-   * Only its owner can open a directory. Other users rely on the fsync of a new file to persist its
-   * name, as it does on ext4, XFS, Btrfs and NFS.
-   */
   private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  /** Makes the name of a synced blob durable. Only its owner can open a subdirectory to sync it. */
+  private void syncName(Path blob) throws IOException {
+    Path directory = requireNonNull(blob.getParent());
     if (Files.isReadable(directory)) {
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
+      syncDirectory(directory);
+      return;
+    }
+    if (fileSystemType == null) {
+      fileSystemType = Files.getFileStore(directory).type();
+    }
+    if (!NAME_SYNCING_TYPES.contains(fileSystemType)) {
+      // Java has no binding of syncfs.
+      String marker = root.resolve(MARKER_NAME).toAbsolutePath().toString();
+      Process sync = new ProcessBuilder("sync", "-f", marker).redirectErrorStream(true).start();
+      String output = new String(sync.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (sync.onExit().join().exitValue() != 0) {
+        throw new IOException("'sync -f " + marker + "' failed: " + output.strip());
       }
     }
   }
 
-  private static final class FileBlob implements WritableBlob {
+  private final class FileBlob implements WritableBlob {
     private final Path path;
     private FileChannel channel;
     private long length;
@@ -143,7 +215,8 @@ public final class DirectoryBlobStore implements BlobStore {
       long end = position + destination.remaining();
       while (destination.hasRemaining()) {
         if (getReadChannel().read(destination, end - destination.remaining()) < 0) {
-          throw new IOException(
+          throw new ContentException(
+              ContentException.Kind.DAMAGED,
               "a blob in " + path.getParent() + " is shorter than " + end + " bytes");
         }
       }
@@ -173,9 +246,8 @@ public final class DirectoryBlobStore implements BlobStore {
 
     @Override
     public synchronized void seal() throws IOException {
-      setMode(path, BLOB_MODE);
       channel.force(true);
-      syncDirectory(requireNonNull(path.getParent()));
+      syncName(path);
     }
 
     @Override

@@ -67,6 +67,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       boolean wasRunning = !findAllProcesses().isEmpty();
       try {
+        prepareContentDirectory(previousConfig == null);
         startServers();
         if (!options.isStoreOnly()) {
           startCollector();
@@ -219,11 +220,22 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Initializes the directory of a new cluster or of format 1, but never an empty mount point. */
+  private void prepareContentDirectory(boolean newCluster) throws IOException {
+    Settings settings = loadSettings();
+    if (settings.isSet(Setting.CONTENT_DIRECTORY)) {
+      DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
+      if (newCluster || blobStore.hasLayout()) {
+        blobStore.initialize();
+      } else if (!options.isStoreOnly()) {
+        blobStore.requireInitialized();
+      }
+    }
+  }
+
   private void startCollector() throws IOException {
     Settings settings = loadSettings();
     if (settings.isSet(Setting.CONTENT_DIRECTORY)) {
-      // The collector would do this too, but only after start has returned.
-      new DirectoryBlobStore(settings).createLayout();
       listProcesses(Role.COLLECTOR).getFirst().start();
     }
   }

@@ -1,0 +1,45 @@
+package io.spatefs.client.content;
+
+import io.spatefs.protocol.wire.Extent;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+
+/** An open blob or source, from which any of its extents can be read. Not thread-safe. */
+interface ExtentReader extends Closeable {
+  /** Fills {@code destination} with the bytes of {@code extent} from {@code blobOffset} on. */
+  void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
+
+  static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
+    if (extent.hasSource()) {
+      return new SourceReader(extent.getSource());
+    }
+    BlobStore.Blob blob = openBlob(store, fileId, extent);
+    if (extent.hasSeal()) {
+      return new BlobReader(blob, fileId, extent.getSeal());
+    }
+    return new ExtentReader() {
+      @Override
+      public void readFully(Extent plaintext, long blobOffset, ByteBuffer destination)
+          throws IOException {
+        blob.readFully(destination, blobOffset);
+      }
+
+      @Override
+      public void close() throws IOException {
+        blob.close();
+      }
+    };
+  }
+
+  static BlobStore.Blob openBlob(BlobStore store, long fileId, Extent extent) throws IOException {
+    try {
+      return store.openBlob(fileId, extent.getBlobKey());
+    } catch (NoSuchFileException e) {
+      throw new ContentException(
+          ContentException.Kind.MISSING,
+          "the blob for offset %d of file %d is missing".formatted(extent.getFileOffset(), fileId));
+    }
+  }
+}

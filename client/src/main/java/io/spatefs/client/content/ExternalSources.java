@@ -1,0 +1,122 @@
+package io.spatefs.client.content;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.FileContent;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Describes files that are adopted where they lie. */
+public final class ExternalSources {
+  /** The argument of {@link Files#readAttributes} whose result {@link #describeFile} takes. */
+  public static final String ATTRIBUTES = "unix:size,lastModifiedTime,ino,ctime,nlink";
+
+  private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
+
+  private ExternalSources() {}
+
+  /** Describes the regular file {@code path} without reading it. */
+  public static ExternalSource describeFile(Path path, boolean owned) throws IOException {
+    return describeFile(
+        path, Files.readAttributes(path, ATTRIBUTES, LinkOption.NOFOLLOW_LINKS), owned);
+  }
+
+  /**
+   * Describes {@code path} from its {@link #ATTRIBUTES}. A file with several links is never owned,
+   * because deleting one link changes the ctime of the others.
+   */
+  public static ExternalSource describeFile(
+      Path path, Map<String, Object> attributes, boolean owned) {
+    return describeIdentity(attributes)
+        .setPath(encodePath(path.toAbsolutePath()))
+        .setOwned(owned && Integer.valueOf(1).equals(attributes.get("nlink")))
+        .build();
+  }
+
+  /** Returns the contents of a file of {@code source.size} bytes that are in {@code source}. */
+  public static FileContent createContent(ExternalSource source) {
+    FileContent.Builder content = FileContent.newBuilder().setVersion(1);
+    if (source.getSize() > 0) {
+      content.addExtents(Extent.newBuilder().setLength(source.getSize()).setSource(source));
+    }
+    return content.build();
+  }
+
+  /** Returns the path of {@code source}. A URI carries any bytes, whatever the JVM's charset is. */
+  public static Path getPath(ExternalSource source) {
+    String escaped = HexFormat.of().withPrefix("%").formatHex(source.getPath().toByteArray());
+    return Path.of(URI.create("file://" + escaped.replace("%2f", "/")));
+  }
+
+  /** Deletes {@code source} if it is unchanged, and returns whether it did. */
+  static boolean deleteSource(ExternalSource source) throws IOException {
+    try (SourceReader reader = new SourceReader(source)) {
+      return reader.deleteSource();
+    } catch (ContentException e) {
+      return false;
+    }
+  }
+
+  /** Returns how the file at {@code link} differs from {@code source}, or null. */
+  static @Nullable String describeChange(ExternalSource source, Path link) throws IOException {
+    ExternalSource.Builder actual = describeIdentity(Files.readAttributes(link, ATTRIBUTES));
+    if (actual.getSize() != source.getSize()) {
+      return "its size is %d; expected %d".formatted(actual.getSize(), source.getSize());
+    }
+    long precision = source.getInode() == 0 ? getPrecision(source.getMtimeNanos()) : 1;
+    if (Math.floorDiv(actual.getMtimeNanos(), precision) != source.getMtimeNanos() / precision) {
+      return "its mtime differs";
+    }
+    if (source.getInode() != 0 && actual.getInode() != source.getInode()) {
+      return "it is another file";
+    }
+    // The owner of a file can restore its mtime after a write, but not its ctime.
+    return source.getCtimeNanos() != 0 && actual.getCtimeNanos() != source.getCtimeNanos()
+        ? "its ctime differs"
+        : null;
+  }
+
+  private static ExternalSource.Builder describeIdentity(Map<String, Object> attributes) {
+    return ExternalSource.newBuilder()
+        .setSize((Long) requireNonNull(attributes.get("size")))
+        .setMtimeNanos(getNanos(attributes, "lastModifiedTime"))
+        .setInode((Long) requireNonNull(attributes.get("ino")))
+        .setCtimeNanos(getNanos(attributes, "ctime"));
+  }
+
+  private static long getNanos(Map<String, Object> attributes, String name) {
+    return ((FileTime) requireNonNull(attributes.get(name))).to(TimeUnit.NANOSECONDS);
+  }
+
+  /** A listing may give times with fewer decimals than the file system has. */
+  private static long getPrecision(long nanos) {
+    long precision = 1;
+    while (precision < NANOS_PER_SECOND && nanos % (10 * precision) == 0) {
+      precision *= 10;
+    }
+    return precision;
+  }
+
+  private static ByteString encodePath(Path path) {
+    String text = path.toString();
+    // Path.toUri costs a system call, so it is used only where the charset matters.
+    String bytes =
+        text.chars().allMatch(character -> character < 0x80 && character != '?')
+            ? text
+            : URLDecoder.decode(path.toUri().getRawPath().replace("+", "%2B"), ISO_8859_1);
+    return ByteString.copyFrom(bytes, ISO_8859_1);
+  }
+}

@@ -1,0 +1,155 @@
+package io.spatefs.client.content;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.PageReference;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+
+/** Works on contents as they are stored, without a namenode: for import, backup and fsck. */
+public final class StoredContents {
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  private StoredContents() {}
+
+  /** Finds the row of a page, whose key is {@code RecordKeys.encodePageKey}. */
+  public interface PageLoader {
+    ExtentPage loadPage(PageReference reference) throws IOException;
+  }
+
+  /** Receives extents that are in a blob or a source. Several may share one. */
+  public interface ExtentVisitor {
+    void visitExtent(Extent extent) throws IOException;
+  }
+
+  /** Visits {@code extents} in order, each page replaced by the extents below it. */
+  public static void visitExtents(List<Extent> extents, PageLoader pages, ExtentVisitor visitor)
+      throws IOException {
+    for (Extent extent : extents) {
+      if (extent.hasPage()) {
+        visitExtents(pages.loadPage(extent.getPage()).getExtentsList(), pages, visitor);
+      } else {
+        visitor.visitExtent(extent);
+      }
+    }
+  }
+
+  /**
+   * Writes {@code source} to a new durable blob, and returns the contents of a file with these
+   * bytes. Equal arguments give an equal blob.
+   *
+   * @param key 16 bytes that name the blob
+   * @param secret 16 unpredictable bytes that encrypt it, and must never encrypt other bytes
+   */
+  public static FileContent writeBlob(
+      BlobStore store, long fileId, ByteString key, ByteString secret, InputStream source)
+      throws IOException {
+    FileContent.Builder content = FileContent.newBuilder().setVersion(1);
+    byte[] buffer = source.readNBytes(BUFFER_BYTES);
+    if (buffer.length == 0) {
+      return content.build();
+    }
+    try (BlobWriter writer = new BlobWriter(store, fileId, key, secret)) {
+      for (int length = buffer.length; length > 0; length = source.read(buffer)) {
+        writer.append(ByteBuffer.wrap(buffer, 0, length), 0);
+      }
+      content.addExtents(
+          Extent.newBuilder().setLength(writer.getLength()).setBlobKey(key).setSeal(writer.seal()));
+    }
+    return content.build();
+  }
+
+  /** Returns the bytes of {@code extent}, verified and decrypted. */
+  public static InputStream openExtent(BlobStore store, long fileId, Extent extent)
+      throws IOException {
+    ExtentReader reader = ExtentReader.open(store, fileId, extent);
+    return new InputStream() {
+      private long position;
+
+      @Override
+      public int read() throws IOException {
+        byte[] single = new byte[1];
+        return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+      }
+
+      @Override
+      public int read(byte[] destination, int start, int length) throws IOException {
+        Objects.checkFromIndexSize(start, length, destination.length);
+        int count = (int) Math.min(length, extent.getLength() - position);
+        reader.readFully(
+            extent, extent.getBlobOffset() + position, ByteBuffer.wrap(destination, start, count));
+        position += count;
+        return count == 0 && length > 0 ? -1 : count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        reader.close();
+      }
+    };
+  }
+
+  /**
+   * Checks that the blob of {@code extent} exists and is long enough, or that its source is
+   * unchanged. Reads at most one byte.
+   *
+   * @throws ContentException if it does not
+   */
+  public static void checkExtent(BlobStore store, long fileId, Extent extent) throws IOException {
+    if (extent.hasSource()) {
+      new SourceReader(extent.getSource()).close();
+      return;
+    }
+    try (BlobStore.Blob blob = ExtentReader.openBlob(store, fileId, extent)) {
+      blob.readFully(ByteBuffer.allocate(1), getStoredLength(extent) - 1);
+    }
+  }
+
+  /**
+   * Reads {@code extent} and verifies its checksums. A source or a blob of format 1 has none, and
+   * is only checked as by {@link #checkExtent}.
+   *
+   * @throws ContentException if the bytes are missing, damaged or changed
+   */
+  public static void verifyExtent(BlobStore store, long fileId, Extent extent) throws IOException {
+    if (!extent.hasSeal()) {
+      checkExtent(store, fileId, extent);
+      return;
+    }
+    try (BlobReader reader =
+        new BlobReader(ExtentReader.openBlob(store, fileId, extent), fileId, extent.getSeal())) {
+      reader.verifyRange(extent.getBlobOffset(), extent.getBlobOffset() + extent.getLength());
+    }
+  }
+
+  /**
+   * Copies the blob of {@code extent} durably and verbatim. A blob of format 1 has no recorded
+   * length, so it is copied up to the end of {@code extent}: pass the one that ends last.
+   */
+  public static void copyBlob(BlobStore source, BlobStore destination, long fileId, Extent extent)
+      throws IOException {
+    long length = getStoredLength(extent);
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, length));
+    try (BlobStore.Blob input = ExtentReader.openBlob(source, fileId, extent);
+        BlobStore.WritableBlob output = destination.createBlob(fileId, extent.getBlobKey())) {
+      for (long offset = 0; offset < length; offset += buffer.limit()) {
+        input.readFully(
+            buffer.clear().limit((int) Math.min(BUFFER_BYTES, length - offset)), offset);
+        output.append(buffer.flip());
+      }
+      output.seal();
+    }
+  }
+
+  /** Returns the size of the blob of {@code extent}; for format 1, the least that it can have. */
+  public static long getStoredLength(Extent extent) {
+    return extent.hasSeal()
+        ? ChecksumTree.getStoredLength(extent.getSeal().getLength())
+        : extent.getBlobOffset() + extent.getLength();
+  }
+}
