@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.InvalidationRelay;
 import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
+import io.spatefs.namenode.frontend.LeaseGate;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.operation.AuditLog;
 import io.spatefs.namenode.operation.Driver;
@@ -39,7 +40,7 @@ import java.util.function.Consumer;
  * logic runs on {@code loop} and is deterministic.
  */
 public final class Namenode implements Network.Handler, Lease.Listener {
-  private final Network network;
+  private final LeaseGate gate;
   private final Instance instance;
   private final Driver driver;
   private final Ownership ownership;
@@ -59,15 +60,29 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       long instanceId,
       String address) {
     this(
-        new Instance(loop, network, store, lease, options, instanceId, address),
+        loop,
         network,
+        store,
+        lease,
+        options,
+        instanceId,
+        address,
         AuditLog.DISABLED,
         /* prepareJoin= */ false);
   }
 
-  Namenode(Instance instance, Network network, AuditLog auditLog, boolean prepareJoin) {
-    this.network = network;
-    this.instance = instance;
+  Namenode(
+      EventLoop loop,
+      Network network,
+      MetadataStore store,
+      Lease lease,
+      NamenodeOptions options,
+      long instanceId,
+      String address,
+      AuditLog auditLog,
+      boolean prepareJoin) {
+    this.gate = new LeaseGate(loop, network, lease);
+    this.instance = new Instance(loop, gate, store, lease, options, instanceId, address);
     this.driver = new Driver(instance, auditLog);
     this.ownership = driver.getOwnership();
     this.handoffs = new HandoffSender(instance, ownership);
@@ -79,7 +94,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   }
 
   public void start() {
-    network.listen(instance.address, this);
+    gate.listen(instance.address, this);
+    gate.start();
     driver.start();
     isolation.start();
     instance.lease.start(this);
@@ -157,17 +173,15 @@ public final class Namenode implements Network.Handler, Lease.Listener {
           message.getGroupInvalidation(),
           result -> responder.accept(reply.setGroupAcknowledgement(result)));
     } else if (message.hasPing()) {
-      responder.accept(reply.setAcknowledgedBy(instance.id));
-
+      responder.accept(reply.setPing(true));
     } else if (message.hasJoiningAddress()) {
       instance.pingPeer(
           message.getJoiningAddress(),
           JoinPreparation.CALL_TIMEOUT,
-          _ -> responder.accept(reply.setAcknowledgedBy(instance.id)));
+          _ -> responder.accept(reply.setPing(true)));
     } else if (message.hasProbePartition()) {
       isolation.handleProbeRequest(
-          message.getProbePartition(),
-          () -> responder.accept(reply.setAcknowledgedBy(instance.id)));
+          message.getProbePartition(), () -> responder.accept(reply.setPing(true)));
     } else if (message.hasHandoffRequest()
         && message.getHandoffRequest().getOwnerInstanceId() == instance.id) {
       handoffs.handle(
@@ -236,6 +250,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   }
 
   @Override
+  public void onConfirmation() {
+    gate.deliverProvenMessages();
+  }
+
+  @Override
   public void onDropPartition(int partition) {
     ownership.abandon(partition);
   }
@@ -260,7 +279,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         .addFindings(instance.meter.collectReport())
         .setPreparing(!preparation.isFinished())
         .setConnectionCount(clients.getCount())
-        .setPendingOperationCount(driver.getPendingCount() + admission.getQueuedCount())
+        .setPendingOperationCount(
+            driver.getPendingCount() + admission.getQueuedCount() + gate.getHeldCount())
+        .setHeldRequestCount(gate.getTotalHeldClientRequestCount())
+        .setHeldPeerMessageCount(gate.getTotalHeldPeerMessageCount())
         .setUnservedPartitionCount(ownership.countUnservedPartitions())
         .setOwnedPartitionCount(ownership.getOwnedCount())
         .setCacheBytes(instance.cache.getByteCount() + instance.sharers.getByteCount())

@@ -3,7 +3,6 @@ package io.spatefs.namenode;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.operation.AuditLog;
-import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.warmup.WarmUp;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -46,9 +45,17 @@ public final class NamenodeMain {
         () -> {
           MetadataStore store = new RemoteStore(runtime, runtime, settings);
           Lease lease = new CoordinatorLease(runtime, runtime, settings, instanceId, address);
-          Instance instance =
-              new Instance(runtime, runtime, store, lease, options, instanceId, address);
-          new Namenode(instance, runtime, auditLog, /* prepareJoin= */ true).start();
+          new Namenode(
+                  runtime,
+                  runtime,
+                  store,
+                  lease,
+                  options,
+                  instanceId,
+                  address,
+                  auditLog,
+                  /* prepareJoin= */ true)
+              .start();
           // Blocking the loop holds back the first renewal, and with it any partition.
           warmUp.join();
         });

@@ -18,6 +18,12 @@ final class FleetMetrics {
     metrics.addCounter(
         "relayed_requests", "Requests relayed to an owner.", totals.getRelayedCount());
     metrics.addCounter("lease_lapses", "Expirations of leases.", totals.getLeaseLapseCount());
+    metrics.addCounter(
+        "held_requests", "Requests that waited for a lease renewal.", totals.getHeldRequestCount());
+    metrics.addCounter(
+        "held_peer_messages",
+        "Peer messages that waited for a lease renewal.",
+        totals.getHeldPeerMessageCount());
     metrics.addCounter("refused_requests", "Retryable refusals.", totals.getRefusedCount());
     metrics.addCounter(
         "cache_misses", "Operations that waited for a fetch.", totals.getCacheMissCount());

@@ -168,11 +168,12 @@ final class FaultInjector {
   }
 
   /**
-   * Outside strict mode one clock must advance (L5), which a wall clock that is stepped may not.
+   * Outside strict mode one clock of a coordinator must advance (L5), which a wall clock that is
+   * stepped may not.
    */
   private void freezeProcess(SimulatedProcess process) {
     StoppedClocks stoppedClocks = StoppedClocks.NONE;
-    if (strictLease) {
+    if (strictLease || cluster.getNamenodes().contains(process)) {
       stoppedClocks = StoppedClocks.BOTH;
     } else if (cluster.getOptions().maxSkewMicros() == 0) {
       stoppedClocks = StoppedClocks.MONOTONIC;

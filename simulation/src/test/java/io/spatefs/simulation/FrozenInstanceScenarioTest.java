@@ -37,9 +37,7 @@ class FrozenInstanceScenarioTest {
   @ParameterizedTest(name = "clocksStop={0}")
   @ValueSource(booleans = {false, true})
   void zombieDoesNotServeRenamedPath(boolean clocksStop) {
-    Scenario scenario =
-        new Scenario(
-            ClusterOptions.createDefault(4, 16).withSetting(Setting.LEASE_STRICT, clocksStop));
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
     SpatePath file =
         scenario.makeDirectoryOnOtherInstance(scenario.makeDirectory(TOP)).resolve("f");
     runSuccessfully(scenario.first, createFile(file));

@@ -54,7 +54,20 @@ final class Scenario {
     second = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
     runSuccessfully(first, Requests.stat(SpatePath.ROOT));
     runSuccessfully(second, Requests.stat(SpatePath.ROOT));
-    scheduler.runFor(Scheduler.SECOND / 2);
+    // An instance that starts late gets its partitions only seconds after the others.
+    int ownerCount = Math.min(cluster.getNamenodes().size(), cluster.getPartitionCount());
+    do {
+      scheduler.runFor(Scheduler.SECOND / 2);
+    } while (countOwners() < ownerCount && scheduler.getNanos() < 5 * Scheduler.SECOND);
+  }
+
+  private long countOwners() {
+    return IntStream.range(0, cluster.getPartitionCount())
+        .mapToLong(
+            partition ->
+                cluster.getStore().getContents().getState(partition).getOwner().getInstanceId())
+        .distinct()
+        .count();
   }
 
   static Attributes runSuccessfully(SimulatedClient client, ClientRequest.Builder request) {
@@ -110,6 +123,7 @@ final class Scenario {
         Envelope.newBuilder().setClientRequest(Requests.stat(path).setPartition(partition));
     return () -> {
       List<Envelope> replies = new ArrayList<>();
+      request.setClientClockMicros(process.getMonotonicNanos() / 1_000);
       rpc.call(address, request, Duration.ofMinutes(1), replies::add);
       return awaitElement(replies).getClientReply().getStatus();
     };

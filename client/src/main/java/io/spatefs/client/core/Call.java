@@ -192,7 +192,12 @@ public final class Call {
     request
         .setAttempt(overloaded && !inDoubt ? 1 : request.getAttempt() + 1)
         .setObservedMicros(core.clock.getObservedMicros());
-    link.startCall(Envelope.newBuilder().setCallId(callId).setClientRequest(request).build());
+    link.startCall(
+        Envelope.newBuilder()
+            .setCallId(callId)
+            .setClientClockMicros(core.elapsedClock.getMicros())
+            .setClientRequest(request)
+            .build());
   }
 
   void handleReply(ClientReply reply, long nowNanos) {

@@ -3,6 +3,7 @@ package io.spatefs.client.core;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
@@ -29,6 +30,7 @@ public final class ClientCore {
   final Network network;
   final Duration deadline;
   final ServerClock clock;
+  final ElapsedClock elapsedClock;
   final RetryPolicy retryPolicy;
   final Discovery discovery;
   final PartitionHints hints = new PartitionHints();
@@ -51,6 +53,7 @@ public final class ClientCore {
     this.network = network;
     deadline = settings.getDuration(Setting.CLIENT_DEADLINE);
     clock = new ServerClock(loop);
+    elapsedClock = new ElapsedClock(loop, 0);
     retryPolicy = new RetryPolicy(loop);
     discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
   }

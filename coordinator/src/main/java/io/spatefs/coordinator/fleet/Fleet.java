@@ -68,6 +68,14 @@ public final class Fleet {
             totals.getRelayedCount() + after.getRelayedCount() - before.getRelayedCount())
         .setLeaseLapseCount(
             totals.getLeaseLapseCount() + after.getLeaseLapseCount() - before.getLeaseLapseCount())
+        .setHeldRequestCount(
+            totals.getHeldRequestCount()
+                + after.getHeldRequestCount()
+                - before.getHeldRequestCount())
+        .setHeldPeerMessageCount(
+            totals.getHeldPeerMessageCount()
+                + after.getHeldPeerMessageCount()
+                - before.getHeldPeerMessageCount())
         .setRefusedCount(
             totals.getRefusedCount() + after.getRefusedCount() - before.getRefusedCount())
         .setStoreReadCount(

@@ -31,6 +31,12 @@ public final class CoordinatorLease implements Lease {
   /** Applies until the first grant names an interval. */
   private static final Duration INITIAL_RENEWAL_INTERVAL = Duration.ofMillis(50);
 
+  /** The whole fleet sends at most one requested renewal in this time: 5,000 a second. */
+  private static final long REQUESTED_RENEWAL_NANOS = 200_000;
+
+  /** Bounds the share of a small fleet's loops that requested renewals take. */
+  private static final long MIN_REQUESTED_RENEWAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
   private record Confirmation(long minSequence, Runnable callback) {}
 
   private final EventLoop loop;
@@ -38,6 +44,7 @@ public final class CoordinatorLease implements Lease {
   private final FleetClock fleetClock;
   private final List<CoordinatorLink> links = new ArrayList<>();
   private final QuorumQueries queries;
+  private final SendTimeVerifier verifier;
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
   /** The indexes of the coordinators whose last grant said that they assign. */
@@ -47,11 +54,13 @@ public final class CoordinatorLease implements Lease {
   private Generation generation;
   private RoutingTable table = RoutingTable.getDefaultInstance();
   private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
-  private long lastSequence;
+  private long lastRenewalNanos;
   private long nextReportNanos;
   private long lastAnsweredSequence;
   private LongSummaryStatistics renewalDelayNanos = new LongSummaryStatistics();
   private boolean extraRenewalScheduled;
+  private EventLoop.@Nullable Timer requestedRenewal;
+  private boolean localMajority;
 
   public CoordinatorLease(
       EventLoop loop, Network network, Settings settings, long instanceId, String address) {
@@ -62,6 +71,8 @@ public final class CoordinatorLease implements Lease {
       links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
     }
     queries = new QuorumQueries(loop, links);
+    verifier = new SendTimeVerifier(loop, links.size());
+    lastRenewalNanos = startNanos;
     Holder holder = Holder.newBuilder().setInstanceId(instanceId).setAddress(address).build();
     generation = new Generation(loop, holder, links.size());
   }
@@ -76,6 +87,7 @@ public final class CoordinatorLease implements Lease {
   @Override
   public void activate() {
     if (generation.getHolder().getGeneration() == 0) {
+      verifier.startEnforcing();
       advanceGeneration();
     }
   }
@@ -97,12 +109,12 @@ public final class CoordinatorLease implements Lease {
 
   @Override
   public void expel(Holder target, int partition, Runnable callback) {
-    queries.expel(target, partition, callback);
+    queries.expel(target, partition, () -> confirm(callback));
   }
 
   @Override
   public void listHolders(Consumer<List<Holder>> callback) {
-    queries.listHolders(callback);
+    queries.listHolders(holders -> confirm(() -> callback.accept(holders)));
   }
 
   @Override
@@ -111,7 +123,30 @@ public final class CoordinatorLease implements Lease {
     if (confirmations.isEmpty()) {
       scheduleExtraRenewal();
     }
-    confirmations.add(new Confirmation(lastSequence + 1, callback));
+    confirmations.add(new Confirmation(verifier.getNextSequence(), callback));
+  }
+
+  @Override
+  public void requestRenewal() {
+    if (requestedRenewal == null) {
+      long intervalNanos =
+          Math.max(
+              MIN_REQUESTED_RENEWAL_INTERVAL_NANOS,
+              table.getInstancesCount() * REQUESTED_RENEWAL_NANOS);
+      long delayNanos = Math.max(0, lastRenewalNanos + intervalNanos - loop.getMonotonicNanos());
+      requestedRenewal =
+          loop.schedule(Duration.ofNanos(delayNanos), () -> sendRenewal(Renewal.newBuilder()));
+    }
+  }
+
+  @Override
+  public SendTimeVerifier getSendTimeVerifier() {
+    return verifier;
+  }
+
+  @Override
+  public boolean hasLocalMajority() {
+    return localMajority;
   }
 
   @Override
@@ -158,8 +193,12 @@ public final class CoordinatorLease implements Lease {
 
   private void sendRenewal(Renewal.Builder common) {
     Generation sender = generation;
-    SentRenewal sent =
-        new SentRenewal(++lastSequence, loop.getMonotonicNanos(), loop.getWallClockMicros());
+    SentRenewal sent = verifier.createRenewal();
+    lastRenewalNanos = sent.monotonicNanos();
+    if (requestedRenewal != null) {
+      requestedRenewal.cancel();
+      requestedRenewal = null;
+    }
     common
         .setHolder(sender.getHolder())
         .setFleetTimeMicros(fleetClock.getMicros())
@@ -192,6 +231,9 @@ public final class CoordinatorLease implements Lease {
     }
     fleetClock.advanceTo(grant.getFleetTimeMicros());
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
+    verifier.recordGrant(coordinatorIndex, renewal, grant);
+    localMajority =
+        links.stream().filter(CoordinatorLink::isSameMachine).count() > links.size() / 2;
     assigners.set(coordinatorIndex, grant.getFromAssigner());
     if (grant.getTableRequested()) {
       links
@@ -210,7 +252,11 @@ public final class CoordinatorLease implements Lease {
     }
     boolean wasStarted = generation.isStarted();
     boolean wasValid = generation.isValid();
-    generation.addGrant(coordinatorIndex, renewal, grant, lastSequence);
+    generation.addGrant(coordinatorIndex, renewal, grant, verifier.getNextSequence() - 1);
+    boolean confirmed = generation.getConfirmedSequence() > verifier.getConfirmedSequence();
+    if (confirmed) {
+      verifier.recordConfirmation(generation.getConfirmedRenewal(), generation.getExpiryNanos());
+    }
     if (!wasStarted && generation.isStarted()) {
       getListener().onGenerationStart(generation.getHolder());
     } else if (!wasValid && generation.isValid()) {
@@ -220,6 +266,9 @@ public final class CoordinatorLease implements Lease {
       getListener().onGenerationEnd();
     }
     completeConfirmations();
+    if (confirmed) {
+      getListener().onConfirmation();
+    }
   }
 
   private void advanceGeneration() {

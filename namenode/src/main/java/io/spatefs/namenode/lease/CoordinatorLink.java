@@ -33,6 +33,7 @@ final class CoordinatorLink implements Network.Handler {
   private long lastCallId;
   private long lastCallNanos;
   private @Nullable Call lastAnsweredCall;
+  private boolean sameMachine;
 
   /** Time since the last message, excluding pauses of this process. */
   private long silentNanos;
@@ -60,6 +61,11 @@ final class CoordinatorLink implements Network.Handler {
         connection = null;
       }
     }
+  }
+
+  /** Returns whether the coordinator's last message came from this machine. */
+  boolean isSameMachine() {
+    return sameMachine;
   }
 
   boolean isResponsive() {
@@ -92,6 +98,7 @@ final class CoordinatorLink implements Network.Handler {
   @Override
   public void onMessage(Connection source, Envelope envelope) {
     silentNanos = 0;
+    sameMachine = source.isSameMachine();
     if (envelope.getReplyTo() == 0) {
       pushHandler.accept(envelope.getCoordinator());
       return;

@@ -5,6 +5,7 @@ import io.spatefs.protocol.wire.DropPosition;
 import io.spatefs.protocol.wire.Grant;
 import io.spatefs.protocol.wire.Holder;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * drop that another instance relies on.
  */
 final class Generation {
-  /** Covers the difference between the rates of any two machines' clocks. */
-  private static final int DRIFT_MARGIN_PERCENT = 5;
-
   /** One coordinator's record of this generation. */
   private static final class Registration {
     DropPosition position = DropPosition.getDefaultInstance();
@@ -30,6 +28,7 @@ final class Generation {
     long discoverySequence;
 
     long grantedSequence;
+    @Nullable SentRenewal grantedRenewal;
     long expiryNanos;
     long expiryMicros;
   }
@@ -40,6 +39,7 @@ final class Generation {
   private final int majority;
   private boolean started;
   private long confirmedSequence;
+  private @Nullable SentRenewal confirmedRenewal;
   private long expiryNanos;
   private long expiryMicros;
 
@@ -76,6 +76,16 @@ final class Generation {
     return confirmedSequence;
   }
 
+  /** Returns the end of the validity on the monotonic clock. */
+  long getExpiryNanos() {
+    return expiryNanos;
+  }
+
+  /** Returns the renewal of {@link #getConfirmedSequence}. The generation must have started. */
+  SentRenewal getConfirmedRenewal() {
+    return Objects.requireNonNull(confirmedRenewal);
+  }
+
   DropPosition getPosition(int coordinatorIndex) {
     return registrations[coordinatorIndex].position;
   }
@@ -90,9 +100,10 @@ final class Generation {
       registration.enrolled = !started;
       registration.discoverySequence = lastSentSequence;
     }
-    long durationMicros = grant.getDurationMicros() * (100L - DRIFT_MARGIN_PERCENT) / 100;
+    long durationMicros = Drift.getLowerBound(grant.getDurationMicros());
     registration.position = grant.getPosition();
     registration.grantedSequence = renewal.sequence();
+    registration.grantedRenewal = renewal;
     registration.expiryNanos = renewal.monotonicNanos() + durationMicros * 1_000;
     registration.expiryMicros = renewal.wallClockMicros() + durationMicros;
     for (Registration candidate : registrations) {
@@ -123,6 +134,7 @@ final class Generation {
     started = true;
     unconfirmedSince = null;
     confirmedSequence = oldest.grantedSequence;
+    confirmedRenewal = oldest.grantedRenewal;
     expiryNanos = oldest.expiryNanos;
     expiryMicros = oldest.expiryMicros;
     for (Registration registration : registrations) {

@@ -39,18 +39,28 @@ public interface Lease {
   /**
    * Runs {@code callback} once {@code target} is proven gone, or has returned from a call of {@link
    * Listener#onDropPartition} that began after this call, or is suspended and will make such a call
-   * before it is valid again. Calls are batched per target.
+   * before it is valid again. Calls are batched per target. The callback waits for a renewal,
+   * because the target may have acted after this instance's lease expired (L5).
    */
   void expel(Holder target, int partition, Runnable callback);
 
   /**
    * Returns at least every generation that started before this call and may be valid at any time
-   * after the callback. Concurrent calls are batched.
+   * after the callback. Concurrent calls are batched. As in {@link #expel}, the callback waits for
+   * a renewal.
    */
   void listHolders(Consumer<List<Holder>> callback);
 
-  /** Strict mode: runs {@code callback} once a majority granted a renewal sent after this call. */
+  /** Runs {@code callback} once a majority granted a renewal sent after this call. */
   void confirm(Runnable callback);
+
+  /** Sends a renewal ahead of its time, at a rate that the coordinators can bear from a fleet. */
+  void requestRenewal();
+
+  SendTimeVerifier getSendTimeVerifier();
+
+  /** Returns whether a majority of the coordinators run on this instance's machine. */
+  boolean hasLocalMajority();
 
   /** Sends a load report with the next renewal, ahead of its time. */
   void expediteReport();
@@ -64,6 +74,9 @@ public interface Lease {
     void onResume();
 
     void onGenerationEnd();
+
+    /** A majority has granted a later renewal than before. Follows the other calls it causes. */
+    default void onConfirmation() {}
 
     /** Must drop shared copies of {@code partition}, and its ownership, before returning. */
     void onDropPartition(int partition);

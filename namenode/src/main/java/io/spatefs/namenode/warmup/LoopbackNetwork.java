@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.Envelope;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A network inside one event loop. It encodes and parses every message, as sockets would. */
 final class LoopbackNetwork implements Network {
@@ -23,7 +24,12 @@ final class LoopbackNetwork implements Network {
 
   @Override
   public Connection connect(String address, Handler handler) {
-    return new Endpoint(handler, Objects.requireNonNull(listeners.get(address)));
+    Endpoint acceptor = new Endpoint(Objects.requireNonNull(listeners.get(address)));
+    Endpoint initiator = new Endpoint(handler);
+    initiator.peer = acceptor;
+    acceptor.peer = initiator;
+    loop.execute(() -> acceptor.handler.onAccept(acceptor));
+    return initiator;
   }
 
   @Override
@@ -32,19 +38,18 @@ final class LoopbackNetwork implements Network {
   }
 
   private final class Endpoint implements Connection {
-    private final Handler local;
-    private final Handler remote;
+    private final Handler handler;
+    private @Nullable Endpoint peer;
 
-    Endpoint(Handler local, Handler remote) {
-      this.local = local;
-      this.remote = remote;
+    Endpoint(Handler handler) {
+      this.handler = handler;
     }
 
     @Override
     public void send(Envelope envelope) {
       Envelope parsed = Messages.parse(Envelope.parser(), envelope.toByteString());
-      loop.execute(
-          () -> remote.onMessage(new Endpoint(/* local= */ remote, /* remote= */ local), parsed));
+      Endpoint receiver = Objects.requireNonNull(peer);
+      loop.execute(() -> receiver.handler.onMessage(receiver, parsed));
     }
 
     @Override

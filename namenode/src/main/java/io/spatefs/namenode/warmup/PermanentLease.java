@@ -1,6 +1,7 @@
 package io.spatefs.namenode.warmup;
 
 import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Holder;
 import java.util.List;
@@ -53,6 +54,20 @@ final class PermanentLease implements Lease {
 
   @Override
   public void expediteReport() {}
+
+  @Override
+  public void requestRenewal() {}
+
+  /** Returns a verifier that accepts every message. */
+  @Override
+  public SendTimeVerifier getSendTimeVerifier() {
+    return new SendTimeVerifier(loop, 0);
+  }
+
+  @Override
+  public boolean hasLocalMajority() {
+    return true;
+  }
 
   @Override
   public void confirm(Runnable callback) {

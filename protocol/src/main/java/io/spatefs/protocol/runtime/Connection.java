@@ -19,6 +19,11 @@ public interface Connection {
   /** Returns the authenticated identity of the remote side of an inbound connection. */
   Principal getPrincipal();
 
+  /** Returns whether the handshake has completed and the remote side has this machine's address. */
+  default boolean isSameMachine() {
+    return false;
+  }
+
   /** Returns why the handshake failed, if that closed the connection. Retrying will not help. */
   default @Nullable String getRefusal() {
     return null;

@@ -166,6 +166,11 @@ final class NettyConnection implements Connection {
     return refusal;
   }
 
+  @Override
+  public boolean isSameMachine() {
+    return principal != null && !remote;
+  }
+
   boolean isRemote() {
     return remote;
   }

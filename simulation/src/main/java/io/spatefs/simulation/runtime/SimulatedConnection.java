@@ -21,6 +21,7 @@ public final class SimulatedConnection implements Connection {
 
   private @Nullable SimulatedConnection peer;
   private long lastArrivalNanos;
+  private boolean handshakePending;
   private boolean closed;
 
   SimulatedConnection(
@@ -49,6 +50,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isSameMachine() {
+    return peer != null && peer.process.getMachine().equals(process.getMachine());
+  }
+
+  @Override
   public void send(Envelope envelope) {
     if (!closed && peer != null) {
       process.addOutput(() -> network.transmitMessage(this, envelope));
@@ -74,15 +80,25 @@ public final class SimulatedConnection implements Connection {
     lastArrivalNanos = Math.max(lastArrivalNanos, scheduler.getNanos() + durationNanos);
   }
 
-  /** Passes {@code envelope} to the process ahead of what is in flight. */
+  /** Passes {@code envelope} to the process ahead of what is in flight, except the handshake. */
   public void injectMessage(Envelope envelope) {
-    addArrival(() -> receiveMessage(envelope));
+    if (handshakePending) {
+      scheduleArrival(0, () -> receiveMessage(envelope));
+    } else {
+      addArrival(() -> receiveMessage(envelope));
+    }
   }
 
   void acceptFrom(SimulatedConnection initiator, long delayNanos) {
     peer = initiator;
     initiator.peer = this;
-    scheduleArrival(delayNanos, () -> handler.onAccept(this));
+    handshakePending = true;
+    scheduleArrival(
+        delayNanos,
+        () -> {
+          handshakePending = false;
+          handler.onAccept(this);
+        });
   }
 
   void scheduleArrival(long delayNanos, Runnable event) {

@@ -31,6 +31,7 @@ public final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> outputs = new ArrayDeque<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
   private List<Runnable> inputs = new ArrayList<>();
+  private String machine;
   private long wallOriginMicros = START_MICROS;
   private long stoppedClockNanos;
   private long wakeNanos;
@@ -74,6 +75,7 @@ public final class SimulatedProcess implements EventLoop {
       double clockRate) {
     this.scheduler = scheduler;
     this.name = name;
+    this.machine = name;
     this.principal = principal;
     this.iterationNanos = iterationNanos;
     this.clockRate = clockRate;
@@ -82,6 +84,15 @@ public final class SimulatedProcess implements EventLoop {
 
   public Principal getPrincipal() {
     return principal;
+  }
+
+  /** Returns the name of the machine. Unless it is set, each process has a machine of its own. */
+  public String getMachine() {
+    return machine;
+  }
+
+  public void setMachine(String machine) {
+    this.machine = machine;
   }
 
   public boolean isAlive() {

@@ -1,0 +1,274 @@
+package io.spatefs.namenode.frontend;
+
+import io.spatefs.namenode.lease.ClientClock;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.lease.SendTimeVerifier;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A namenode's connections to clients and peers. It delivers a message only if that is proven to
+ * have been sent before the lease expired (L5). A pause that stops the namenode's clocks then has
+ * the same effect as a delay of its output.
+ *
+ * <p>A message without proof is held until a renewal that was sent after its arrival is confirmed.
+ * Later messages may overtake it.
+ */
+public final class LeaseGate implements Network {
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** As long as an operation waits for a lease. */
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The bound of each queue. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
+  /** Added to a message's encoded size, for the objects of its parsed form. */
+  private static final long MESSAGE_OVERHEAD_BYTES = 512;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Lease lease;
+  private final SendTimeVerifier verifier;
+
+  // Separate queues, so that clients cannot displace the messages of peers.
+  private final HeldQueue peerMessages = new HeldQueue();
+  private final HeldQueue clientRequests = new HeldQueue();
+
+  private record HeldMessage(
+      GatedConnection connection, Envelope envelope, long renewalSequence, long arrivalNanos) {}
+
+  public LeaseGate(EventLoop loop, Network network, Lease lease) {
+    this.loop = loop;
+    this.network = network;
+    this.lease = lease;
+    verifier = lease.getSendTimeVerifier();
+  }
+
+  public void start() {
+    loop.scheduleRepeating(
+        TIMEOUT_CHECK_INTERVAL,
+        () -> {
+          peerMessages.refuseExpired();
+          clientRequests.refuseExpired();
+        });
+  }
+
+  /** Must be called after each confirmed renewal. */
+  public void deliverProvenMessages() {
+    peerMessages.deliverProven();
+    clientRequests.deliverProven();
+    if (getHeldCount() > 0) {
+      lease.requestRenewal();
+    }
+  }
+
+  public int getHeldCount() {
+    return peerMessages.messages.size() + clientRequests.messages.size();
+  }
+
+  public long getTotalHeldClientRequestCount() {
+    return clientRequests.totalCount;
+  }
+
+  public long getTotalHeldPeerMessageCount() {
+    return peerMessages.totalCount;
+  }
+
+  @Override
+  public Connection connect(String address, Handler handler) {
+    GatedConnection gated = new GatedConnection(handler);
+    gated.transport = network.connect(address, gated);
+    return gated;
+  }
+
+  @Override
+  public void listen(String address, Handler handler) {
+    Map<Connection, GatedConnection> accepted = new HashMap<>();
+    network.listen(
+        address,
+        new Handler() {
+          @Override
+          public void onAccept(Connection connection) {
+            GatedConnection gated = new GatedConnection(handler);
+            gated.transport = connection;
+            accepted.put(connection, gated);
+            handler.onAccept(gated);
+          }
+
+          @Override
+          public void onMessage(Connection connection, Envelope envelope) {
+            Objects.requireNonNull(accepted.get(connection)).onMessage(connection, envelope);
+          }
+
+          @Override
+          public void onClose(Connection connection) {
+            GatedConnection gated = accepted.remove(connection);
+            if (gated != null) {
+              gated.onClose(connection);
+            }
+          }
+        });
+  }
+
+  /** Exempts what only drops state or tests a link, which must work without a lease. */
+  private static boolean needsProof(Envelope envelope) {
+    if (!envelope.hasPeer()) {
+      return !envelope.hasRoutingRequest();
+    }
+    return switch (envelope.getPeer().getBodyCase()) {
+      case INVALIDATION, GROUP_INVALIDATION, HANDOFF_REQUEST -> false;
+      case PING, PROBE_PARTITION, JOINING_ADDRESS, BODY_NOT_SET -> false;
+      default -> true;
+    };
+  }
+
+  private final class GatedConnection implements Connection, Handler {
+    private final Handler handler;
+    private final ClientClock clientClock = new ClientClock();
+    private @Nullable Connection transport;
+
+    GatedConnection(Handler handler) {
+      this.handler = handler;
+    }
+
+    private Connection getTransport() {
+      return Objects.requireNonNull(transport);
+    }
+
+    @Override
+    public void onMessage(Connection source, Envelope envelope) {
+      if (!verifier.isEnforcing() || !needsProof(envelope) || acceptMessage(envelope)) {
+        handler.onMessage(this, envelope);
+        return;
+      }
+      if (getHeldCount() == 0) {
+        lease.requestRenewal();
+      }
+      (envelope.hasPeer() ? peerMessages : clientRequests)
+          .add(
+              new HeldMessage(
+                  this, envelope, verifier.getNextSequence(), loop.getMonotonicNanos()));
+    }
+
+    boolean acceptMessage(Envelope envelope) {
+      if (envelope.hasPeer()) {
+        return verifier.acceptPeerMessage(envelope);
+      }
+      // A client on this machine is paused with it. That is harmless only if the coordinators are.
+      return (!isSameMachine() || lease.hasLocalMajority())
+          && verifier.acceptClientRequest(clientClock, envelope);
+    }
+
+    @Override
+    public void onClose(Connection source) {
+      handler.onClose(this);
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+      getTransport()
+          .send(
+              needsHorizon(envelope)
+                  ? verifier.addHorizon(envelope.toBuilder()).build()
+                  : envelope);
+    }
+
+    private static boolean needsHorizon(Envelope envelope) {
+      return envelope.hasPeer() && needsProof(envelope);
+    }
+
+    @Override
+    public void flush() {
+      getTransport().flush();
+    }
+
+    @Override
+    public Principal getPrincipal() {
+      return getTransport().getPrincipal();
+    }
+
+    @Override
+    public boolean isSameMachine() {
+      return getTransport().isSameMachine();
+    }
+
+    @Override
+    public @Nullable String getRefusal() {
+      return getTransport().getRefusal();
+    }
+
+    @Override
+    public void close() {
+      getTransport().close();
+    }
+  }
+
+  /** Held messages in the order of their arrival. */
+  private final class HeldQueue {
+    private final Queue<HeldMessage> messages = new ArrayDeque<>();
+    private long byteCount;
+    private long totalCount;
+
+    void add(HeldMessage message) {
+      if (byteCount + estimateBytes(message) > MAX_HELD_BYTES) {
+        refuse(message, Status.OVERLOADED, "too many requests wait for a lease renewal");
+        return;
+      }
+      messages.add(message);
+      byteCount += estimateBytes(message);
+      totalCount++;
+    }
+
+    void deliverProven() {
+      while (!messages.isEmpty() && isProven(messages.element())) {
+        HeldMessage message = removeFirst();
+        message.connection.handler.onMessage(message.connection, message.envelope);
+      }
+    }
+
+    private boolean isProven(HeldMessage message) {
+      return message.renewalSequence <= verifier.getConfirmedSequence()
+          || message.connection.acceptMessage(message.envelope);
+    }
+
+    void refuseExpired() {
+      while (!messages.isEmpty()
+          && loop.getMonotonicNanos() - messages.element().arrivalNanos > TIMEOUT_NANOS) {
+        refuse(removeFirst(), Status.UNAVAILABLE, "timed out waiting for a lease renewal");
+      }
+    }
+
+    private HeldMessage removeFirst() {
+      HeldMessage message = messages.remove();
+      byteCount -= estimateBytes(message);
+      return message;
+    }
+
+    private static long estimateBytes(HeldMessage message) {
+      return message.envelope.getSerializedSize() + MESSAGE_OVERHEAD_BYTES;
+    }
+
+    /** A peer's message is dropped without a reply, and its call times out. */
+    private static void refuse(HeldMessage message, Status status, String detail) {
+      if (message.envelope.hasClientRequest()) {
+        message.connection.reply(
+            message.envelope.getCallId(),
+            Envelope.newBuilder()
+                .setClientReply(ClientReply.newBuilder().setStatus(status).setMessage(detail)));
+      }
+    }
+  }
+}
