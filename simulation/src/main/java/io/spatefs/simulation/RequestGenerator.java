@@ -35,7 +35,7 @@ final class RequestGenerator {
   private static final int MAX_DEPTH = 4;
   private static final long REFRESH_NANOS = 20 * Scheduler.MILLISECOND;
   private static final List<Integer> MODES =
-      List.of(0777, 0777, 0777, 01777, 02777, 0775, 0755, 0733, 0700, 06777, 06766);
+      List.of(0777, 0777, 0777, 01777, 02777, 0775, 0755, 0733, 0700, 0577, 06777, 06766);
 
   private final Scheduler scheduler;
   private final InMemoryStore store;

@@ -186,9 +186,13 @@ final class Scenario {
 
   /** Runs {@code requests} at once and returns their statuses. */
   List<Status> runConcurrently(List<ClientRequest.Builder> requests) {
+    return runConcurrently(second, requests);
+  }
+
+  List<Status> runConcurrently(SimulatedClient client, List<ClientRequest.Builder> requests) {
     List<Status> statuses = new ArrayList<>();
     requests.forEach(
-        request -> second.startOperation(request, reply -> statuses.add(reply.getStatus())));
+        request -> client.startOperation(request, reply -> statuses.add(reply.getStatus())));
     waitUntil(() -> statuses.size() == requests.size());
     return statuses;
   }

@@ -30,6 +30,8 @@ record ModelNode(
         attributes.toBuilder()
             .clearChildPartition()
             .clearBirthMicros()
+            .clearOwnerRemovable()
+            .clearWatchId()
             .clearMtimeSetMicros()
             .clearXattrs();
     if (!visible.hasAtimeMicros()) {

@@ -45,6 +45,8 @@ public final class SharerTable {
     boolean pinged;
     boolean sharedDuringPing;
     long pingNanos;
+
+    /** From this time on the record ages. */
     long registrationNanos;
   }
 
@@ -65,13 +67,17 @@ public final class SharerTable {
   }
 
   /** Requires that {@link #findFetchQueue} returned null. */
-  public void register(EntryKey key, Holder sharer) {
+  public void register(EntryKey key, Holder sharer, Duration pinDuration) {
+    long pinEndNanos = registry.getNanos() + pinDuration.toNanos();
     Registration registration = registrations.get(key);
     if (registration == null) {
       registration = new Registration();
+      registration.registrationNanos = pinEndNanos;
       registrations.put(key, registration);
     }
-    registration.registrationNanos = registry.getNanos();
+    if (pinEndNanos - registration.registrationNanos > 0) {
+      registration.registrationNanos = pinEndNanos;
+    }
     registration.sharedDuringPing = true;
     Holder interned = registry.intern(sharer);
     lostSharers.recordFetch(interned);
@@ -215,7 +221,7 @@ public final class SharerTable {
       EntryKey key = new EntryKey(shared.getDirectoryId(), Name.decode(shared.getName()));
       for (int index : shared.getHolderIndexesList()) {
         if (handoff.getHolders(index).getInstanceId() != ownInstanceId) {
-          register(key, handoff.getHolders(index));
+          register(key, handoff.getHolders(index), Duration.ZERO);
         }
       }
     }

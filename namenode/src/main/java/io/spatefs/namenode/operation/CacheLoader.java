@@ -9,6 +9,7 @@ import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
@@ -167,9 +168,10 @@ final class CacheLoader {
     if (fetch != null) {
       Holder self = Objects.requireNonNull(instance.getGeneration());
       PartitionRequest.Builder request =
-          PeerTask.createRequest(directory, key.name())
+          PeerClient.createRequest(directory, key.name())
               .setLimit(key.limit())
-              .setDirectoryPathHash(pathHash);
+              .setDirectoryPathHash(pathHash)
+              .setPinMillis(task.getPinMillis());
       instance.meter.recordPeerFetch();
       driver.call(
           key.limit() == 0 ? request.setShareEntryWith(self) : request.setSharePageWith(self),
@@ -178,7 +180,7 @@ final class CacheLoader {
     if (task.getWaitPriority() != LockHolder.NO_PRIORITY) {
       // The fetch may wait for a lock whose holder waits for one of this task's.
       driver.call(
-          PeerTask.createRequest(directory, key.name())
+          PeerClient.createRequest(directory, key.name())
               .setPriority(task.getWaitPriority())
               .setWound(true),
           _ -> {});

@@ -7,6 +7,7 @@ import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -70,7 +71,11 @@ final class Create extends MutationTask {
         Permissions.requireAccess(principal, replaced, Permissions.WRITE);
       }
     }
-    Permissions.require(principal.superuser() || !EntryTypes.isDevice(type));
+    Permissions.require(
+        principal.superuser()
+            || !(EntryTypes.isDevice(type) || request.hasOwner() || request.hasGroup()));
+    Attributes.Builder attributes = createIdentity(parent);
+    guard.prepareCreation(path, parent, attributes);
     driver.writer.prepare(this, parent, name);
 
     long nowMicros = instance.clock.issueMicros();
@@ -81,27 +86,43 @@ final class Create extends MutationTask {
     if (type == EntryType.DIRECTORY) {
       getPartition().openDirectory(parent).setPathHash(path.getParent().hashCode());
     }
-    return driver.writer.put(this, parent, name, createAttributes(parent, nowMicros));
+    return driver.writer.put(this, parent, name, completeAttributes(attributes, parent, nowMicros));
   }
 
-  private Attributes createAttributes(Attributes parent, long nowMicros) {
+  /** Returns the type, mode, owner and group. */
+  private Attributes.Builder createIdentity(Attributes parent) {
     int inheritedBits = parent.getMode() & Permissions.SET_GROUP_ID;
     Attributes.Builder attributes =
         Attributes.newBuilder()
-            .setId(getPartition().getLog().allocateId())
             .setType(type)
-            .setMode(mode)
+            .setMode(type == EntryType.DIRECTORY ? mode | inheritedBits : mode)
             .setOwner(principal.user())
             .setGroup(
                 request.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty()
                     ? parent.getGroup()
-                    : principal.groups().getFirst())
-            .setMtimeMicros(nowMicros)
-            .setCtimeMicros(nowMicros);
+                    : principal.groups().getFirst());
+    if (request.hasOwner()) {
+      attributes.setOwner(request.getOwner());
+    }
+    if (request.hasGroup()) {
+      attributes.setGroup(request.getGroup());
+    }
+    if (request.getHomeRoot()) {
+      attributes.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
+    }
+    AttributeRules.restrictCreationMode(attributes, principal);
+    return attributes.setOwnerRemovable(RemovableSubtrees.isEligible(attributes));
+  }
+
+  private Attributes completeAttributes(
+      Attributes.Builder attributes, Attributes parent, long nowMicros) {
+    attributes
+        .setId(getPartition().getLog().allocateId())
+        .setMtimeMicros(nowMicros)
+        .setCtimeMicros(nowMicros);
     switch (type) {
       case DIRECTORY ->
           attributes
-              .setMode(mode | inheritedBits)
               .setBirthMicros(nowMicros)
               .setChildPartition(
                   Partitioning.hashDirectory(path, instance.options.partitionCount()));
@@ -111,10 +132,7 @@ final class Create extends MutationTask {
               .setSize(FileNames.unescape(attributes.getSymlinkTarget()).length);
       default -> attributes.setSize(request.getSize()).setDevice(request.getDevice());
     }
-    AttributeRules.restrictCreationMode(attributes, principal);
-    if (request.getHomeRoot()) {
-      attributes.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
-    }
+
     if (request.hasContent()) {
       Contents.putWriter(
           getPartition(), attributes, request.getContent().getWriter(), true, nowMicros);

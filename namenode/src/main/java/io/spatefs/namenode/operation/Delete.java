@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.EntryType;
  */
 final class Delete extends MutationTask {
   private final DirectoryCheck check = new DirectoryCheck(this);
+  private final SubtreePermission subtree = new SubtreePermission(this);
 
   Delete(ClientCall call) {
     super(call);
@@ -28,16 +29,12 @@ final class Delete extends MutationTask {
           request.getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE, entry, true);
     }
     Permissions.requireRemovable(principal, parent, entry);
-    if (entry.getType() != EntryType.DIRECTORY
-        || (request.getRecursive() && principal.superuser())) {
-      driver.writer.prepare(this, parent, name);
-    } else {
+    if (entry.getType() == EntryType.DIRECTORY && !request.getRecursive()) {
       driver.writer.lock(this, parent, name, Lock.Mode.BARRIER);
-      if (request.getRecursive()) {
-        check.requireRemovableSubtree(entry, principal);
-      } else {
-        check.requireEmpty(entry);
-      }
+      check.requireEmpty(entry);
+    } else {
+      subtree.requireRemovable(parent, name, entry);
+      driver.writer.prepare(this, parent, name);
     }
 
     driver.writer.remove(this, parent, name);

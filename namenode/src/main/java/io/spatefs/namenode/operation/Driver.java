@@ -4,6 +4,7 @@ import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.Principal;
@@ -28,7 +29,7 @@ import java.util.function.Consumer;
  * Runs tasks: routes each to its partition's owner, executes it under a valid lease, parks it while
  * it waits, and releases its result once all that it depends on is durable.
  */
-public final class Driver implements Ownership.Listener {
+public final class Driver implements Ownership.Listener, PeerClient {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
 
   /** One event can wake every suspended task, and running them all would outlast the lease. */
@@ -44,6 +45,7 @@ public final class Driver implements Ownership.Listener {
   final PendingRecords records;
   final Outcomes outcomes;
   final AuditLog auditLog;
+  final SubtreeWatches watches;
 
   /** The undecided cross-partition renames that this instance drives. */
   final Map<RenameId, Rename> undecidedRenames = new HashMap<>();
@@ -66,6 +68,7 @@ public final class Driver implements Ownership.Listener {
     this.records = new PendingRecords(this, instance);
     this.writer = new NamespaceWriter(instance, records);
     this.outcomes = new Outcomes(instance);
+    this.watches = new SubtreeWatches(instance.loop, this);
     this.forwarder = new Forwarder(instance, ownership);
   }
 
@@ -110,11 +113,8 @@ public final class Driver implements Ownership.Listener {
     runNow(PeerTask.create(this, request, responder));
   }
 
-  /**
-   * Sends {@code request} to its partition's owner, which may be this instance. A failure is a
-   * reply with a retryable status. The callback is not called inline.
-   */
-  void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
+  @Override
+  public void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
     enqueue(
         PeerTask.create(
             this, request.setTimeoutMillis((int) PeerTask.TIMEOUT.toMillis()).build(), callback));
@@ -187,6 +187,7 @@ public final class Driver implements Ownership.Listener {
 
   private void restartStoppedTasks() {
     partitionStopped = false;
+    watches.closeStopped();
     for (Task<?> task : suspended) {
       if (task.boundPartition != null && !task.boundPartition.isServing()) {
         task.unbind();
@@ -250,7 +251,7 @@ public final class Driver implements Ownership.Listener {
     } catch (OperationException e) {
       result = task.createError(e.status, e.detail);
     } catch (Suspension _) {
-      task.replacePins(reader.getUsedDirectories());
+      task.recordWorkingSet(reader.getUsedDirectories());
       park(task);
       return;
     }
@@ -313,7 +314,7 @@ public final class Driver implements Ownership.Listener {
   }
 
   private void park(Task<?> task) {
-    task.extendDeadline();
+    task.updateDeadline();
     if (task.suspensionCount++ == 0) {
       boolean full = isFull(task);
       suspended.add(task);

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
@@ -15,7 +16,7 @@ import io.spatefs.protocol.wire.ReadResult;
 import java.util.List;
 
 /**
- * Summarizes one range of a directory for a {@link DirectoryCheck}. The first page comes from the
+ * Summarizes one range of a directory for a task that may remove it. The first page comes from the
  * cache. Later ranges are scanned by the store, which omits most files and evicts nothing here.
  */
 final class InspectDirectory extends PeerTask {
@@ -35,9 +36,12 @@ final class InspectDirectory extends PeerTask {
   @Override
   PartitionReply.Builder execute() {
     PartitionReply.Builder summary = inspectRange();
-    // The answer may let the caller remove the directory (L7).
-    requireDurable(getPartition().getLog().appendFence());
-    return summary;
+    CommitLog log = getPartition().getLog();
+    if (request.getFencedEpoch() != log.getEpoch()) {
+      // The answer may let the caller remove the directory (L7).
+      requireDurable(log.appendFence());
+    }
+    return summary.setEpoch(log.getEpoch());
   }
 
   private PartitionReply.Builder inspectRange() {
@@ -46,7 +50,7 @@ final class InspectDirectory extends PeerTask {
       return scanStore(request.getDirectory(), start);
     }
     Page page = driver.reader.readPage(this, request.getDirectory(), start, request.getLimit());
-    return summarizeEntries(Lists.transform(page.entries(), CachedEntry::getEncoded), page.end());
+    return summarizePage(page, request.getRequiredOwner());
   }
 
   private PartitionReply.Builder scanStore(Attributes directory, Name start) {
@@ -62,24 +66,36 @@ final class InspectDirectory extends PeerTask {
                 // Under the sticky bit the owner of every file matters.
                 .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
     return summarizeEntries(
+        Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key))),
         rows.getValuesList(),
+        request.getRequiredOwner(),
         rows.getKeysCount() < request.getLimit()
             ? Name.MAX
             : new Name(RecordKeys.decodeName(rows.getKeysList().getLast())).getSuccessor());
   }
 
-  private PartitionReply.Builder summarizeEntries(List<ByteString> entries, Name end) {
-    var subdirectories = ListingPage.newBuilder().setHasMore(!end.equals(Name.MAX));
-    for (ByteString encoded : entries) {
-      Attributes attributes = Messages.parse(Attributes.parser(), encoded);
-      Permissions.requireOwner(request.getRequiredOwner(), attributes);
+  static PartitionReply.Builder summarizePage(Page page, String requiredOwner) {
+    return summarizeEntries(
+        Lists.transform(page.entries(), CachedEntry::getName),
+        Lists.transform(page.entries(), CachedEntry::getEncoded),
+        requiredOwner,
+        page.end());
+  }
+
+  private static PartitionReply.Builder summarizeEntries(
+      List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
+    PartitionReply.Builder summary =
+        PartitionReply.newBuilder().setEndName(end.encode()).setEntryCount(entries.size());
+    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
+    for (int index = 0; index < entries.size(); index++) {
+      Attributes attributes = Messages.parse(Attributes.parser(), entries.get(index));
+      if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {
+        summary.setHasForeignEntry(true);
+      }
       if (attributes.getType() == EntryType.DIRECTORY) {
-        subdirectories.addAttributes(encoded);
+        subdirectories.addNames(names.get(index).encode()).addAttributes(entries.get(index));
       }
     }
-    return PartitionReply.newBuilder()
-        .setPage(subdirectories)
-        .setEndName(end.encode())
-        .setEntryCount(entries.size());
+    return summary;
   }
 }

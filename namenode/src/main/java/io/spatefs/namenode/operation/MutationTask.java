@@ -1,6 +1,7 @@
 package io.spatefs.namenode.operation;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -19,8 +20,18 @@ abstract class MutationTask extends ClientTask {
   /** Set by {@link #apply} if an {@code ALREADY_EXISTS} reply describes the entry. */
   ByteString existingAttributes = ByteString.EMPTY;
 
+  final SubtreeGuard guard = new SubtreeGuard(this);
+
   MutationTask(ClientCall call) {
     super(call);
+    requireArgument(
+        (!request.hasOwner() || isValidIdentity(request.getOwnerBytes()))
+            && (!request.hasGroup() || isValidIdentity(request.getGroupBytes())),
+        "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
+  }
+
+  private static boolean isValidIdentity(ByteString name) {
+    return !name.isEmpty() && name.size() <= SpatePath.MAX_NAME_BYTES;
   }
 
   /** Validates the operation and, if it is valid and nothing has to be awaited, writes it. */

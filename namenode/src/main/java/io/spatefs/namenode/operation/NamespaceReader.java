@@ -1,5 +1,6 @@
 package io.spatefs.namenode.operation;
 
+import com.google.common.collect.Lists;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.EntryKey;
@@ -52,6 +53,7 @@ final class NamespaceReader {
   private final PathMemo memo;
   private final List<CachedDirectory> usedDirectories = new ArrayList<>();
   private final List<CachedEntry> usedEntries = new ArrayList<>();
+  private boolean passedWatch;
 
   NamespaceReader(Instance instance, Ownership ownership, CacheLoader loader) {
     this.instance = instance;
@@ -63,6 +65,21 @@ final class NamespaceReader {
   void beginRun() {
     usedDirectories.clear();
     usedEntries.clear();
+    passedWatch = false;
+  }
+
+  /** Returns whether a path of this run led through a watched directory (D2). */
+  boolean hasPassedWatch() {
+    return passedWatch;
+  }
+
+  /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
+  List<Attributes> resolveAncestors(Task<?> task, SpatePath path) {
+    int firstIndex = usedEntries.size();
+    walk(task, Principal.SERVER, path.getParent());
+    return new ArrayList<>(
+        Lists.transform(
+            usedEntries.subList(firstIndex, usedEntries.size()), CachedEntry::getAttributes));
   }
 
   List<CachedDirectory> getUsedDirectories() {
@@ -122,9 +139,12 @@ final class NamespaceReader {
         task.stopAtSymlink(path.getPrefix(index + 1), directory);
         throw new OperationException(Status.NOT_DIRECTORY);
       }
+      passedWatch |= directory.getWatchId() != 0;
     }
-    // Otherwise an entry on the path may not be durable yet, or be under this task's own barrier.
-    if (task.requiredSequence == 0 && task.getWaitPriority() == LockHolder.NO_PRIORITY) {
+    // Otherwise an entry on the path may be watched, not durable yet, or under this task's barrier.
+    if (!passedWatch
+        && task.requiredSequence == 0
+        && task.getWaitPriority() == LockHolder.NO_PRIORITY) {
       List<CachedEntry> entries = usedEntries.subList(firstIndex, usedEntries.size());
       entries.forEach(entry -> entry.setTraversable(true));
       memo.put(path, entries);

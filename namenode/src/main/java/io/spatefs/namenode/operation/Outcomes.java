@@ -173,6 +173,7 @@ final class Outcomes {
     running.responder = retry.responder;
     running.request = running.request.toBuilder().setAttempt(retry.request.getAttempt()).build();
     retry.responder = superseded;
+    running.recordProgress();
   }
 
   private void sendLookup(MutationTask task, Lookup lookup, CommitLog log) {

@@ -52,7 +52,7 @@ final class PathPrefetcher {
       task.prefetchedPathHash = path.hashCode();
       int endIndex = Math.min(path.getDepth(), index + 1 + MAX_NAME_COUNT);
       for (int laterIndex = index + 1; laterIndex < endIndex; laterIndex++) {
-        prefetchEntry(path, laterIndex);
+        prefetchEntry(path, laterIndex, task.getPinMillis());
       }
     }
     return waiters;
@@ -62,7 +62,7 @@ final class PathPrefetcher {
     return new Prefetches.Key(path.getPrefix(index).hashCode(), new Name(path.getNameBytes(index)));
   }
 
-  private void prefetchEntry(SpatePath path, int index) {
+  private void prefetchEntry(SpatePath path, int index, int pinMillis) {
     int partition =
         Partitioning.hashDirectory(path.getPrefix(index), instance.options.partitionCount());
     if (ownership.getOwned(partition) != null) {
@@ -80,6 +80,7 @@ final class PathPrefetcher {
             .setPartition(partition)
             .setDirectoryPathHash(key.pathHash())
             .setName(key.name().encode())
+            .setPinMillis(pinMillis)
             .setShareEntryWith(Objects.requireNonNull(instance.getGeneration())),
         reply ->
             cache

@@ -4,7 +4,6 @@ import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.coherence.Lock;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -40,21 +39,12 @@ abstract class PeerTask extends Task<PartitionReply.Builder> {
       case QUERY_RENAME -> new QueryRename(call);
       case INSPECT_DIRECTORY -> new InspectDirectory(call);
       case RECLAIM_DIRECTORY -> new ReclaimDirectory(call);
+      case CLEAR_REMOVABLE_FLAG -> new ClearRemovableFlag(call);
+      case UPDATE_WATCH, ANNOUNCE_CHANGE -> new UpdateWatch(call);
+      case PROVE_OBSTACLE -> new ProveObstacle(call);
       case RELAYED, KIND_NOT_SET ->
           throw new IllegalArgumentException("unexpected kind " + request.getKindCase());
     };
-  }
-
-  /** Starts a request about {@code name} in {@code directory}, for the owner of its children. */
-  static PartitionRequest.Builder createRequest(Attributes directory, Name name) {
-    return PartitionRequest.newBuilder()
-        .setPartition(directory.getChildPartition())
-        .setName(name.encode())
-        .setDirectory(
-            Attributes.newBuilder()
-                .setId(directory.getId())
-                .setChildPartition(directory.getChildPartition())
-                .setBirthMicros(directory.getBirthMicros()));
   }
 
   final EntryKey getKey() {
@@ -77,7 +67,7 @@ abstract class PeerTask extends Task<PartitionReply.Builder> {
     awaitIfPresent(getPartition().getSharers().findFetchQueue(key));
     // This instance's own fetch was voided when it became the owner.
     if (sharer.getInstanceId() != instance.id) {
-      getPartition().getSharers().register(key, sharer);
+      getPartition().getSharers().register(key, sharer, Duration.ofMillis(request.getPinMillis()));
       instance.meter.recordShare(partitionIndex);
     }
   }

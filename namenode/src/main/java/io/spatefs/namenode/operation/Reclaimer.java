@@ -2,6 +2,7 @@ package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Attributes;
@@ -68,7 +69,7 @@ final class Reclaimer {
                 .build();
         callCount++;
         driver.call(
-            PeerTask.createRequest(directory, Name.MIN).setReclaimDirectory(true),
+            PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true),
             reply -> onReply(item, reply));
       }
     }

@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.ownership.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
@@ -82,10 +83,12 @@ final class Rename extends MutationTask {
     }
     Attributes moved =
         source.toBuilder()
+            .clearWatchId()
             .setCtimeMicros(Math.max(changeMicros, source.getCtimeMicros() + 1))
             .build();
+    guard.prepareMove(path, destination, targetParent, moved);
     PartitionRequest target =
-        PeerTask.createRequest(targetParent, targetName)
+        PeerClient.createRequest(targetParent, targetName)
             .setRequiredOwner(Permissions.getRequiredOwner(principal, targetParent))
             .setPrepareRename(
                 PrepareRename.newBuilder().setAttributes(moved).setReplace(request.getReplace()))

@@ -2,9 +2,10 @@ package io.spatefs.namenode.operation;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.ExtendedAttributes;
-import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -12,13 +13,12 @@ import io.spatefs.protocol.wire.Status;
 
 /** Changes the mode, owner, group, size, times or an extended attribute of an entry. */
 final class SetAttributes extends MutationTask {
+  private final DirectoryCheck check = new DirectoryCheck(this);
+
   SetAttributes(ClientCall call) {
     super(call);
     requireArgument(request.getSize() >= 0, "size must not be negative");
-    requireArgument(
-        (!request.hasOwner() || isValidIdentity(request.getOwnerBytes()))
-            && (!request.hasGroup() || isValidIdentity(request.getGroupBytes())),
-        "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
+
     requireArgument(
         isValidExtraNanos(request.getMtimeExtraNanos())
             && isValidExtraNanos(request.getAtimeExtraNanos()),
@@ -31,10 +31,6 @@ final class SetAttributes extends MutationTask {
 
   private static boolean isValidExtraNanos(int nanos) {
     return nanos >= 0 && nanos < Timestamps.NANOS_PER_MICRO;
-  }
-
-  private static boolean isValidIdentity(ByteString name) {
-    return !name.isEmpty() && name.size() <= SpatePath.MAX_NAME_BYTES;
   }
 
   @Override
@@ -59,8 +55,30 @@ final class SetAttributes extends MutationTask {
     if (request.hasXattrChange()) {
       Xattrs.applyChange(current, request.getXattrChange(), principal, updated);
     }
+    if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
+      updateRemovableFlag(parent, name, current, updated);
+    }
     driver.writer.prepare(this, parent, name);
     return driver.writer.put(this, parent, name, updated.build());
+  }
+
+  private void updateRemovableFlag(
+      Attributes parent, Name name, Attributes current, Attributes.Builder updated) {
+    boolean eligible = RemovableSubtrees.isEligible(updated) && !path.isRoot();
+    boolean wasEligible =
+        RemovableSubtrees.isEligible(current) && current.getOwner().equals(updated.getOwner());
+    updated.setOwnerRemovable(current.getOwnerRemovable() && eligible && wasEligible);
+    guard.prepareUpdate(path, parent, updated);
+    if (eligible && !wasEligible) {
+      // chown -R changes a directory after its children, and so restores the flags of a whole tree.
+      driver.writer.lock(this, parent, name, Lock.Mode.BARRIER);
+      updated.setOwnerRemovable(check.hasOnlyRemovableChildren(updated.build()));
+    }
+  }
+
+  @Override
+  void onLocksReleased() {
+    check.reset();
   }
 
   private void requirePermissions(Attributes current) {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * it throws a {@link Suspension}, and later runs again. The run that returns is the decision point.
  */
 abstract class Task<R> implements LockHolder {
+  /** A task that is woken again and again ends when it has made no progress for this long. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+
   final Driver driver;
   final Instance instance;
   final int partitionIndex;
@@ -60,6 +63,13 @@ abstract class Task<R> implements LockHolder {
   private int woundCount;
   private @Nullable Waiter waiter;
   private List<CachedDirectory> pins = List.of();
+
+  /** The working set of the run that got furthest. */
+  private List<CachedDirectory> furthestPins = List.of();
+
+  private long progressNanos;
+  private int maxWorkingSetSize;
+  private boolean lostCopies;
   private List<EntryKey> lockedKeys = List.of();
 
   Task(Driver driver, int partitionIndex, Consumer<R> responder) {
@@ -113,8 +123,43 @@ abstract class Task<R> implements LockHolder {
     return Objects.requireNonNull(boundPartition);
   }
 
-  final void extendDeadline() {
-    deadlineNanos = instance.loop.getMonotonicNanos() + getTimeout().toNanos();
+  /** Called when the task suspends. */
+  final void updateDeadline() {
+    long nowNanos = instance.loop.getMonotonicNanos();
+    if (suspensionCount == 0) {
+      progressNanos = nowNanos;
+    }
+    deadlineNanos =
+        nowNanos
+            + Math.min(
+                getTimeout().toNanos(), progressNanos + PROGRESS_TIMEOUT.toNanos() - nowNanos);
+  }
+
+  /** Postpones the task's end, because it got further than before or its caller asked again. */
+  final void recordProgress() {
+    progressNanos = instance.loop.getMonotonicNanos();
+  }
+
+  /** Keeps the directories that the last run used, and those of the furthest run, cached. */
+  final void recordWorkingSet(List<CachedDirectory> directories) {
+    if (directories.size() < maxWorkingSetSize) {
+      lostCopies = true;
+      pins = replacePins(pins, directories);
+      return;
+    }
+    if (directories.size() > maxWorkingSetSize) {
+      maxWorkingSetSize = directories.size();
+      recordProgress();
+    }
+    furthestPins = replacePins(furthestPins, directories);
+  }
+
+  /**
+   * Returns how long owners should not evict what they share with this task. They evict sharer
+   * records by age, and a long path can take longer than that to fetch.
+   */
+  final int getPinMillis() {
+    return lostCopies ? (int) PROGRESS_TIMEOUT.toMillis() : 0;
   }
 
   /** Ends the run if {@code entry}, which is at {@code entryPath}, is a symbolic link. */
@@ -197,18 +242,23 @@ abstract class Task<R> implements LockHolder {
     }
   }
 
-  final void replacePins(List<CachedDirectory> directories) {
-    if (!pins.isEmpty() || !directories.isEmpty()) {
-      pins.forEach(CachedDirectory::unpin);
-      pins = List.copyOf(directories);
-      pins.forEach(CachedDirectory::pin);
+  private static List<CachedDirectory> replacePins(
+      List<CachedDirectory> pinned, List<CachedDirectory> directories) {
+    if (!pinned.isEmpty()) {
+      pinned.forEach(CachedDirectory::unpin);
     }
+    if (directories.isEmpty()) {
+      return List.of();
+    }
+    directories.forEach(CachedDirectory::pin);
+    return List.copyOf(directories);
   }
 
   /** Releases everything that the task holds. It has had no effect that it did not decide. */
   final void unbind() {
     cancelWaiter();
-    replacePins(List.of());
+    pins = replacePins(pins, List.of());
+    furthestPins = replacePins(furthestPins, List.of());
     if (boundPartition != null) {
       releaseLocks();
       onUnbind();

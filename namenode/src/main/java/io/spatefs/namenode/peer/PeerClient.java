@@ -1,0 +1,28 @@
+package io.spatefs.namenode.peer;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import java.util.function.Consumer;
+
+/** Sends requests to the owners of partitions. */
+public interface PeerClient {
+  /**
+   * Sends {@code request} to its partition's owner, which may be this instance. A failure is a
+   * reply with a retryable status. The callback is not called inline.
+   */
+  void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback);
+
+  /** Starts a request about {@code name} in {@code directory}, for the owner of its children. */
+  static PartitionRequest.Builder createRequest(Attributes directory, Name name) {
+    return PartitionRequest.newBuilder()
+        .setPartition(directory.getChildPartition())
+        .setName(name.encode())
+        .setDirectory(
+            Attributes.newBuilder()
+                .setId(directory.getId())
+                .setChildPartition(directory.getChildPartition())
+                .setBirthMicros(directory.getBirthMicros()));
+  }
+}

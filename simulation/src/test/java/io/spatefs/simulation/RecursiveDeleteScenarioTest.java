@@ -1,0 +1,217 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.cluster.SimulatedClient;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An ordinary user's recursive delete, at a 2 ms round trip (D1 to D3). */
+class RecursiveDeleteScenarioTest {
+  private static final SpatePath TOP = SpatePath.parse("/top");
+  private static final Duration MAX_STALL = Duration.ofMillis(100);
+  private static final int FAN_OUT = 60;
+
+  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+  private final SimulatedClient superuser = scenario.second;
+  private final SimulatedClient alice = addUser("alice");
+  private final SimulatedClient bob = addUser("bob");
+
+  private SimulatedClient addUser(String user) {
+    return scenario.cluster.addClient(
+        new Principal(user, List.of("lab"), false, false), ClientMode.DIRECT);
+  }
+
+  /** Creates two levels of directories below {@code TOP}, which is Alice's. */
+  private void createTree(SimulatedClient creator, int mode) {
+    runSuccessfully(alice, Requests.mkdir(TOP, 0777));
+    List<SpatePath> level = List.of(TOP);
+    for (int depth = 0; depth < 2; depth++) {
+      level =
+          level.stream()
+              .flatMap(
+                  parent ->
+                      IntStream.range(0, FAN_OUT).mapToObj(index -> parent.resolve("d" + index)))
+              .toList();
+      assertThat(
+              scenario.runConcurrently(
+                  creator, level.stream().map(path -> Requests.mkdir(path, mode)).toList()))
+          .containsOnly(Status.OK);
+    }
+  }
+
+  private Status deleteTree() {
+    return alice.runOperation(Requests.delete(TOP, true)).getStatus();
+  }
+
+  private List<Status> deleteTreeConcurrently() {
+    return scenario.runConcurrently(
+        alice, IntStream.range(0, 1_000).mapToObj(_ -> Requests.delete(TOP, true)).toList());
+  }
+
+  private AtomicInteger countInspections() {
+    AtomicInteger count = new AtomicInteger();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              count.addAndGet(envelope.getPeer().getRequest().hasInspectDirectory() ? 1 : 0);
+              return false;
+            });
+    return count;
+  }
+
+  /** A closed loop of requests that ends at the first one that does not succeed. */
+  private final class Loop {
+    long maxLatencyNanos;
+    int successCount;
+
+    Loop(SimulatedClient client, IntFunction<ClientRequest.Builder> requests) {
+      startNext(client, requests);
+    }
+
+    private void startNext(SimulatedClient client, IntFunction<ClientRequest.Builder> requests) {
+      long startNanos = scenario.scheduler.getNanos();
+      client.startOperation(
+          requests.apply(successCount),
+          reply -> {
+            maxLatencyNanos = Math.max(maxLatencyNanos, scenario.scheduler.getNanos() - startNanos);
+            if (reply.getStatus() == Status.OK) {
+              successCount++;
+              startNext(client, requests);
+            }
+          });
+    }
+  }
+
+  @Test
+  void deletesAnOwnTreeWithoutVisitingIt() {
+    createTree(alice, 0755);
+    AtomicInteger inspectionCount = countInspections();
+    List<Status> statuses = new ArrayList<>();
+
+    Duration duration = scenario.measureDuration(() -> statuses.addAll(deleteTreeConcurrently()));
+
+    assertThat(statuses).containsOnlyOnce(Status.OK).containsOnly(Status.OK, Status.NOT_FOUND);
+    assertThat(duration).isLessThan(MAX_STALL);
+    assertThat(inspectionCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mkdir", "chmod", "chown", "rename"})
+  void noticesEachWayToProtectADirectoryInAnOwnTree(String change) {
+    SpatePath inner = TOP.resolve("a").resolve("b");
+    List.of(TOP, inner.getParent())
+        .forEach(path -> runSuccessfully(alice, Requests.mkdir(path, 0777)));
+    SpatePath created = change.equals("rename") ? SpatePath.parse("/outside") : inner;
+    runSuccessfully(change.startsWith("ch") ? alice : bob, Requests.mkdir(created, 0755));
+    runSuccessfully(superuser, createFile(created.resolve("file")));
+    switch (change) {
+      case "chmod" -> runSuccessfully(alice, Requests.setAttributes(inner).setMode(0555));
+      case "chown" -> runSuccessfully(superuser, Requests.setAttributes(inner).setOwner("bob"));
+      case "rename" -> runSuccessfully(bob, Requests.rename(created, inner, false));
+      default -> {}
+    }
+
+    assertThat(deleteTree()).isEqualTo(Status.PERMISSION_DENIED);
+    runSuccessfully(superuser, Requests.delete(inner.resolve("file"), false));
+    assertThat(deleteTree()).isEqualTo(Status.OK);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void deletesATreeThatWasGivenToTheUserWithoutVisitingIt() {
+    List<SpatePath> paths = List.of(TOP, TOP.resolve("a"), TOP.resolve("a").resolve("b"));
+    paths.forEach(scenario::makeDirectory);
+    paths
+        .reversed()
+        .forEach(
+            path -> runSuccessfully(superuser, Requests.setAttributes(path).setOwner("alice")));
+
+    assertThat(runSuccessfully(alice, Requests.stat(TOP)).getOwnerRemovable()).isTrue();
+  }
+
+  @Test
+  void blocksNobodyAndEndsWhileAForeignTreeKeepsChanging() {
+    createTree(bob, 0777);
+    SpatePath first = TOP.resolve("d0");
+    List<SpatePath> names = List.of(TOP.resolve("d1"), TOP.resolve("d2").resolve("moved"));
+    SpatePath staging = SpatePath.parse("/staging");
+    runSuccessfully(bob, Requests.mkdir(staging, 0777));
+    List<Loop> loops =
+        List.of(
+            new Loop(bob, index -> Requests.stat(first.resolve("d" + index % FAN_OUT))),
+            new Loop(bob, index -> createFile(first.resolve("f" + index))),
+            new Loop(bob, index -> Requests.mkdir(first.resolve("private" + index), 0700)),
+            new Loop(
+                bob,
+                index -> Requests.rename(names.get(index % 2), names.get(1 - index % 2), false)),
+            new Loop(
+                bob,
+                index ->
+                    index % 2 == 0
+                        ? Requests.mkdir(staging.resolve("task"), 0777)
+                        : Requests.rename(
+                            staging.resolve("task"), first.resolve("task" + index), false)));
+
+    assertThat(deleteTreeConcurrently())
+        .containsOnlyOnce(Status.OK)
+        .containsOnly(Status.OK, Status.NOT_FOUND);
+
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    for (Loop loop : loops) {
+      assertThat(Duration.ofNanos(loop.maxLatencyNanos)).isLessThan(MAX_STALL);
+      assertThat(loop.successCount).isGreaterThan(5);
+    }
+  }
+
+  @Test
+  void findsAnObstacleBelowADirectoryThatKeepsMoving() {
+    createTree(bob, 0777);
+    List<SpatePath> names = List.of(TOP.resolve("d1"), TOP.resolve("d2").resolve("moved"));
+    SpatePath obstacle = names.getFirst().resolve("private");
+    runSuccessfully(bob, Requests.mkdir(obstacle, 0700));
+    runSuccessfully(bob, createFile(obstacle.resolve("file")));
+    Loop mover =
+        new Loop(
+            bob, index -> Requests.rename(names.get(index % 2), names.get(1 - index % 2), false));
+
+    assertThat(deleteTreeConcurrently()).containsOnly(Status.PERMISSION_DENIED);
+    assertThat(Duration.ofNanos(mover.maxLatencyNanos)).isLessThan(MAX_STALL);
+  }
+
+  @Test
+  void noticesAnObstacleThatAppearsBehindTheVisit() {
+    createTree(bob, 0777);
+    SpatePath obstacle = TOP.resolve("private");
+    runSuccessfully(bob, Requests.mkdir(obstacle, 0700));
+    List<Status> statuses = new ArrayList<>();
+    AtomicInteger inspectionCount = countInspections();
+    alice.startOperation(Requests.delete(TOP, true), reply -> statuses.add(reply.getStatus()));
+    scenario.waitUntil(() -> inspectionCount.get() > 10 * FAN_OUT);
+
+    runSuccessfully(bob, createFile(obstacle.resolve("file")));
+
+    scenario.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
+  }
+}
