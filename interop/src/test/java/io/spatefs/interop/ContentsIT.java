@@ -262,7 +262,7 @@ class ContentsIT {
             List.of(
                 bob.client.stat(path),
                 bob.client.list(directory).iterator().next().attributes(),
-                bob.client.setAttributes(path, new AttributeChanges().setMtimeMicros(1)),
+                bob.client.setAttributes(path, new AttributeChanges().setTimesToNow()),
                 bob.client.rename(path, path + "2"),
                 bob.client.delete(path + "2")))
         .noneMatch(Attributes::hasContent);

@@ -51,7 +51,7 @@ public final class FileNames {
     for (int index; (index = text.indexOf(ESCAPE, start)) >= 0; start = index + ESCAPE_LENGTH) {
       int value = decodeEscape(text, index);
       if (value < 0) {
-        throw new IllegalArgumentException("name contains NUL");
+        throw new IllegalArgumentException("path contains NUL");
       }
       output.writeBytes(text.substring(start, index).getBytes(UTF_8));
       output.write(value);
@@ -60,7 +60,7 @@ public final class FileNames {
     byte[] bytes = output.toByteArray();
     // A second text form of the same bytes would be a second entry with the same name.
     if (!escape(bytes).equals(text)) {
-      throw new IllegalArgumentException("name escapes bytes that are valid UTF-8");
+      throw new IllegalArgumentException("path escapes bytes that are valid UTF-8");
     }
     return bytes;
   }
