@@ -1,9 +1,11 @@
 package io.spatefs.store;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
@@ -19,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,6 +31,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 
 /** A running store node: one listener, and the shard replicas of one data directory. */
@@ -40,6 +44,8 @@ public final class StoreNode implements AutoCloseable {
 
   /** Closes in the reverse order of registration. */
   private final Closer resources = Closer.create();
+
+  private @Nullable EventLoop replicationLoop;
 
   private StoreNode() {}
 
@@ -75,6 +81,9 @@ public final class StoreNode implements AutoCloseable {
     // Responses to Raft requests can make JRaft read its log, so they have their own loop.
     NettyRuntime peerRuntime = NettyRuntime.createServer(unpaced);
     resources.register(peerRuntime::close);
+    replicationLoop = peerRuntime;
+    NettyRuntime heartbeatRuntime = NettyRuntime.createServer(unpaced);
+    resources.register(heartbeatRuntime::close);
     // JRaft refuses to install a snapshot below a path that is not canonical.
     Path root = dataDirectory.toFile().getCanonicalFile().toPath();
     DataDirectory directory = DataDirectory.open(root, layout, address);
@@ -104,6 +113,7 @@ public final class StoreNode implements AutoCloseable {
             rocksOptions,
             listenerRuntime,
             new RaftTransport(peerRuntime, peerRuntime),
+            new RaftTransport(heartbeatRuntime, heartbeatRuntime),
             createReadPool("store-read-", READ_THREAD_COUNT),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
             blockingExecutor,
@@ -149,6 +159,11 @@ public final class StoreNode implements AutoCloseable {
 
   private static ThreadFactory createThreadFactory(String namePrefix) {
     return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+
+  @VisibleForTesting
+  EventLoop getReplicationLoop() {
+    return Objects.requireNonNull(replicationLoop);
   }
 
   /** Hands over the leadership of its shards, and stops. */

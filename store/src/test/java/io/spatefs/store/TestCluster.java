@@ -240,6 +240,10 @@ final class TestCluster implements AutoCloseable {
                                 .equals(shard.getMembers().getFirst())));
   }
 
+  StoreNode getInProcessNode(int node) {
+    return inProcessNodes.get(node);
+  }
+
   long getPid(int node) {
     return processes.get(node).pid();
   }

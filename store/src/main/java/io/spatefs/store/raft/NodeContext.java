@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * What the replicas of one store node share.
  *
  * @param loop the loop of the node's listener
+ * @param heartbeatTransport has its own loop and connections, which never carry a log entry
  * @param readExecutor a bounded pool for RocksDB reads
  * @param scanExecutor the same for reads of a cut, which must not delay namenodes
  * @param blockingExecutor an unbounded pool for elections, snapshots and status requests
@@ -24,6 +25,7 @@ public record NodeContext(
     RocksOptions rocksOptions,
     EventLoop loop,
     RaftTransport transport,
+    RaftTransport heartbeatTransport,
     Executor readExecutor,
     Executor scanExecutor,
     Executor blockingExecutor,

@@ -48,6 +48,9 @@ public final class RaftNode implements AutoCloseable {
   private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
   private static final int HEARTBEATS_PER_TIMEOUT = 5;
 
+  /** No read relies on the leader's lease, so a leader need not resign over slow followers. */
+  private static final int TIMEOUTS_PER_LEASE = 4;
+
   /** A follower checks for a silent leader after one to two times this interval. */
   static final int ELECTION_CHECK_MILLIS = 50;
 
@@ -68,6 +71,7 @@ public final class RaftNode implements AutoCloseable {
   private final SegmentLogStorage logStorage;
   private final NodeImpl node;
   private final NodeInternals internals;
+  private final HeartbeatSender heartbeats;
 
   /** Loads the shard's last snapshot into {@code stateMachine} and starts recovering. */
   public RaftNode(
@@ -81,6 +85,14 @@ public final class RaftNode implements AutoCloseable {
     this.logStorage =
         new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
     this.node = new NodeImpl("shard-" + shard, self);
+    Duration electionTimeout = context.tuning().electionTimeout();
+    this.heartbeats =
+        new HeartbeatSender(
+            context.heartbeatTransport(),
+            electionTimeout.dividedBy(HEARTBEATS_PER_TIMEOUT),
+            electionTimeout.multipliedBy(TIMEOUTS_PER_LEASE),
+            this::isElected,
+            this::encodeRequest);
     GroupExecutor.registerGroup(node.getGroupId());
     NodeManager.getInstance().addAddress(self.getEndpoint());
     if (!node.init(createOptions(directory, stateMachine))) {
@@ -91,6 +103,7 @@ public final class RaftNode implements AutoCloseable {
     this.internals = new NodeInternals(node);
     internals.setVoteTimeout(node.getOptions().getElectionTimeoutMs() / 2);
     internals.startElectionTimer(ELECTION_CHECK_MILLIS);
+    heartbeats.scheduleHeartbeats();
   }
 
   private NodeOptions createOptions(Path directory, StateMachine stateMachine) {
@@ -102,10 +115,9 @@ public final class RaftNode implements AutoCloseable {
             RaftNode.this.sendRequest(endpoint.toString(), request, callback, timeout);
           }
 
-          // No read relies on the lease, so a leader need not resign over slow followers.
           @Override
           public int getLeaderLeaseTimeoutMs() {
-            return 4 * getElectionTimeoutMs();
+            return TIMEOUTS_PER_LEASE * getElectionTimeoutMs();
           }
         };
     options.setServiceFactory(
@@ -143,7 +155,7 @@ public final class RaftNode implements AutoCloseable {
     raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
     raftOptions.setMaxElectionDelayMs(ELECTION_CHECK_MILLIS);
     raftOptions.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
-    // Heartbeats share the connection, so little may be queued ahead of them.
+    // Votes and other shards share the connection, so little may be queued ahead of them.
     raftOptions.setMaxReplicatorInflightMsgs(6);
     raftOptions.setDisruptorBufferSize(4096);
     raftOptions.setMaxLogsInMemoryBytes(64 << 20);
@@ -169,11 +181,10 @@ public final class RaftNode implements AutoCloseable {
                       RaftCodec.createRefusal("this replica may not campaign yet"), null));
       return;
     }
-    RaftMessage message =
-        RaftCodec.encodeMessage(request)
-            .setClusterId(context.getClusterId())
-            .setShard(shard)
-            .build();
+    if (request instanceof AppendEntriesRequest append) {
+      heartbeats.recordRequest(address, append);
+    }
+    RaftMessage message = encodeRequest(request);
     Executor executor = selectExecutor(request);
     context
         .transport()
@@ -192,6 +203,13 @@ public final class RaftNode implements AutoCloseable {
                             RaftCodec.decodeMessage(reply.getStore().getRaft()), null);
                       }
                     }));
+  }
+
+  private RaftMessage encodeRequest(Message request) {
+    return RaftCodec.encodeMessage(request)
+        .setClusterId(context.getClusterId())
+        .setShard(shard)
+        .build();
   }
 
   /** Appends must stay in order and only enqueue work. Every other message waits for the disk. */
@@ -352,6 +370,7 @@ public final class RaftNode implements AutoCloseable {
 
   @Override
   public void close() {
+    heartbeats.close();
     node.shutdown();
     try {
       node.join();
