@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** {@code spate cluster}: each mistake gets one clear line and loses nothing. */
 @Tag(FreshCluster.TAG)
 class ClusterCommandIT {
+  private static final List<String> SHARED_PATHS =
+      List.of("audit", "client.properties", "cluster.properties", "content");
+
   private LocalCluster cluster;
 
   @BeforeEach
@@ -41,9 +44,17 @@ class ClusterCommandIT {
 
   @Test
   void failedRestartsLeaveNoProcessAndKeepData() throws IOException {
-    assertThat(runCluster("up", "--instances=1", "--set=store.shard.count=1").requireOutput())
+    Files.createDirectories(cluster.getDirectory().resolve("audit"));
+    assertThat(
+            runCluster(
+                    "up",
+                    "--instances=1",
+                    "--set=store.shard.count=1",
+                    "--set=audit.directory=audit")
+                .requireOutput())
         .contains("export SPATE_CONFIG=");
     Cli.runInProcess(cluster, "fs", "touch", "/kept").requireOutput();
+    assertThat(listSharedPaths()).containsExactlyInAnyOrderElementsOf(SHARED_PATHS);
     List<ProcessHandle> processes = cluster.findAllProcesses();
     runCluster("up").requireOutput();
     runCluster("up", "--instances=2").assertError("is running with other settings");
@@ -69,8 +80,22 @@ class ClusterCommandIT {
 
     assertThat(cluster.findAllProcesses()).isEmpty();
     assertThat(cluster.getClientConfig()).hasContent(config);
+    // As version 0.1.0 left them.
+    runShell("chmod -R go+rX store-* invoker-* logs run audit");
     runCluster("up").requireOutput();
     assertThat(Cli.run(cluster, "fs", "ls").requireOutput()).isEqualTo("kept\n");
+    assertThat(listSharedPaths()).containsExactlyInAnyOrderElementsOf(SHARED_PATHS);
+  }
+
+  /** Returns what other users have any permission on, without the content directory's entries. */
+  private List<String> listSharedPaths() throws IOException {
+    return runShell("find * -path 'content/*' -prune -o ! -type l -perm /077 -print");
+  }
+
+  private List<String> runShell(String script) throws IOException {
+    Process shell =
+        new ProcessBuilder("sh", "-c", script).directory(cluster.getDirectory().toFile()).start();
+    return shell.inputReader().lines().toList();
   }
 
   @ParameterizedTest

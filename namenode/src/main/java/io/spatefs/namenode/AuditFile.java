@@ -3,6 +3,7 @@ package io.spatefs.namenode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -13,7 +14,6 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -28,14 +28,9 @@ final class AuditFile implements AuditLog {
 
   AuditFile(EventLoop loop, Path directory, long instanceId) throws IOException {
     this.loop = loop;
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    this.writer =
-        Files.newBufferedWriter(
-            directory.resolve("audit-%016x.jsonl".formatted(instanceId)),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.APPEND);
+    Path file =
+        PrivateFiles.createDirectory(directory).resolve("audit-%016x.jsonl".formatted(instanceId));
+    this.writer = Files.newBufferedWriter(PrivateFiles.createFile(file), StandardOpenOption.APPEND);
   }
 
   @Override

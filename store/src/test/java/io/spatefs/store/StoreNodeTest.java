@@ -9,6 +9,7 @@ import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,19 @@ class StoreNodeTest {
     Path formatFile = Files.writeString(directory.resolve("FORMAT"), "spate-store 99\n");
     assertStartFails(cluster.getSettings(), 0, 0, "has format 'spate-store 99'");
     assertThat(MoreFiles.listFiles(directory)).containsExactlyInAnyOrder(foreignFile, formatFile);
+  }
+
+  @Test
+  void existingDataBecomesOwnerOnly() throws IOException {
+    cluster.startInProcess(0);
+    cluster.stopNodes(0);
+    Path directory = cluster.getDataDirectory(0);
+    TestCluster.runCommand("chmod", "-R", "go+rX", directory.toString());
+    cluster.startInProcess(0);
+    assertThat(Files.getPosixFilePermissions(directory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(Files.getPosixFilePermissions(directory.resolve("FORMAT")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test

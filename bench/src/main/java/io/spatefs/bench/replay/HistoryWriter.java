@@ -6,6 +6,7 @@ import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.target.Listing;
 import io.spatefs.bench.target.Operation;
 import io.spatefs.bench.target.Result;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Status;
 import java.io.BufferedOutputStream;
@@ -29,7 +30,8 @@ final class HistoryWriter implements AutoCloseable {
   private final long epochOffsetNanos = measureEpochOffsetNanos();
 
   HistoryWriter(Path file) throws IOException {
-    output = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16);
+    output =
+        new BufferedOutputStream(Files.newOutputStream(PrivateFiles.createFile(file)), 1 << 16);
   }
 
   void writeOperation(TraceLine line, Result result, long startNanos, long endNanos) {

@@ -1,6 +1,7 @@
 package io.spatefs.platform.invoker;
 
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.transport.NettyRuntime;
@@ -37,7 +38,8 @@ public final class InvokerCommand implements Callable<Integer> {
     Settings settings = config.loadSettings();
     String address = settings.getAddress(Setting.INVOKER_ADDRESSES, index);
     Path configFile =
-        Files.createDirectories(directory).toAbsolutePath().resolve("namenode.properties");
+        PrivateFiles.createDirectory(directory).toAbsolutePath().resolve("namenode.properties");
+    restrictExistingFiles(settings);
     NamenodeCommand command =
         new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
@@ -50,5 +52,14 @@ public final class InvokerCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Version 0.1.0 left these readable. Their directories may hold other programs' files. */
+  private void restrictExistingFiles(Settings settings) throws IOException {
+    PrivateFiles.restrictMatches(directory, "{namenode-*,training.*}");
+    if (settings.isSet(Setting.AUDIT_DIRECTORY)
+        && Files.isReadable(settings.getPath(Setting.AUDIT_DIRECTORY))) {
+      PrivateFiles.restrictMatches(settings.getPath(Setting.AUDIT_DIRECTORY), "audit-*.jsonl");
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.spatefs.platform.local;
 
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
@@ -20,6 +21,10 @@ public record ClusterFiles(Path directory) {
   private static final String SECRET_FILE_NAME = "cluster.secret";
   private static final String TOKEN_FILE_NAME = "superuser.token";
   private static final Duration TOKEN_LIFETIME = Duration.ofDays(3650);
+
+  /** The value of a JDBC URL's {@code password} or {@code sslpassword}, in properties syntax. */
+  private static final Pattern URL_PASSWORD =
+      Pattern.compile("(?<=password\\\\?=)(\\\\\\R\\h*|[^&\\s])+");
 
   /** Returns the servers' configuration. */
   public Path getServerConfig() {
@@ -61,11 +66,18 @@ public record ClusterFiles(Path directory) {
         directory.resolve(TOKEN_FILE_NAME));
   }
 
-  /** Makes {@code text} the servers' configuration, and derives the operator's from it. */
+  /**
+   * Makes {@code text} the servers' configuration, and derives the operator's from it. Other users
+   * may read the operator's, so it omits the passwords of {@code store.postgres.urls}.
+   */
   void writeConfig(String text) throws IOException {
+    String publicText = URL_PASSWORD.matcher(text).replaceAll("");
+    if (!publicText.equals(text)) {
+      PrivateFiles.createFile(getTemporaryFile(getServerConfig()));
+    }
     writeAtomically(getServerConfig(), text);
     writeAtomically(
-        getClientConfig(), replaceValues(text, Map.of(Setting.TOKEN_FILE, TOKEN_FILE_NAME)));
+        getClientConfig(), replaceValues(publicText, Map.of(Setting.TOKEN_FILE, TOKEN_FILE_NAME)));
   }
 
   /** Returns {@code text} with the new {@code values}, and all other lines as they were. */
@@ -83,8 +95,12 @@ public record ClusterFiles(Path directory) {
     return String.join("\n", lines) + "\n";
   }
 
+  private static Path getTemporaryFile(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
   private static void writeAtomically(Path file, String text) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Path temporaryFile = getTemporaryFile(file);
     Files.writeString(
         temporaryFile,
         text,

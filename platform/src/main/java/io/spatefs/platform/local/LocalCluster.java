@@ -3,6 +3,7 @@ package io.spatefs.platform.local;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
@@ -64,6 +65,10 @@ public final class LocalCluster implements AutoCloseable {
         files.createFiles(values);
       } else {
         files.writeConfig(ClusterFiles.replaceValues(previousConfig, values));
+      }
+      // Version 0.1.0 left these readable, and its roles may still be running.
+      for (Path path : listMatches(files.directory(), "{logs,run,store-[0-9]*,invoker-[0-9]*}")) {
+        PrivateFiles.restrictTree(path);
       }
       boolean wasRunning = !findAllProcesses().isEmpty();
       try {
@@ -371,9 +376,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits for any other program that is starting or stopping this cluster. */
   private FileChannel lockDirectory() throws IOException {
     Path lockFile =
-        Files.createDirectories(files.directory().resolve(RECORD_DIRECTORY)).resolve("lock");
-    FileChannel channel =
-        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        PrivateFiles.createFile(
+            PrivateFiles.createDirectory(files.directory().resolve(RECORD_DIRECTORY))
+                .resolve("lock"));
+    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
     channel.lock();
     return channel;
   }

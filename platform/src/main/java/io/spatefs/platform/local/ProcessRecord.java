@@ -1,5 +1,6 @@
 package io.spatefs.platform.local;
 
+import io.spatefs.protocol.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,7 +30,7 @@ public final class ProcessRecord {
     ProcessHandle.Info info = process.info();
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.write(
-        temporaryFile,
+        PrivateFiles.createFile(temporaryFile),
         List.of(
             Long.toString(process.pid()),
             info.startInstant().orElse(Instant.EPOCH).toString(),

@@ -1,5 +1,6 @@
 package io.spatefs.platform.local;
 
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.InstanceSignal;
@@ -69,7 +70,8 @@ public final class RoleProcess {
     if (findProcess().isPresent()) {
       return;
     }
-    Files.createDirectories(getLogFile().resolveSibling(""));
+    PrivateFiles.createDirectory(getLogFile().resolveSibling(""));
+    PrivateFiles.createFile(getLogFile());
     Process process =
         new ProcessBuilder(buildCommand())
             .directory(files.directory().toFile())
@@ -78,7 +80,7 @@ public final class RoleProcess {
             .start();
     try {
       process.getOutputStream().close();
-      // The record must hold the command line that setsid replaces itself with.
+      // The record must hold the command line that setsid and sh replace themselves with.
       while (process.isAlive()
           && !process.info().commandLine().orElse("").startsWith(getJavaCommand() + " -")) {
         Processes.pauseBetweenPolls();
@@ -125,6 +127,11 @@ public final class RoleProcess {
     if (detached && Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
+    if (Role.SERVERS.contains(role)) {
+      // RocksDB, JRaft and the JVM's crash reports create files by the umask, which Java cannot
+      // set.
+      Collections.addAll(command, "/bin/sh", "-c", "umask 077 && exec \"$@\"", "sh");
+    }
     Collections.addAll(
         command,
         getJavaCommand(),
@@ -141,7 +148,8 @@ public final class RoleProcess {
                 "-Xmn256m",
                 "-XX:MetaspaceSize=128m",
                 "-XX:MaxTenuringThreshold=1",
-                "-XX:+AlwaysPreTouch")
+                "-XX:G1HeapRegionSize=16m",
+                "-XX:MaxHeapFreeRatio=100")
             : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
     if (role == Role.STORE && Files.isDirectory(TRANSPARENT_HUGE_PAGES)) {
       command.add("-XX:+UseTransparentHugePages");

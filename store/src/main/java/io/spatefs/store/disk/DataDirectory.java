@@ -1,6 +1,7 @@
 package io.spatefs.store.disk;
 
 import com.google.common.io.MoreFiles;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.StoreCluster;
 import io.spatefs.protocol.wire.StoreIdentity;
@@ -40,6 +41,8 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory open(Path root, ShardLayout layout, String address)
       throws IOException {
     checkFormat(root);
+    // Version 0.1.0 and restored copies follow the umask.
+    PrivateFiles.restrictTree(root);
     DataDirectory directory = new DataDirectory(root);
     try {
       directory.acquireLock();
@@ -52,7 +55,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private static void checkFormat(Path root) throws IOException {
-    DurableFiles.createDirectory(root);
+    DurableFiles.createDirectory(PrivateFiles.createDirectory(root));
     Path formatFile = root.resolve(FORMAT_FILE);
     if (Files.exists(formatFile)) {
       String format = new String(Files.readAllBytes(formatFile), StandardCharsets.UTF_8).strip();
