@@ -3,6 +3,7 @@ package io.spatefs.admin.fsck;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.wire.DirectoryGraph;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -29,6 +30,7 @@ final class DirectoryTree {
   private final int[] parents;
 
   private final char[] childPartitions;
+  private final char[] removableOwners;
 
   /** Directories that a namenode considers empty without reading the store. */
   private final boolean[] assumedEmpty;
@@ -47,6 +49,7 @@ final class DirectoryTree {
     this.problems = problems;
     parents = new int[directoryIds.assignRanks()];
     childPartitions = new char[parents.length];
+    removableOwners = new char[parents.length];
     assumedEmpty = new boolean[parents.length];
   }
 
@@ -55,6 +58,7 @@ final class DirectoryTree {
         index -> Messages.parse(DirectoryGraph.parser(), graphs.get(index));
     TaskForker.runRange(
         threadCount, 0, graphs.size(), index -> linkDirectories(decoder.apply(index)));
+    checkRemovableFlags();
     resolveAnchors();
     TaskForker.runRange(
         threadCount, 0, graphs.size(), index -> checkChildren(decoder.apply(index)));
@@ -85,7 +89,24 @@ final class DirectoryTree {
       int childPartition = graph.getChildPartitions(index);
       parents[rank] = parentRank >= 0 ? parentRank : getAnchorOfMissing(parent).getCode();
       childPartitions[rank] = (char) childPartition;
+      removableOwners[rank] = (char) graph.getRemovableOwners(index);
       assumedEmpty[rank] = birthMicros > headers.apply(childPartition).getBirthWatermarkMicros();
+    }
+  }
+
+  /** Checks the invariant of {@link RemovableSubtrees} between each directory and its parent. */
+  private void checkRemovableFlags() {
+    for (int rank = 0; rank < parents.length; rank++) {
+      int parent = parents[rank];
+      if (parent >= 0
+          && removableOwners[parent] != 0
+          && removableOwners[parent] != removableOwners[rank]) {
+        problems.addProblem(
+            ProblemKind.WRONG_REMOVABLE_FLAG,
+            () ->
+                "directory %d has owner_removable, and a subdirectory without it or of another owner"
+                    .formatted(IdSet.toId(directoryIds.findPosition(parent))));
+      }
     }
   }
 

@@ -4,20 +4,25 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
@@ -87,12 +92,14 @@ final class PartitionScanner {
       switch (key.byteAt(0)) {
         case RecordKeys.ENTRY_TAG -> visitEntry(key, Attributes.parseFrom(value));
         case RecordKeys.PENDING_TAG -> visitPendingRecord(key, PendingRecord.parseFrom(value));
-        case RecordKeys.CHILD_CHANGE_TAG, RecordKeys.IMPORT_MARKER_TAG ->
+        case RecordKeys.CHILD_CHANGE_TAG,
+            RecordKeys.IMPORT_MARKER_TAG,
+            RecordKeys.MAINTENANCE_TAG ->
             checkArgument(
                 value.size() == Long.BYTES, "the value has %s bytes; expected 8", value.size());
-        case RecordKeys.GARBAGE_TAG -> {
-          var _ = Garbage.parseFrom(value);
-        }
+        case RecordKeys.GARBAGE_TAG -> requireParsable(Garbage.parser(), value);
+        case RecordKeys.PAGE_TAG -> requireParsable(ExtentPage.parser(), value);
+        case RecordKeys.PIN_SET_TAG -> requireParsable(PinSet.parser(), value);
         case RecordKeys.IMPORT_PLAN_TAG -> visitImportPlan(ImportPlan.parseFrom(value));
 
         default -> throw new IllegalArgumentException("the tag is unknown");
@@ -106,6 +113,11 @@ final class PartitionScanner {
     }
   }
 
+  private static void requireParsable(Parser<?> parser, ByteString value)
+      throws InvalidProtocolBufferException {
+    var _ = parser.parseFrom(value);
+  }
+
   private void visitEntry(ByteString key, Attributes attributes) {
     if (partition == Partitioning.ROOT_PARTITION && key.equals(ROOT_KEY)) {
       checkArgument(
@@ -114,6 +126,7 @@ final class PartitionScanner {
               && attributes.getChildPartition() == Partitioning.ROOT_PARTITION,
           "the root has the wrong id, type or child partition");
       rootStored = true;
+      checkRemovableFlag(attributes);
     } else {
       validateEntry(key, attributes);
     }
@@ -170,5 +183,24 @@ final class PartitionScanner {
         Integer.compareUnsigned(attributes.getChildPartition(), rows.getPartitionCount()) < 0,
         "child partition %s does not exist",
         attributes.getChildPartition());
+    checkArgument(
+        attributes.getDevice() == 0 || EntryTypes.isDevice(attributes.getType()),
+        "the entry has a device number, but is not a device");
+    checkArgument(
+        attributes.getXattrCount() == attributes.getXattrsCount(),
+        "xattr_count is %s; expected %s",
+        attributes.getXattrCount(),
+        attributes.getXattrsCount());
+    checkRemovableFlag(attributes);
+  }
+
+  private void checkRemovableFlag(Attributes entry) {
+    if (entry.getOwnerRemovable() && !RemovableSubtrees.isEligible(entry)) {
+      problems.addProblem(
+          ProblemKind.WRONG_REMOVABLE_FLAG,
+          () ->
+              "entry %d has owner_removable, but is not a directory with u+rwx"
+                  .formatted(entry.getId()));
+    }
   }
 }

@@ -47,6 +47,7 @@ final class SummaryWriter {
           .addDirectoryDeltas(position - previousDirectory)
           .addParentDeltas(parent - previousParent)
           .addChildPartitions(attributes.getChildPartition())
+          .addRemovableOwners(attributes.getOwnerRemovable() ? hashOwner(attributes) : 0)
           .addBirthDeltas(attributes.getBirthMicros() - previousBirthMicros);
       previousDirectory = position;
       previousParent = parent;
@@ -55,6 +56,11 @@ final class SummaryWriter {
     if (positions.size() == MAX_ENTRIES_PER_SUMMARY) {
       flush();
     }
+  }
+
+  /** Returns 1 to 65,535, so that the merger needs two bytes for it. */
+  private static int hashOwner(Attributes directory) {
+    return 1 + Math.floorMod(directory.getOwner().hashCode(), Character.MAX_VALUE);
   }
 
   void flush() {

@@ -106,7 +106,24 @@ class FsckTest {
     rows.getRows(2).put(encodeKey(inner, "value"), ByteString.copyFromUtf8("\u007f"));
     rows.getRows(2).put(ByteString.copyFromUtf8("e"), file.toByteString());
     rows.getRows(2).put(ByteString.copyFromUtf8("unknown tag"), file.toByteString());
-    assertThat(assertProblems(ProblemKind.MALFORMED_ROW).getProblemCount()).isEqualTo(6);
+    putEntry(inner, "device", createFile(6).toBuilder().setDevice(1).build());
+    putEntry(inner, "xattrs", createFile(7).toBuilder().setXattrCount(1).build());
+    assertThat(assertProblems(ProblemKind.MALFORMED_ROW).getProblemCount()).isEqualTo(8);
+  }
+
+  @Test
+  void detectsWrongRemovableFlag() {
+    Attributes.Builder flagged = inner.toBuilder().setOwnerRemovable(true).setOwner("ann");
+    putEntry(outer, "inner", flagged.setMode(0600).build());
+    assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
+    putEntry(outer, "inner", flagged.setMode(0700).build());
+    assertProblems();
+    putEntry(ROOT, "outer", flagged.clone().setId(outer.getId()).setChildPartition(1).build());
+    assertProblems();
+    putEntry(outer, "inner", flagged.clone().setOwner("bob").build());
+    assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
+    putEntry(outer, "inner", flagged.clone().clearOwnerRemovable().build());
+    assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
   }
 
   @Test
