@@ -9,17 +9,20 @@ import java.time.Duration;
  * The bounds and modes of a namenode.
  *
  * @param cacheBytes bound of the cache and the sharer tables together
- * @param storeReadsPerSecond fleet-wide budget, divided among the instances
+ * @param nameScanSize the names that one scan reads for a directory's filter
  */
 public record NamenodeOptions(
     int partitionCount,
     long cacheBytes,
     int maxPendingOperations,
     int maxClientConnections,
-    int storeReadsPerSecond,
+    int nameScanSize,
     int maxDirectInvalidations,
     Duration outcomeRetention,
     boolean strictLease) {
+
+  /** Takes a few milliseconds of a store thread, and about one of the namenode's loop. */
+  private static final int NAME_SCAN_SIZE = 8192;
 
   public static NamenodeOptions from(Settings settings) {
     return new NamenodeOptions(
@@ -27,7 +30,7 @@ public record NamenodeOptions(
         (long) settings.getInt(Setting.CACHE_MEBIBYTES, 0, 1 << 20) << 20,
         settings.getInt(Setting.MAX_PENDING_OPERATIONS, 4, 10_000_000),
         settings.getInt(Setting.MAX_CLIENT_CONNECTIONS, 1, 10_000_000),
-        settings.getInt(Setting.STORE_READ_BUDGET, 1, Integer.MAX_VALUE),
+        NAME_SCAN_SIZE,
         settings.getInt(Setting.MAX_DIRECT_INVALIDATIONS, 0, Integer.MAX_VALUE),
         settings.getDuration(Setting.OUTCOME_RETENTION),
         settings.getBoolean(Setting.LEASE_STRICT));

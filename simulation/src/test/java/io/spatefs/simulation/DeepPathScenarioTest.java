@@ -23,6 +23,7 @@ class DeepPathScenarioTest {
     return new ClusterOptions(
         defaults.settings(),
         1 << 17,
+        defaults.nameScanSize(),
         defaults.latencyNanos(),
         defaults.storeLatencyNanos(),
         defaults.iterationNanos(),

@@ -117,8 +117,10 @@ public final class InMemoryStore {
         if (filter.skipRow(row.getValue().toByteArray())) {
           continue;
         }
-        if (result.addKeys(row.getKey()).addValues(row.getValue()).getKeysCount()
-            == read.getLimit()) {
+        result
+            .addKeys(row.getKey())
+            .addValues(read.getKeysOnly() ? ByteString.EMPTY : row.getValue());
+        if (result.getKeysCount() == read.getLimit()) {
           break;
         }
       }

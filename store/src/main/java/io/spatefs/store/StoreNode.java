@@ -15,6 +15,7 @@ import io.spatefs.store.raft.RaftTransport;
 import io.spatefs.store.replica.NodeSupervisor;
 import io.spatefs.store.replica.ReplicaSet;
 import io.spatefs.store.replica.ReplicatedBackend;
+import io.spatefs.store.server.ReadPool;
 import io.spatefs.store.server.StoreServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -114,7 +115,11 @@ public final class StoreNode implements AutoCloseable {
             listenerRuntime,
             new RaftTransport(peerRuntime, peerRuntime),
             new RaftTransport(heartbeatRuntime, heartbeatRuntime),
-            createReadPool("store-read-", READ_THREAD_COUNT),
+            new ReadPool(
+                listenerRuntime,
+                createReadPool("store-read-", READ_THREAD_COUNT),
+                Math.clamp(coreCount / 2, 2, READ_THREAD_COUNT),
+                READ_THREAD_COUNT),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
             blockingExecutor,
             ConcurrentHashMap.newKeySet());

@@ -117,6 +117,15 @@ public abstract class MetadataStoreConformance {
   }
 
   @Test
+  void keysOnlyScanReturnsEmptyValues() {
+    BlockingStore store = claimPartition();
+    store.commit(partition, 1, 1, createPut("a", "1"), createPut("b", "2"), createPut("c", "3"));
+    ReadResult rows = store.read(createScan(partition, 1, 1).setLimit(2).setKeysOnly(true));
+    assertThat(rows.getKeysList()).containsExactly(toBytes("a"), toBytes("b"));
+    assertThat(rows.getValuesList()).containsExactly(ByteString.EMPTY, ByteString.EMPTY);
+  }
+
+  @Test
   void filteredScanKeepsMatchingRowsAndBoundsOmissions() {
     claimPartition()
         .commit(

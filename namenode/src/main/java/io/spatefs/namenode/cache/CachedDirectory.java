@@ -1,5 +1,6 @@
 package io.spatefs.namenode.cache;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.wire.DirectorySnapshot;
@@ -29,6 +30,9 @@ public final class CachedDirectory {
   private final long id;
   private final EntryIndex entries = new EntryIndex();
   private final Coverage coverage = new Coverage();
+
+  /** Null until the store has answered a lookup with "absent". */
+  private @Nullable DirectoryFilter filter;
 
   /** Oldest first. Null while empty, as it is for most directories. */
   private @Nullable Map<Fetch.Key, Fetch> fetches;
@@ -101,7 +105,43 @@ public final class CachedDirectory {
   /** Returns the entry, which may be an absent one, or null on a cache miss. */
   public @Nullable CachedEntry get(Name name) {
     CachedEntry entry = entries.get(name);
-    return entry == null && coverage.isAbsent(name) ? CachedEntry.ABSENT : entry;
+    return entry == null && isKnownAbsent(name) ? CachedEntry.ABSENT : entry;
+  }
+
+  private boolean isKnownAbsent(Name uncachedName) {
+    return (filter != null && filter.isAbsent(uncachedName)) || coverage.isAbsent(uncachedName);
+  }
+
+  /**
+   * Counts a store read that found {@code name} absent. Returns the scan to send, if one is due.
+   */
+  public @Nullable NameScan recordAbsentName(Name name) {
+    return getFilter().recordMiss(name);
+  }
+
+  /** As a fetch, a scan keeps later writes cached. Returns null if it is already in flight. */
+  @Nullable Fetch beginNameScan(Name start) {
+    return joinFetch(new Fetch.Key(start, Fetch.NAME_SCAN_LIMIT), new Waiter(() -> {}));
+  }
+
+  /** Returns the existing names of {@code [start, end)} that are cached. */
+  List<Name> listCachedNames(Name start, Name end) {
+    return Streams.stream(entries.iterateFrom(start))
+        .takeWhile(entry -> entry.compareName(end) < 0)
+        .filter(CachedEntry::exists)
+        .map(CachedEntry::getName)
+        .toList();
+  }
+
+  DirectoryFilter getFilter() {
+    if (filter == null) {
+      filter = new DirectoryFilter(this, partition.getCache());
+    }
+    return filter;
+  }
+
+  long getFilterByteCount() {
+    return filter == null ? 0 : filter.getByteCount();
   }
 
   /** Returns the cached part of the page of {@code limit} entries from {@code start}. */
@@ -141,6 +181,9 @@ public final class CachedDirectory {
     CachedEntry previous = entries.put(name, entry);
     if (previous != null) {
       onRemove(previous);
+    }
+    if (filter != null) {
+      filter.recordWrite(name, entry.exists());
     }
     addBytes(measureEntry(entry));
     requiredSequence = Math.max(requiredSequence, entry.getRequiredSequence());
@@ -291,9 +334,7 @@ public final class CachedDirectory {
         candidates.stream().filter(CachedEntry::exists).map(CachedEntry::getName).toList();
     // Removing the last entry of a leaf moves no other.
     candidates.reversed().forEach(entry -> remove(entry.getName()));
-    long coverageBytes = coverage.getByteCount();
     coverage.evict(evicted);
-    addBytes(coverage.getByteCount() - coverageBytes);
   }
 
   /** Removes the directory from the cache and voids its fetches. */
@@ -302,14 +343,17 @@ public final class CachedDirectory {
     partition.remove(this);
     entries.forEach(entry -> entry.setTraversable(false));
     entries.clear();
+    if (filter != null) {
+      filter.clear();
+    }
     addBytes(-byteCount);
     if (fetches != null) {
       List.copyOf(fetches.values()).forEach(fetch -> endFetch(fetch, () -> {}));
     }
   }
 
-  /** Returns up to {@code maxEntryCount} entries, all of which must be durable. */
-  DirectorySnapshot takeSnapshot(int maxEntryCount) {
+  /** Returns up to {@code maxEntryCount} entries, all of which must be durable, and the filter. */
+  DirectorySnapshot takeSnapshot(int maxEntryCount, long maxFilterBytes) {
     var page = ListingPage.newBuilder().setDirectoryId(id);
     page.setHasMore(!coverage.isComplete() || entries.size() > maxEntryCount);
     for (CachedEntry entry : entries) {
@@ -318,11 +362,15 @@ public final class CachedDirectory {
       }
       page.addNames(entry.getName().encode()).addAttributes(entry.getEncoded());
     }
-    return DirectorySnapshot.newBuilder()
-        .setEntries(page)
-        .setBirthMicros(birthMicros)
-        .setPathHash(pathHash)
-        .build();
+    var snapshot =
+        DirectorySnapshot.newBuilder()
+            .setEntries(page)
+            .setBirthMicros(birthMicros)
+            .setPathHash(pathHash);
+    if (filter != null) {
+      filter.exportSegments(snapshot, maxFilterBytes);
+    }
+    return snapshot.build();
   }
 
   private void remove(Name name) {
@@ -337,7 +385,7 @@ public final class CachedDirectory {
     addBytes(-measureEntry(entry));
   }
 
-  private void addBytes(long delta) {
+  void addBytes(long delta) {
     byteCount += delta;
     partition.onResize(this, delta);
   }

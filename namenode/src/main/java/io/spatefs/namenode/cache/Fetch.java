@@ -4,7 +4,10 @@ import io.spatefs.namenode.wait.WaitList;
 
 /** A read of one directory that is in flight to the store or to the owner. Compared by identity. */
 public final class Fetch {
-  /** Reads the entry {@code name} if {@code limit} is 0, else a page that starts at it. */
+  /** The limit in the key of a {@link NameScan}. */
+  static final int NAME_SCAN_LIMIT = -1;
+
+  /** Reads the entry {@code name} if {@code limit} is 0, else a range that starts at it. */
   public record Key(Name name, int limit) {}
 
   private final Key key;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The byte-bounded cache of one instance. It evicts whole directories by the CLOCK policy, because
  * a complete directory answers "absent" and listings from memory, and trims large ones gradually.
+ * Filters of names may take half of the bound.
  */
 public final class MetadataCache {
   private static final Duration EVICTION_DELAY = Duration.ofMillis(2);
@@ -26,6 +27,7 @@ public final class MetadataCache {
   private final EventLoop loop;
   private final long maxBytes;
   private final @Nullable PartitionCache[] partitions;
+  private final FilterBudget filterBudget;
   private final DirectoryRing clock = new DirectoryRing();
 
   /** Directories above three quarters of the bound: one long listing must not evict all others. */
@@ -37,9 +39,11 @@ public final class MetadataCache {
   private int seconds;
   private boolean evictionScheduled;
 
-  public MetadataCache(EventLoop loop, int partitionCount, long maxBytes) {
+  /** {@code nameScanSize} is the number of names that one {@link NameScan} reads. */
+  public MetadataCache(EventLoop loop, int partitionCount, long maxBytes, int nameScanSize) {
     this.loop = loop;
     this.maxBytes = maxBytes;
+    this.filterBudget = new FilterBudget(maxBytes / 2, nameScanSize);
     this.partitions = new PartitionCache[partitionCount];
   }
 
@@ -107,6 +111,16 @@ public final class MetadataCache {
     return seconds;
   }
 
+  FilterBudget getFilterBudget() {
+    return filterBudget;
+  }
+
+  /** Returns whether {@code directory} is in use and has a filter, which is costly to rebuild. */
+  boolean hasActiveFilter(CachedDirectory directory) {
+    return directory.getFilterByteCount() > 0
+        && seconds - directory.getLastUseSeconds() <= FilterBudget.IDLE_SECONDS;
+  }
+
   void onAdd(CachedDirectory directory) {
     clock.add(directory);
   }
@@ -155,11 +169,12 @@ public final class MetadataCache {
         visit < maxVisitCount && byteCount > maxBytes && work++ < MAX_WORK_PER_PASS;
         visit++) {
       CachedDirectory directory = clock.advanceCursor();
-      if (!directory.clearReferenced() && directory.isEvictable()) {
+      boolean unused = !directory.clearReferenced() && directory.isEvictable();
+      if (unused && !hasActiveFilter(directory)) {
         directory.drop();
-      } else if (isLarge(directory)) {
+      } else if (unused || isLarge(directory)) {
+        work += Math.min(TRIM_ENTRY_COUNT, directory.getEntryCount());
         directory.trim(TRIM_ENTRY_COUNT);
-        work += TRIM_ENTRY_COUNT;
       }
     }
     evictionScheduled = false;

@@ -22,6 +22,12 @@ public final class PartitionCache {
   /** Idle directories only fill a small snapshot: a new instance restores entries slowly. */
   private static final int MAX_IDLE_SNAPSHOT_ENTRY_COUNT = 128;
 
+  /** About two million names. The partition stalls during the transfer, so the rest is scanned. */
+  private static final int MAX_SNAPSHOT_FILTER_BYTES = 4 << 20;
+
+  /** Copying this much of a filter takes about as long as copying one entry. */
+  private static final int FILTER_BYTES_PER_ENTRY = 512;
+
   private static final int IDLE_SECONDS = 15;
 
   private final MetadataCache cache;
@@ -98,9 +104,12 @@ public final class PartitionCache {
 
   /** Returns about how many entries and directories a handoff has to copy or free. */
   public int countSnapshotEntries() {
-    return Math.min(
-        MAX_SNAPSHOT_ENTRY_COUNT,
-        directories.values().stream().mapToInt(directory -> 1 + directory.getEntryCount()).sum());
+    long entryCount = 0;
+    for (CachedDirectory directory : directories.values()) {
+      entryCount +=
+          1 + directory.getEntryCount() + directory.getFilterByteCount() / FILTER_BYTES_PER_ENTRY;
+    }
+    return (int) Math.min(MAX_SNAPSHOT_ENTRY_COUNT, entryCount);
   }
 
   /** Adds the directories that a successor is most likely to need. */
@@ -108,8 +117,10 @@ public final class PartitionCache {
     SequencedSet<CachedDirectory> selected = selectForSnapshot();
     List<DirectorySnapshot> snapshots = new ArrayList<>();
     int remaining = MAX_SNAPSHOT_ENTRY_COUNT;
+    long remainingFilterBytes = MAX_SNAPSHOT_FILTER_BYTES;
     for (CachedDirectory directory : selected) {
-      snapshots.add(directory.takeSnapshot(remaining));
+      snapshots.add(directory.takeSnapshot(Math.max(0, remaining), remainingFilterBytes));
+      remainingFilterBytes -= directory.getFilterByteCount();
       remaining -= 1 + directory.getEntryCount();
     }
     handoff
@@ -133,7 +144,8 @@ public final class PartitionCache {
     int entryCount = 0;
     for (CachedDirectory directory : candidates) {
       boolean idle = cache.getSeconds() - directory.getLastUseSeconds() > IDLE_SECONDS;
-      if (entryCount < (idle ? MAX_IDLE_SNAPSHOT_ENTRY_COUNT : MAX_SNAPSHOT_ENTRY_COUNT)) {
+      if (entryCount < (idle ? MAX_IDLE_SNAPSHOT_ENTRY_COUNT : MAX_SNAPSHOT_ENTRY_COUNT)
+          || cache.hasActiveFilter(directory)) {
         selected.add(directory);
         entryCount += 1 + directory.getEntryCount();
       }
@@ -153,11 +165,18 @@ public final class PartitionCache {
           openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false);
       directory.setPathHash(snapshot.getPathHash());
       directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
+      if (snapshot.getFiltersCount() > 0) {
+        directory.getFilter().restoreSegments(snapshot.getFiltersList());
+      }
     }
   }
 
   public long getUncachedBirthMicros() {
     return uncachedBirthMicros;
+  }
+
+  MetadataCache getCache() {
+    return cache;
   }
 
   long getDurableSequence() {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.Fetch;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.NameScan;
 import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.ownership.Instance;
 import io.spatefs.namenode.ownership.OwnedPartition;
@@ -39,15 +40,14 @@ final class CacheLoader {
   private final Driver driver;
   private final Instance instance;
   private final Ownership ownership;
-  private final StoreReadLimiter limiter;
   private final PathPrefetcher prefetcher;
+  private int pendingReadCount;
 
   CacheLoader(Driver driver, Instance instance, Ownership ownership) {
     this.driver = driver;
     this.instance = instance;
     this.ownership = ownership;
     this.prefetcher = new PathPrefetcher(driver, instance, ownership);
-    this.limiter = new StoreReadLimiter(instance);
   }
 
   /** Suspends {@code task} until the fetch of {@code key} ends, with or without a result. */
@@ -65,7 +65,7 @@ final class CacheLoader {
     if (owner == null) {
       loadFromOwner(task, directory, cached, key, pathHash);
     } else {
-      limiter.requireCapacity();
+      requireStoreCapacity();
       Fetch fetch = cached.joinFetch(widen(key, directory, cached), task.createWaiter());
       if (fetch != null) {
         loadFromStore(owner, cached, fetch, task instanceof MutationTask);
@@ -92,13 +92,17 @@ final class CacheLoader {
             path.getPrefix(index).hashCode());
   }
 
-  /** Reads within the budget, and abandons the partition if it has a later epoch. */
+  /**
+   * Abandons the partition if it has a later epoch. If reads queue, {@code urgent} ones go first.
+   */
   void readStore(
-      OwnedPartition owner, Read.Builder read, boolean forWrite, Consumer<ReadResult> callback) {
-    limiter.read(
-        read.build(),
-        forWrite,
+      OwnedPartition owner, Read.Builder read, boolean urgent, Consumer<ReadResult> callback) {
+    pendingReadCount++;
+    instance.meter.recordStoreRead();
+    instance.store.read(
+        read.setUrgent(urgent).build(),
         result -> {
+          pendingReadCount--;
           if (result.getFenced() && ownership.getOwned(owner.getIndex()) == owner) {
             ownership.abandon(owner.getIndex());
           }
@@ -108,17 +112,21 @@ final class CacheLoader {
 
   /** Throws a retryable error if too many store reads are pending. */
   void requireStoreCapacity() {
-    limiter.requireCapacity();
+    if (pendingReadCount >= instance.options.maxPendingOperations()) {
+      throw new OperationException(Status.OVERLOADED, "too many store reads are pending");
+    }
   }
 
   /** An imported directory's first miss is often its only one, and a get is cheaper than a scan. */
-  private static Fetch.Key widen(Fetch.Key key, Attributes directory, CachedDirectory cached) {
+  private Fetch.Key widen(Fetch.Key key, Attributes directory, CachedDirectory cached) {
     boolean scan =
         key.limit() == 0
             && !key.equals(CHILD_CHANGE_TIME)
             && directory.getId() != RecordKeys.ROOT_PARENT_ID
             && cached.countMiss() == (directory.getBirthMicros() == 0 ? 1 : 0);
-    return scan ? new Fetch.Key(Name.MIN, SPECULATIVE_SCAN_LIMIT) : key;
+    return scan
+        ? new Fetch.Key(Name.MIN, Math.min(SPECULATIVE_SCAN_LIMIT, instance.options.nameScanSize()))
+        : key;
   }
 
   private void loadFromStore(
@@ -139,10 +147,11 @@ final class CacheLoader {
         owner,
         read,
         forWrite,
-        result -> cached.endFetch(fetch, () -> applyRows(cached, key, result)));
+        result -> cached.endFetch(fetch, () -> applyRows(owner, cached, key, result)));
   }
 
-  private static void applyRows(CachedDirectory cached, Fetch.Key key, ReadResult rows) {
+  private void applyRows(
+      OwnedPartition owner, CachedDirectory cached, Fetch.Key key, ReadResult rows) {
     ByteString value = rows.getValuesCount() == 0 ? ByteString.EMPTY : rows.getValues(0);
     if (key.equals(CHILD_CHANGE_TIME)) {
       if (cached.getChildChangeMicros() == CachedDirectory.UNKNOWN_TIME) {
@@ -151,6 +160,9 @@ final class CacheLoader {
     } else if (key.limit() == 0) {
       boolean defaultRoot = value.isEmpty() && cached.getId() == RecordKeys.ROOT_PARENT_ID;
       cached.fill(key.name(), defaultRoot ? RecordKeys.DEFAULT_ROOT.toByteString() : value);
+      if (value.isEmpty() && !defaultRoot && owner.isServing()) {
+        scanNamesIfDue(owner, cached, key.name());
+      }
     } else {
       Name last = key.name();
       for (int index = 0; index < rows.getKeysCount(); index++) {
@@ -158,6 +170,14 @@ final class CacheLoader {
         cached.fill(last, rows.getValues(index));
       }
       cached.cover(key.name(), rows.getKeysCount() < key.limit() ? Name.MAX : last.getSuccessor());
+    }
+  }
+
+  /** The scan is urgent: it would otherwise queue behind the misses that it is meant to end. */
+  private void scanNamesIfDue(OwnedPartition owner, CachedDirectory cached, Name absentName) {
+    NameScan scan = cached.recordAbsentName(absentName);
+    if (scan != null) {
+      readStore(owner, scan.createRead(owner.getLog()::createRead), true, scan::applyResult);
     }
   }
 

@@ -208,6 +208,7 @@ final class Acquisition {
             .setKey(startKey)
             .setEndKey(RecordKeys.PENDING_END)
             .setLimit(RECORDS_PER_READ)
+            .setUrgent(true)
             .build();
     instance.meter.recordStoreRead();
     instance.store.read(

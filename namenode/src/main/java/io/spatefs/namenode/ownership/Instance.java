@@ -66,7 +66,11 @@ public final class Instance {
     this.meter = new LoadMeter(options.partitionCount());
     long sharerBytes = options.cacheBytes() / 8;
     this.cache =
-        new MetadataCache(loop, options.partitionCount(), options.cacheBytes() - sharerBytes);
+        new MetadataCache(
+            loop,
+            options.partitionCount(),
+            options.cacheBytes() - sharerBytes,
+            options.nameScanSize());
     this.sharers =
         new SharerRegistry(
             loop,

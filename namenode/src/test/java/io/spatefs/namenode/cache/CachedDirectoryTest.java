@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
+import io.spatefs.protocol.wire.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
 
 class CachedDirectoryTest {
   private static final int NAME_COUNT = 24;
@@ -32,19 +33,20 @@ class CachedDirectoryTest {
     pendingReplies.clear();
     durableSequence = 0;
     VirtualTimeLoop loop = new VirtualTimeLoop();
-    MetadataCache cache = new MetadataCache(loop, 1, Long.MAX_VALUE);
+    MetadataCache cache = new MetadataCache(loop, 1, Long.MAX_VALUE, random.nextInt(1, 9));
     CachedDirectory directory =
         cache.resetPartition(0, () -> durableSequence).openDirectory(1, 0, random.nextBoolean());
 
     for (int step = 0; step < 200; step++) {
       Name name = createName(random.nextInt(NAME_COUNT));
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(10)) {
         case 0 -> write(directory, name, ByteString.copyFromUtf8("version " + step));
         case 1 -> write(directory, name, ByteString.EMPTY);
         case 2 -> durableSequence = random.nextInt(durableSequence, versions.size());
         case 3 -> startScan(directory, random.nextBoolean() ? Name.MIN : name, random);
         case 4 -> directory.trim(random.nextInt(6));
         case 5 -> directory.purgeTombstone(name);
+        case 6 -> startNameScan(directory.recordAbsentName(name), random);
         default -> {
           if (!pendingReplies.isEmpty()) {
             pendingReplies.remove(random.nextInt(pendingReplies.size())).run();
@@ -59,28 +61,6 @@ class CachedDirectoryTest {
     }
     assertThat(cache.getByteCount()).isZero();
     assertThat(cache.getEntryCount()).isZero();
-  }
-
-  @Test
-  void trimmedNewDirectoryStillKnowsMostAbsentNames() {
-    CachedDirectory directory =
-        new MetadataCache(null, 1, Long.MAX_VALUE)
-            .resetPartition(0, () -> 1)
-            .openDirectory(1, 0, true);
-    int nameCount = 50_000;
-    for (int index = 0; index < nameCount; index++) {
-      directory.write(
-          createName(2 * index),
-          CachedEntry.createDecided(createName(2 * index), ByteString.copyFromUtf8("x"), 1));
-    }
-    directory.trim(nameCount);
-
-    int missCount = 0;
-    for (int index = 0; index < nameCount; index++) {
-      assertThat(directory.get(createName(2 * index))).isNull();
-      missCount += directory.get(createName(2 * index + 1)) == null ? 1 : 0;
-    }
-    assertThat(missCount).isLessThan(nameCount / 50);
   }
 
   private void write(CachedDirectory directory, Name name, ByteString value) {
@@ -102,6 +82,14 @@ class CachedDirectoryTest {
                     rows.forEach(directory::fill);
                     directory.cover(start, Name.MAX);
                   }));
+    }
+  }
+
+  private void startNameScan(@Nullable NameScan scan, RandomGenerator random) {
+    if (scan != null) {
+      var stored = versions.get(random.nextInt(durableSequence, versions.size()));
+      ReadResult rows = NameScans.readRows(scan, stored.navigableKeySet());
+      pendingReplies.add(() -> scan.applyResult(rows));
     }
   }
 

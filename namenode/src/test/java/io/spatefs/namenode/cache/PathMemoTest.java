@@ -12,7 +12,7 @@ class PathMemoTest {
   @Test
   void pathThroughADroppedPartitionNeverResolvesWhileThatIsFreed() {
     VirtualTimeLoop loop = new VirtualTimeLoop();
-    MetadataCache cache = new MetadataCache(loop, 1, 1 << 30);
+    MetadataCache cache = new MetadataCache(loop, 1, 1 << 30, 8192);
     PathMemo memo = new PathMemo(cache, 1 << 30);
     CachedEntry entry = CachedEntry.createDurable(Name.MIN, RecordKeys.DEFAULT_ROOT.toByteString());
     // The entry is in the directory that is freed last, several passes after the drop.

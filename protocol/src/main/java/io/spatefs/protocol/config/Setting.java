@@ -83,7 +83,8 @@ public enum Setting {
       "namenode.invalidations.direct.max", "48", "An invalidation for more sharers is relayed."),
   MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
   MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
-  STORE_READ_BUDGET("namenode.store.reads.max", "200000", "Store reads per second, fleet-wide."),
+  STORE_READ_BUDGET(
+      "namenode.store.reads.max", "200000", "No effect: the store paces its readers."),
   OUTCOME_RETENTION("namenode.outcome.retention", "10m", "How long a mutation can be retried.");
 
   private final String key;

@@ -9,6 +9,7 @@ import java.util.List;
 /**
  * The configuration and the environment of a simulated cluster.
  *
+ * @param nameScanSize the names that one scan reads for a directory's filter
  * @param latencyNanos the mean one-way delay between processes
  * @param storeLatencyNanos the mean one-way delay to the store
  * @param iterationNanos how long an input waits for others to join its loop iteration
@@ -18,6 +19,7 @@ import java.util.List;
 public record ClusterOptions(
     Settings settings,
     long cacheBytes,
+    int nameScanSize,
     long latencyNanos,
     long storeLatencyNanos,
     long iterationNanos,
@@ -33,7 +35,15 @@ public record ClusterOptions(
             .with(Setting.DEPLOYMENT_COUNT, 1)
             .with(Setting.MIN_INSTANCES, instanceCount)
             .with(Setting.MAX_INSTANCES, instanceCount);
-    return new ClusterOptions(settings, 1 << 28, 1_000_000, 1_500_000, 10_000, 0, 0);
+    return new ClusterOptions(
+        settings,
+        1 << 28,
+        NamenodeOptions.from(settings).nameScanSize(),
+        1_000_000,
+        1_500_000,
+        10_000,
+        0,
+        0);
   }
 
   /** Draws a small cluster. Each bound is sometimes tiny, so that the code behind it runs. */
@@ -50,12 +60,12 @@ public record ClusterOptions(
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
             .with(Setting.LEASE_STRICT, scheduler.drawBoolean(0.15))
             .with(Setting.MAX_PENDING_OPERATIONS, scheduler.drawBoolean(0.1) ? 4 : 20_000)
-            .with(Setting.STORE_READ_BUDGET, scheduler.drawBoolean(0.1) ? 1_000 : 200_000)
             .with(Setting.OUTCOME_RETENTION, scheduler.drawBoolean(0.15) ? "1s" : "10m")
             .with(Setting.CLIENT_DEADLINE, scheduler.drawBoolean(0.2) ? "700ms" : "2m");
     return new ClusterOptions(
         settings,
         scheduler.drawElement(List.of(0, 2_000, 8_000, 1 << 28, 1 << 28, 1 << 28)),
+        scheduler.drawElement(List.of(1, 1, 2, 40, 8192, 8192)),
         scheduler.drawNanos(50_000, 4_000_000),
         scheduler.drawNanos(100_000, 8_000_000),
         scheduler.drawNanos(5_000, 1_000_000),
@@ -67,6 +77,7 @@ public record ClusterOptions(
     return new ClusterOptions(
         settings.with(setting, value),
         cacheBytes,
+        nameScanSize,
         latencyNanos,
         storeLatencyNanos,
         iterationNanos,
@@ -81,7 +92,7 @@ public record ClusterOptions(
         cacheBytes,
         configured.maxPendingOperations(),
         configured.maxClientConnections(),
-        configured.storeReadsPerSecond(),
+        nameScanSize,
         configured.maxDirectInvalidations(),
         configured.outcomeRetention(),
         configured.strictLease());

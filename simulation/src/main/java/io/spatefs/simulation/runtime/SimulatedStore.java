@@ -29,6 +29,7 @@ public final class SimulatedStore {
   private final Queue<Function<InMemoryStore, ?>> unreplicatedWrites = new ArrayDeque<>();
   private final List<Outage> outages = new ArrayList<>();
   private long writeCount;
+  private long readCount;
   private LinkFaults faults;
   private Consumer<SimulatedProcess> writeListener = _ -> {};
 
@@ -43,6 +44,10 @@ public final class SimulatedStore {
   /** Returns the committed state. */
   public InMemoryStore getContents() {
     return leader;
+  }
+
+  public long getReadCount() {
+    return readCount;
   }
 
   public void setFaults(LinkFaults faults) {
@@ -88,6 +93,7 @@ public final class SimulatedStore {
   }
 
   private ReadResult readRows(Read read) {
+    readCount++;
     InMemoryStore replica = drawReplica();
     replicateUntil(
         () -> {

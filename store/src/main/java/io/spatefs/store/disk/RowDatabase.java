@@ -42,6 +42,8 @@ public final class RowDatabase implements AutoCloseable {
 
   private static final int MAX_BUFFER_BYTES = 8 << 10;
 
+  private static final byte[] NO_VALUE = {};
+
   private final Path directory;
   private final RocksDB database;
 
@@ -148,19 +150,21 @@ public final class RowDatabase implements AutoCloseable {
         }
       } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
         ScanFilter filter = new ScanFilter(read);
-        if (read.getMaxSkippedCount() > 0) {
+        boolean needsValues = !read.getKeysOnly() || read.getMaxSkippedCount() > 0;
+        if (read.getMaxSkippedCount() > 0 || read.getKeysOnly()) {
           options.setFillCache(false);
         }
         try (Slice end = new Slice(RowKeys.encodeKey(read.getPartition(), read.getEndKey()));
             RocksIterator rows = database.newIterator(table, options.setIterateUpperBound(end))) {
           for (rows.seek(key); rows.isValid(); rows.next()) {
-            byte[] value = rows.value();
+            byte[] value = needsValues ? rows.value() : NO_VALUE;
             if (filter.skipRow(value)) {
               continue;
             }
             result
                 .addKeys(RowKeys.decodeKey(rows.key()))
-                .addValues(UnsafeByteOperations.unsafeWrap(value));
+                .addValues(
+                    read.getKeysOnly() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
             if (result.getKeysCount() == read.getLimit()) {
               break;
             }

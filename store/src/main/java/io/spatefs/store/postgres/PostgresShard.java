@@ -15,6 +15,11 @@ import org.slf4j.LoggerFactory;
 final class PostgresShard implements AutoCloseable {
   static final int MAX_POOLED_CONNECTIONS = 3;
 
+  private static final int MAX_BATCH_COST = 1024;
+
+  /** Smaller, because a client without a backlog still waits for the current batch and its own. */
+  private static final int MAX_READ_BATCH_COST = 256;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresShard.class);
 
   private interface SqlTask {
@@ -35,13 +40,17 @@ final class PostgresShard implements AutoCloseable {
         new BatchWorker(
             "postgres-write-" + schema.shard(),
             loop,
+            MAX_BATCH_COST,
             calls -> runTask(connection -> WriteBatch.executeWrites(connection, schema, calls)));
     reader =
         new BatchWorker(
             "postgres-read-" + schema.shard(),
             loop,
+            MAX_READ_BATCH_COST,
             calls -> runTask(connection -> ReadBatch.executeReads(connection, schema, calls)));
-    cutWorker = new BatchWorker("postgres-cut-" + schema.shard(), loop, this::executeCutCalls);
+    cutWorker =
+        new BatchWorker(
+            "postgres-cut-" + schema.shard(), loop, MAX_BATCH_COST, this::executeCutCalls);
   }
 
   void submitCall(Call call) {

@@ -27,10 +27,10 @@ final class ReadBatch {
       SELECT q.number, q.state, r.key, r.value
       FROM (
         SELECT *, (SELECT state FROM $shard.partitions WHERE partition = u.partition)
-        FROM unnest(?, ?, ?, ?, ?) WITH ORDINALITY
-          u(table_number, partition, key, end_key, row_limit, number) OFFSET 0) q
+        FROM unnest(?, ?, ?, ?, ?, ?) WITH ORDINALITY
+          u(table_number, partition, key, end_key, row_limit, keys_only, number) OFFSET 0) q
       LEFT JOIN LATERAL (
-        SELECT key, value FROM $shard.rows
+        SELECT key, CASE q.keys_only WHEN 1 THEN ''::bytea ELSE value END AS value FROM $shard.rows
         WHERE table_number = q.table_number AND partition = q.partition
           AND key >= q.key AND key < q.end_key
         ORDER BY key LIMIT q.row_limit) r ON true
@@ -70,7 +70,7 @@ final class ReadBatch {
   /** Returns one snapshot per call. It has no rows unless the call is a read. */
   static List<Snapshot> readSnapshots(Connection connection, ShardSchema schema, List<Call> calls)
       throws SQLException {
-    var queries = new ArrayColumns(INTEGER, INTEGER, BYTES, BYTES, INTEGER);
+    var queries = new ArrayColumns(INTEGER, INTEGER, BYTES, BYTES, INTEGER, INTEGER);
     for (Call call : calls) {
       Read read = call.operation.getRead();
       boolean get = call.operation.hasRead() && read.getLimit() == 0;
@@ -79,7 +79,8 @@ final class ReadBatch {
           call.operation.getPartition(),
           read.getKey(),
           get ? getSuccessor(read.getKey()) : read.getEndKey(),
-          get ? 1 : read.getLimit());
+          get ? 1 : read.getLimit(),
+          !get && read.getKeysOnly() ? 1 : 0);
     }
     List<Snapshot> snapshots = new ArrayList<>();
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(READ_SQL))) {

@@ -6,6 +6,7 @@ import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreTuning;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
+import io.spatefs.store.server.ReadPool;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -14,8 +15,8 @@ import java.util.concurrent.Executor;
  *
  * @param loop the loop of the node's listener
  * @param heartbeatTransport has its own loop and connections, which never carry a log entry
- * @param readExecutor a bounded pool for RocksDB reads
- * @param scanExecutor the same for reads of a cut, which must not delay namenodes
+ * @param readPool runs namenodes' reads
+ * @param scanExecutor a bounded pool for reads of a cut, which must not delay namenodes
  * @param blockingExecutor an unbounded pool for elections, snapshots and status requests
  * @param ledShards the shards that this node leads; thread-safe
  */
@@ -26,7 +27,7 @@ public record NodeContext(
     EventLoop loop,
     RaftTransport transport,
     RaftTransport heartbeatTransport,
-    Executor readExecutor,
+    ReadPool readPool,
     Executor scanExecutor,
     Executor blockingExecutor,
     Set<Integer> ledShards) {

@@ -76,10 +76,10 @@ public final class ShardReplica implements AutoCloseable {
       callback.accept(
           StoreResult.newBuilder()
               .setState(stateMachine.getState().getState(operation.getPartition())));
+    } else if (operation.hasRead() && operation.getCutIndex() == 0) {
+      context.readPool().submitRead(operation, () -> executeRead(operation), callback);
     } else if (operation.hasRead() || operation.hasReadState()) {
-      Executor executor =
-          operation.getCutIndex() == 0 ? context.readExecutor() : context.scanExecutor();
-      submitTask(executor, () -> executeRead(operation), callback);
+      submitTask(context.scanExecutor(), () -> executeRead(operation), callback);
     } else if (!stateMachine.getLeadership().local()) {
       callback.accept(null);
     } else if (operation.hasIngest()) {
