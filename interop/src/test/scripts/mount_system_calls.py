@@ -1,26 +1,17 @@
 """Usage: mount_system_calls.py USER_MOUNT SUPERUSER_MOUNT"""
 
 import concurrent.futures
+import ctypes
 import errno
 import mmap
 import os
-import pathlib
-import sys
-import unittest
+import socket
+import stat
+
+from mount_fixture import MountTest, run_tests
 
 
-class SystemCallTest(unittest.TestCase):
-    def setUp(self):
-        self.first, self.second = (pathlib.Path(mount, self.id()) for mount in sys.argv[1:3])
-        self.first.mkdir()
-        self.file = self.first / "f"
-        self.file.write_bytes(b"old bytes")
-
-    def assert_errno(self, expected, function, *arguments):
-        with self.assertRaises(OSError) as raised:
-            function(*arguments)
-        self.assertEqual(errno.errorcode[raised.exception.errno], errno.errorcode[expected])
-
+class SystemCallTest(MountTest):
     def test_changes_are_visible_at_once(self):
         for size in range(30):
             self.assertFalse((self.second / "g").exists())
@@ -121,11 +112,81 @@ class SystemCallTest(unittest.TestCase):
             list(threads.map(lambda name: os.mknod((self.first, self.second)[int(name) % 2] / name), names))
         self.assertEqual(os.listdir(self.second), names + ["f"])
 
+    def test_fifo_and_socket(self):
+        os.mkfifo(self.first / "fifo", 0o640)
+        with open(self.first / "fifo", "r+b", buffering=0) as fifo:
+            fifo.write(b"ACGT")
+            self.assertEqual(fifo.read(4), b"ACGT")
+        directory = os.open(self.first, os.O_PATH)
+        self.addCleanup(os.close, directory)
+        with socket.socket(socket.AF_UNIX) as server:
+            server.bind(f"/proc/self/fd/{directory}/socket")
+        self.assertEqual((self.second / "fifo").stat().st_mode, stat.S_IFIFO | 0o640)
+        self.assertTrue((self.second / "socket").is_socket())
+
+    def test_names_are_any_bytes(self):
+        names = [b"caf\xe9", "caf\xe9".encode(), b"cafE9", b"\xed\xa0\x80", b"\xff" * 255]
+        for name in names:
+            os.symlink(name * 16, bytes(self.first) + b"/" + name)
+        self.assertCountEqual(os.listdir(bytes(self.second)), names + [b"f"])
+        for name in names:
+            link = bytes(self.second) + b"/" + name
+            self.assertEqual((os.readlink(link), os.lstat(link).st_size), (name * 16, len(name) * 16))
+
+    def test_extended_attributes(self):
+        value, other = bytes(range(256)), self.second / "f"
+        os.setxattr(self.file, b"user.\xe9", value)
+        os.setxattr(self.file, "user.empty", b"", os.XATTR_CREATE)
+        self.assertEqual(os.getxattr(other, b"user.\xe9"), value)
+        self.assertEqual(os.getxattr(other, "user.empty"), b"")
+        self.assert_errno(errno.EEXIST, os.setxattr, other, "user.empty", b"", os.XATTR_CREATE)
+        self.assert_errno(errno.ENODATA, os.setxattr, other, "user.a", b"", os.XATTR_REPLACE)
+        self.assert_errno(errno.ENOSPC, os.setxattr, other, "user.a", bytes(4000))
+        self.assert_errno(errno.EOPNOTSUPP, os.setxattr, other, "other.a", b"")
+        os.removexattr(other, b"user.\xe9")
+        self.assert_errno(errno.ENODATA, os.getxattr, self.file, b"user.\xe9")
+        self.file.write_bytes(b"new")
+        self.file.rename(self.first / "g")
+        self.assertEqual(os.listxattr(self.second / "g"), ["user.empty"])
+
+    def test_times_keep_nanoseconds(self):
+        times = (1_000_000_000_123_456_789, -1_234_567_891)
+        os.utime(self.file, ns=times)
+        before = self.file.stat()
+        self.file.rename(self.first / "g")
+        after = (self.second / "g").stat()
+        self.assertEqual((after.st_atime_ns, after.st_mtime_ns), times)
+        self.assertGreater(after.st_ctime_ns, before.st_ctime_ns)
+        (self.first / "g").write_bytes(b"new")
+        self.assertEqual((self.second / "g").stat().st_atime_ns, times[0])
+
+    def test_seekdir_after_deletions_skips_nothing(self):
+        libc = ctypes.CDLL(None)
+        libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+        libc.telldir.restype = ctypes.c_long
+        name_offset = 19
+
+        def read_names(stream, count):
+            entries = (libc.readdir(stream) for _ in range(count))
+            return [ctypes.string_at(entry + name_offset).decode() for entry in entries if entry]
+
+        names = [f"{index:02}" for index in range(10)]
+        for name in names:
+            os.mknod(self.first / name)
+        stream = ctypes.c_void_p(libc.opendir(bytes(self.first)))
+        self.addCleanup(libc.closedir, stream)
+        start = ctypes.c_long(libc.telldir(stream))
+        self.assertEqual(read_names(stream, 7), [".", ".."] + names[:5])
+        middle = ctypes.c_long(libc.telldir(stream))
+        for name in names[:5]:
+            os.unlink(self.second / name)
+        libc.seekdir(stream, start)
+        self.assertEqual(read_names(stream, 99), [".", ".."] + names[5:] + ["f"])
+        libc.seekdir(stream, middle)
+        self.assertEqual(read_names(stream, 99), names[5:] + ["f"])
+
     def test_errors_change_nothing(self):
         self.assert_errno(errno.EPERM, os.link, self.file, self.first / "g")
-        self.assert_errno(errno.EPERM, os.mkfifo, self.first / "g")
-        self.assert_errno(errno.EOPNOTSUPP, os.setxattr, self.file, "user.a", b"b")
-        self.assert_errno(errno.EILSEQ, os.mkdir, bytes(self.first) + b"/\xff")
         self.assert_errno(errno.ENAMETOOLONG, os.mkdir, self.first / ("x" * 256))
         self.assert_errno(errno.ENOTEMPTY, self.first.rmdir)
         self.assert_errno(errno.EEXIST, open, self.second / "f", "x")
@@ -133,4 +194,4 @@ class SystemCallTest(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    unittest.main(argv=sys.argv[:1] + sys.argv[3:])
+    run_tests()

@@ -11,9 +11,9 @@ import io.spatefs.fuse.libfuse.FileInfo;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 
@@ -23,7 +23,9 @@ final class AttributeCallbacks {
   private static final int SET_UID = 1 << 1;
   private static final int SET_GID = 1 << 2;
   private static final int SET_SIZE = 1 << 3;
+  private static final int SET_ATIME = 1 << 4;
   private static final int SET_MTIME = 1 << 5;
+  private static final int SET_ATIME_NOW = 1 << 7;
   private static final int SET_MTIME_NOW = 1 << 8;
 
   private final MountState mount;
@@ -35,49 +37,39 @@ final class AttributeCallbacks {
   @Callback(Member.GETATTR)
   void getAttributes(Request request, long id, FileInfo descriptor) throws IOException {
     Inode inode = mount.inodes.getInode(id);
-    // Only a read passes a descriptor. For stat, the mtime must not change again at close.
-    if (!descriptor.isPresent()) {
-      inode.publishWrites();
+    // Only a read passes a descriptor. What a stat has shown must be visible on other mounts.
+    if (!descriptor.isPresent() && inode.isDirty()) {
+      inode.publishWrites(request.getThread().id());
     }
-    request.replyAttributes(mount.fetchStat(inode));
+    request.replyAttributes(mount.fetchStat(mount.identifyCaller(request), inode));
   }
 
   @Callback(Member.SETATTR)
   void setAttributes(Request request, long id, Stat values, int fields, FileInfo descriptor)
       throws IOException {
     Inode inode = mount.inodes.getInode(id);
+    Caller caller = mount.beginChange(request);
     if ((fields & SET_SIZE) != 0) {
-      truncateFile(inode, values.size(), descriptor);
+      truncateFile(caller, inode, values.size(), descriptor);
     }
     // Publishing later would overwrite an explicit mtime.
-    inode.publishWrites();
-    ClientRequest changes = encodeChanges(values, fields);
-    if (!changes.equals(ClientRequest.getDefaultInstance()) && !inode.isUnlinked()) {
-      try {
-        mount.executeOnInode(inode, path -> Requests.setAttributes(path).mergeFrom(changes));
-      } catch (OperationFailedException e) {
-        throw e.getStatus() == Status.PERMISSION_DENIED && !changes.getMtimeNow()
-            ? new ErrnoException(Errno.EPERM)
-            : e;
-      }
+    inode.publishWrites(caller.thread().id());
+    ClientRequest changes = encodeChanges(caller, inode, values, fields);
+    if (!changes.equals(ClientRequest.getDefaultInstance())) {
+      applyChanges(caller, inode, changes);
     }
-    request.replyAttributes(mount.fetchStat(inode));
+    request.replyAttributes(mount.fetchStat(caller, inode));
   }
 
+  /** Only a private mount receives this; the kernel decides for a shared one. */
   @Callback(Member.ACCESS)
   void checkAccess(Request request, long id, int mask) throws IOException {
     Inode inode = mount.inodes.getInode(id);
+    Caller caller = mount.identifyCaller(request);
     if (mount.directoryCaching && MountState.isDirectory(inode)) {
-      mount.fetchStat(inode);
+      mount.fetchStat(caller, inode);
     }
-    Attributes attributes = inode.getAttributes();
-    // Even a superuser executes only a file with an execute bit.
-    boolean executable =
-        attributes.getType() == EntryType.DIRECTORY || (attributes.getMode() & 0111) != 0;
-    if (!mount.client.getPrincipal().hasAccess(attributes, mask)
-        || ((mask & 1) != 0 && !executable)) {
-      throw new ErrnoException(Errno.EACCES);
-    }
+    caller.requireAccess(inode.getAttributes(), mask);
     request.replySuccess();
   }
 
@@ -87,34 +79,87 @@ final class AttributeCallbacks {
     request.replyCapacity(capacity.totalBytes(), capacity.freeBytes(), SpatePath.MAX_NAME_BYTES);
   }
 
-  private void truncateFile(Inode inode, long size, FileInfo descriptor) throws IOException {
-    if (descriptor.isPresent()) {
-      inode.getFile().truncate(size);
-      return;
-    }
-    mount.openForWrite(inode, size == 0);
+  private void applyChanges(Caller caller, Inode inode, ClientRequest changes) throws IOException {
     try {
-      inode.getFile().truncate(size);
+      if (!inode.isUnlinked()) {
+        mount.executeOnInode(
+            caller, inode, path -> Requests.setAttributes(path).mergeFrom(changes));
+        return;
+      }
+    } catch (OperationFailedException e) {
+      throw e.getStatus() == Status.PERMISSION_DENIED
+              && !(changes.getAtimeNow() && changes.getMtimeNow())
+          ? new ErrnoException(Errno.EPERM)
+          : e;
+    } catch (ErrnoException e) {
+      if (!inode.hasWriter() || !inode.detectUnlink()) {
+        throw e;
+      }
+    }
+    inode.changeLocally(changes, caller.principal(), mount.clock.issueMicros());
+  }
+
+  private void truncateFile(Caller caller, Inode inode, long size, FileInfo descriptor)
+      throws IOException {
+    FileCallbacks.requireValidSize(size);
+    if (!descriptor.isPresent()) {
+      mount.openForWrite(caller, inode, size == 0);
+    }
+    try {
+      mount.openFiles.editFile(inode, caller.thread(), false, file -> file.truncate(size));
+      inode.publishWrites(caller.thread().id());
     } finally {
-      inode.releaseDescriptor(true);
+      if (!descriptor.isPresent()) {
+        mount.openFiles.releaseDescriptor(inode, true);
+      }
     }
   }
 
-  private ClientRequest encodeChanges(Stat values, int fields) {
-    ClientRequest.Builder changes =
-        ClientRequest.newBuilder().setMtimeNow((fields & SET_MTIME_NOW) != 0);
+  private ClientRequest encodeChanges(Caller caller, Inode inode, Stat values, int fields) {
+    ClientRequest.Builder changes = ClientRequest.newBuilder();
     if ((fields & SET_MODE) != 0) {
-      changes.setMode(values.mode() & ~Stat.S_IFMT);
+      encodeMode(caller, inode, values.mode() & ~Stat.S_IFMT, fields, changes);
     }
     if ((fields & SET_UID) != 0) {
-      changes.setOwner(mount.users.getName(values.uid()));
+      changes.setOwner(mount.identities.users.getName(values.uid()));
     }
     if ((fields & SET_GID) != 0) {
-      changes.setGroup(mount.groups.getName(values.gid()));
+      changes.setGroup(mount.identities.groups.getName(values.gid()));
     }
-    if ((fields & SET_MTIME) != 0) {
-      changes.setMtimeMicros(values.mtimeMicros());
+    if ((fields & SET_ATIME_NOW) != 0) {
+      changes.setAtimeNow(true);
+    } else if ((fields & SET_ATIME) != 0) {
+      changes
+          .setAtimeMicros(Timestamps.toMicros(values.atime()))
+          .setAtimeExtraNanos(Timestamps.getExtraNanos(values.atime()));
+    }
+    if ((fields & SET_MTIME_NOW) != 0) {
+      // A truncation has set the mtime itself.
+      changes.setMtimeNow((fields & SET_SIZE) == 0);
+    } else if ((fields & SET_MTIME) != 0) {
+      changes
+          .setMtimeMicros(Timestamps.toMicros(values.mtime()))
+          .setMtimeExtraNanos(Timestamps.getExtraNanos(values.mtime()));
     }
     return changes.build();
+  }
+
+  /** Before a write, the kernel clears set-id bits with a chmod in the name of the writer. */
+  private static void encodeMode(
+      Caller caller, Inode inode, int mode, int fields, ClientRequest.Builder changes) {
+    Attributes current = inode.getAttributes();
+    if ((fields & SET_SIZE) != 0) {
+      // The truncation has cleared them.
+      return;
+    }
+    if (!caller.isOwner(current)
+        && inode.hasWriter()
+        && mode != current.getMode()
+        && (mode | Stat.SET_ID_BITS) == (current.getMode() | Stat.SET_ID_BITS)
+        && (mode & ~current.getMode()) == 0) {
+      changes.setClearSetId(true);
+    } else {
+      changes.setMode(mode);
+    }
   }
 }

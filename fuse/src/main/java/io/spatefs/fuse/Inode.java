@@ -2,34 +2,57 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** An entry that the kernel knows. All its descriptors share one {@link OpenFile}. */
+/** An entry that the kernel knows. The descriptors of all users share one {@link OpenFile}. */
 final class Inode {
   private final long id;
+  private final AppendBoundary appendBoundary = new AppendBoundary();
+
+  /** The users who have unpublished writes. Read without the monitor, which a commit holds. */
+  private final Set<Integer> dirtyUids = ConcurrentHashMap.newKeySet();
+
   private FileSnapshot snapshot;
   private @Nullable OpenFile file;
-  private int openCount;
   private int writerCount;
+  private long writeTimeMicros;
 
-  /** Removed through this mount. Its descriptors keep working, but nothing is published. */
+  /** Known to be deleted. Its descriptors keep working, but nothing is published. */
   private volatile boolean unlinked;
+
+  /** Another client has changed the contents since the kernel's pages were last dropped. */
+  private final AtomicBoolean pagesStale = new AtomicBoolean();
+
+  private final AtomicInteger openCount = new AtomicInteger();
 
   // Guarded by the InodeTable.
   InodeTable.@Nullable Link link;
   long linkVersion;
   long lookupCount;
+
+  interface FileEdit {
+    void applyTo(OpenFile file) throws IOException;
+  }
 
   Inode(FileSnapshot snapshot) {
     this.id = snapshot.attributes().getId();
@@ -48,41 +71,98 @@ final class Inode {
     unlinked = value;
   }
 
+  boolean isOpen() {
+    return openCount.get() > 0;
+  }
+
+  boolean isDirty() {
+    return !dirtyUids.isEmpty();
+  }
+
+  boolean hasWritesOf(int uid) {
+    return dirtyUids.contains(uid);
+  }
+
+  boolean isInsideAppend() {
+    return appendBoundary.isOpen();
+  }
+
+  boolean consumePagesStale() {
+    return pagesStale.getAndSet(false);
+  }
+
+  synchronized boolean hasWriter() {
+    return writerCount > 0;
+  }
+
   synchronized FileSnapshot getSnapshot() {
     return snapshot;
   }
 
-  /** Returns the last known attributes, with the size of unpublished writes. */
+  /** Returns the last known attributes, with the size and time of unpublished writes. */
   synchronized Attributes getAttributes() {
-    return file == null
-        ? snapshot.attributes()
-        : snapshot.attributes().toBuilder().setSize(file.getSize()).build();
+    if (file == null) {
+      return snapshot.attributes();
+    }
+    Attributes.Builder attributes = snapshot.attributes().toBuilder().setSize(file.getSize());
+    if (writeTimeMicros != 0) {
+      Timestamps.setMtime(attributes, Timestamps.toInstant(writeTimeMicros, 0))
+          .setCtimeMicros(Math.max(writeTimeMicros, attributes.getCtimeMicros()));
+    }
+    return attributes.build();
+  }
+
+  synchronized long getAllocatedBytes() {
+    return getAttributes().getSize();
   }
 
   synchronized OpenFile getFile() {
     return requireNonNull(file);
   }
 
-  /** Replies can overtake one another, so an older snapshot is ignored. */
+  /**
+   * Adopts {@code candidate} unless a newer reply has overtaken it. The extents that one user was
+   * given survive the lookup of another, who may not read them.
+   */
   synchronized void updateSnapshot(FileSnapshot candidate) throws IOException {
-    if (candidate.attributes().getCtimeMicros() >= snapshot.attributes().getCtimeMicros()
-        && candidate.getVersion() >= snapshot.getVersion()) {
-      snapshot = candidate;
-      if (file != null) {
-        file.refresh(candidate);
+    boolean changed = candidate.getVersion() > snapshot.getVersion();
+    if (candidate.getVersion() < snapshot.getVersion()
+        || (!changed
+            && candidate.attributes().getCtimeMicros() < snapshot.attributes().getCtimeMicros())) {
+      return;
+    }
+    snapshot =
+        changed || candidate.reply().getReadable()
+            ? candidate
+            : new FileSnapshot(candidate.attributes(), snapshot.reply());
+    if (file != null) {
+      long oldVersion = file.getSnapshot().getVersion();
+      file.refresh(snapshot);
+      if (file.getSnapshot().getVersion() != oldVersion) {
+        pagesStale.set(true);
       }
     }
+  }
+
+  /** Applies a {@code SET_ATTRIBUTES} to an unlinked entry, which exists only here. */
+  synchronized void changeLocally(ClientRequest changes, Principal caller, long nowMicros) {
+    snapshot =
+        new FileSnapshot(
+            AttributeRules.applyChanges(getAttributes(), changes, caller, nowMicros).build(),
+            snapshot.reply());
+    writeTimeMicros = 0;
   }
 
   synchronized void openForRead(FileContents contents) throws IOException {
     if (file == null) {
       file = contents.openSnapshot(snapshot);
     }
-    openCount++;
+    openCount.incrementAndGet();
   }
 
-  synchronized void openForWrite(FileContents contents, ClientRequest.Builder request)
+  synchronized void openForWrite(FileContents contents, ClientRequest.Builder request, int threadId)
       throws IOException {
+    publishWrites(threadId);
     if (file == null) {
       addWriter(contents.openForWrite(request.setExpectedId(id)));
     } else {
@@ -96,47 +176,86 @@ final class Inode {
       file.close();
     }
     file = opened;
-    openCount++;
+    openCount.incrementAndGet();
     writerCount++;
     updateSnapshot(opened.getSnapshot());
   }
 
-  /** Asks the server, because another client may have moved the file before it was replaced. */
-  synchronized void detectUnlink() {
+  /**
+   * Applies {@code edit} as a write of {@code thread}.
+   *
+   * @param mayContinue whether the next request may carry the rest of the same append
+   */
+  synchronized void editFile(
+      CallingThread thread, WriteClock clock, boolean mayContinue, FileEdit edit)
+      throws IOException {
+    appendBoundary.recordWrite(this, thread.id(), false);
+    edit.applyTo(getFile());
+    appendBoundary.recordWrite(this, thread.id(), mayContinue);
+    writeTimeMicros = clock.issueMicros();
+    dirtyUids.add(thread.uid());
+  }
+
+  /** Asks the server whether a file that has a writer was deleted, and not just moved. */
+  synchronized boolean detectUnlink() {
     try {
-      if (writerCount > 0) {
+      if (writerCount > 0 && !unlinked) {
         getFile().renewWriter();
       }
     } catch (IOException e) {
       unlinked = e instanceof SpateException failure && failure.getStatus() == Status.NOT_FOUND;
     }
+    return unlinked;
   }
 
-  synchronized void publishWrites() throws IOException {
-    if (writerCount > 0 && !unlinked) {
-      try {
-        getFile().publish();
-      } catch (OperationFailedException e) {
-        throw e.getStatus() == Status.NOT_FOUND ? new ErrnoException(Errno.ESTALE) : e;
-      }
-      updateSnapshot(getFile().getSnapshot());
+  /** Makes the writes durable and visible. {@code threadId} is the requester's, or 0. */
+  synchronized void publishWrites(int threadId) throws IOException {
+    appendBoundary.await(this, threadId);
+    if (writerCount == 0 || unlinked) {
+      dirtyUids.clear();
+      return;
     }
+    long oldVersion = getFile().getSnapshot().getVersion();
+    try {
+      getFile().publish();
+    } catch (IOException e) {
+      if (!isTransient(e)) {
+        // The file repeats this error at the next write, fsync and close.
+        dirtyUids.clear();
+      }
+      throw e instanceof SpateException failure && failure.getStatus() == Status.NOT_FOUND
+          ? new ErrnoException(Errno.ESTALE)
+          : e;
+    }
+    dirtyUids.clear();
+    writeTimeMicros = 0;
+    if (getFile().getSnapshot().getVersion() > oldVersion + 1) {
+      pagesStale.set(true);
+    }
+    updateSnapshot(getFile().getSnapshot());
+  }
+
+  /** Returns whether a publication that threw {@code failure} may succeed later. */
+  static boolean isTransient(IOException failure) {
+    return failure instanceof RetryableException || failure instanceof OutcomeUnknownException;
   }
 
   synchronized void releaseDescriptor(boolean writable) throws IOException {
     OpenFile current = getFile();
     try {
       if (writable && --writerCount == 0) {
+        dirtyUids.clear();
+        appendBoundary.recordWrite(this, 0, false);
         if (unlinked) {
           current.releaseWriter();
         } else {
-          // Pages of a shared mapping can be written back after the last flush.
+          writeTimeMicros = 0;
           current.stopWriting();
           updateSnapshot(current.getSnapshot());
         }
       }
     } finally {
-      if (--openCount == 0) {
+      if (openCount.decrementAndGet() == 0) {
         file = null;
         current.discardWrites();
         current.close();

@@ -1,5 +1,6 @@
 package io.spatefs.fuse;
 
+import com.google.common.base.Suppliers;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -77,15 +79,49 @@ public final class MountCommand implements Callable<Integer> {
               new NamespaceCallbacks(mount),
               new AttributeCallbacks(mount),
               new FileCallbacks(mount),
+              new XattrCallbacks(mount),
               new DirectoryCallbacks(mount));
       try (FuseSession session =
-          new FuseSession(mountPoint.toRealPath(), handlers, MountCommand::mapError, timeouts)) {
-        Runtime.getRuntime().addShutdownHook(new Thread(session::close));
-        System.out.println("mounted at " + mountPoint + " as " + client.getPrincipal().user());
-        session.serveRequests();
+          new FuseSession(
+              mountPoint.toRealPath(),
+              handlers,
+              MountCommand::mapError,
+              timeouts,
+              mount.identities.isShared())) {
+        mount.openFiles.start(mount::refreshSnapshot, session::invalidatePages);
+        Supplier<Boolean> stopper = Suppliers.memoize(() -> stopMount(mount, session));
+        Runtime.getRuntime()
+            .addShutdownHook(
+                new Thread(
+                    () -> {
+                      if (!stopper.get()) {
+                        Runtime.getRuntime().halt(1);
+                      }
+                    }));
+        System.out.println(
+            "mounted at "
+                + mountPoint
+                + (mount.identities.isShared()
+                    ? " for all users"
+                    : " as " + client.getPrincipal().user()));
+        try {
+          session.serveRequests();
+        } finally {
+          var _ = stopper.get();
+        }
       }
     }
     return 0;
+  }
+
+  /** Publishes the open files and unmounts. Returns whether every accepted write is durable. */
+  private static boolean stopMount(MountState mount, FuseSession session) {
+    boolean published = mount.openFiles.stop();
+    if (!published) {
+      LOGGER.error("the mount stops with writes that could not be published");
+    }
+    session.close();
+    return published;
   }
 
   private static Errno mapError(Throwable error) {
@@ -112,6 +148,8 @@ public final class MountCommand implements Callable<Integer> {
       case PERMISSION_DENIED -> Errno.EACCES;
       case INVALID_PATH, INVALID_ARGUMENT -> Errno.EINVAL;
       case ID_MISMATCH -> Errno.ESTALE;
+      case XATTR_NOT_FOUND -> Errno.ENODATA;
+      case XATTR_LIMIT_EXCEEDED -> Errno.ENOSPC;
       default -> Errno.EIO;
     };
   }

@@ -1,35 +1,35 @@
 package io.spatefs.fuse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.security.auth.module.UnixSystem;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
-import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
-import io.spatefs.fuse.libfuse.AccountDatabase;
 import io.spatefs.fuse.libfuse.CacheTimeouts;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 
 /** What the callbacks of one mount share. */
 final class MountState {
   final FileContents contents;
-  final SpateClient client;
   final InodeTable inodes;
-  final IdentityMap users;
-  final IdentityMap groups;
+  final Identities identities;
+  final WriteClock clock = new WriteClock(() -> Timestamps.toMicros(Instant.now()));
+  final OpenFiles openFiles = new OpenFiles(clock);
   final boolean kernelCaching;
   final boolean directoryCaching;
 
@@ -41,34 +41,50 @@ final class MountState {
     this.contents = contents;
     kernelCaching = !timeouts.allEntries().isZero();
     directoryCaching = !timeouts.directoryNames().isZero();
-    client = contents.getClient();
-    inodes =
-        new InodeTable(FileSnapshot.decode(client.execute(Requests.openForRead(SpatePath.ROOT))));
-    Principal principal = client.getPrincipal();
     UnixSystem process = new UnixSystem();
-    users = new IdentityMap(AccountDatabase.USERS, principal.user(), process.getUid());
-    groups =
-        new IdentityMap(
-            AccountDatabase.GROUPS,
-            principal.groups().stream().findFirst().orElse(principal.user()),
-            process.getGid());
+    identities =
+        new Identities(contents.getClient().getPrincipal(), process.getUid(), process.getGid());
+    inodes =
+        new InodeTable(FileSnapshot.decode(executeRequest(Requests.openForRead(SpatePath.ROOT))));
+  }
+
+  Caller identifyCaller(Request request) {
+    return identities.identifyCaller(request.getThread());
+  }
+
+  /** Identifies the caller of a change, which must not become visible before its earlier writes. */
+  Caller beginChange(Request request) {
+    Caller caller = identifyCaller(request);
+    openFiles.publishWritesOf(request.getThread());
+    return caller;
   }
 
   InodeTable.Link createLink(long parentId, String name) throws ErrnoException {
-    if (name.getBytes(UTF_8).length > SpatePath.MAX_NAME_BYTES) {
+    if (FileNames.unescape(name).length > SpatePath.MAX_NAME_BYTES) {
       throw new ErrnoException(Errno.ENAMETOOLONG);
     }
     return new InodeTable.Link(inodes.getInode(parentId), name);
   }
 
+  ClientReply executeRequest(ClientRequest.Builder request) throws SpateException {
+    long sentMicros = clock.getWallClockMicros();
+    ClientReply reply = contents.getClient().execute(request);
+    clock.observeReply(sentMicros, reply.getTimestampMicros());
+    return reply;
+  }
+
   /** Runs a request on a name, which fails if the parent's path now leads to another directory. */
   FileSnapshot executeOnLink(
-      InodeTable.Link link, Function<SpatePath, ClientRequest.Builder> request) throws IOException {
+      Caller caller, InodeTable.Link link, Function<SpatePath, ClientRequest.Builder> request)
+      throws IOException {
     return callOnLink(
         link,
         path ->
             FileSnapshot.decode(
-                client.execute(request.apply(path).setExpectedParentId(link.parent().getId()))));
+                executeRequest(
+                    caller
+                        .addIdentity(request.apply(path))
+                        .setExpectedParentId(link.parent().getId()))));
   }
 
   <T> T callOnLink(InodeTable.Link link, InodeOperation<T> operation) throws IOException {
@@ -77,10 +93,13 @@ final class MountState {
   }
 
   /** Runs a request on exactly {@code inode}. */
-  ClientReply executeOnInode(Inode inode, Function<SpatePath, ClientRequest.Builder> request)
+  ClientReply executeOnInode(
+      Caller caller, Inode inode, Function<SpatePath, ClientRequest.Builder> request)
       throws IOException {
     return callOnInode(
-        inode, path -> client.execute(request.apply(path).setExpectedId(inode.getId())));
+        inode,
+        path ->
+            executeRequest(caller.addIdentity(request.apply(path)).setExpectedId(inode.getId())));
   }
 
   /**
@@ -94,79 +113,109 @@ final class MountState {
     }
   }
 
-  void openForWrite(Inode inode, boolean truncate) throws IOException {
+  /** Adds a writable descriptor, which {@link OpenFiles#releaseDescriptor} ends. */
+  void openForWrite(Caller caller, Inode inode, boolean truncate) throws IOException {
     callOnInode(
         inode,
         path -> {
-          inode.openForWrite(contents, Requests.openForWrite(path, truncate));
+          inode.openForWrite(
+              contents,
+              caller.addIdentity(Requests.openForWrite(path, truncate)),
+              caller.thread().id());
           return inode;
         });
+    openFiles.addDescriptor(inode, null);
   }
 
-  /** Fetches the inode's attributes. One that has left its path keeps the last ones, for fstat. */
-  Stat fetchStat(Inode inode) throws IOException {
+  /** Fetches a non-directory's attributes and extents, if the caller can still reach its path. */
+  void refreshSnapshot(Caller caller, Inode inode) throws IOException {
     try {
-      if (isDirectory(inode)) {
-        return fetchDirectoryStat(inode);
+      if (!inode.isUnlinked()) {
+        inode.updateSnapshot(
+            FileSnapshot.decode(executeOnInode(caller, inode, Requests::openForRead)));
       }
-      inode.updateSnapshot(FileSnapshot.decode(executeOnInode(inode, Requests::openForRead)));
-      return createStat(inode.getAttributes());
-    } catch (ErrnoException e) {
-      // The kernel may have reached this directory through a stale cached name.
-      if (directoryCaching && isDirectory(inode) && !inode.isUnlinked()) {
-        throw e;
-      }
-      return createStat(inode.getAttributes());
+    } catch (ErrnoException | OperationFailedException e) {
+      // A descriptor outlives its path, and keeps the last snapshot.
     }
   }
 
-  /** Counts a lookup of {@code snapshot}, and returns the attributes for the reply. */
-  Stat registerEntry(InodeTable.Link link, FileSnapshot snapshot, long startVersion)
+  Stat fetchStat(Caller caller, Inode inode) throws IOException {
+    if (!isDirectory(inode)) {
+      refreshSnapshot(caller, inode);
+      openFiles.dropStalePages(inode);
+      return createStat(inode);
+    }
+    try {
+      return fetchDirectoryStat(caller, inode);
+    } catch (ErrnoException | OperationFailedException e) {
+      // The kernel may have reached this directory through a stale cached name.
+      if (directoryCaching && !inode.isUnlinked()) {
+        throw e;
+      }
+      return createStat(inode);
+    }
+  }
+
+  /** Counts a lookup of {@code snapshot}, and replies with it. */
+  void replyEntry(
+      Request request,
+      Caller caller,
+      InodeTable.Link link,
+      FileSnapshot snapshot,
+      long startVersion)
       throws IOException {
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
-    inode.updateSnapshot(snapshot);
-    // Without caching, stat always sends a separate request for the attributes.
-    return kernelCaching && isDirectory(inode)
-        ? fetchDirectoryStat(inode)
-        : createStat(inode.getAttributes());
+    boolean delivered = false;
+    try {
+      inode.updateSnapshot(snapshot);
+      // Without caching, stat always sends a separate request for the attributes.
+      delivered =
+          request.replyEntry(
+              kernelCaching && isDirectory(inode)
+                  ? fetchDirectoryStat(caller, inode)
+                  : createStat(inode));
+    } finally {
+      if (!delivered) {
+        inodes.forgetLookups(inode.getId(), 1);
+      }
+    }
   }
 
-  Stat createStat(Attributes attributes) {
-    return new Stat(
-        attributes.getId(),
-        getTypeBits(attributes) | attributes.getMode(),
-        users.getId(attributes.getOwner()),
-        groups.getId(attributes.getGroup()),
-        attributes.getSize(),
-        attributes.getMtimeMicros(),
-        attributes.getCtimeMicros());
-  }
-
-  static int getTypeBits(Attributes attributes) {
-    return switch (attributes.getType()) {
-      case DIRECTORY -> Stat.S_IFDIR;
-      case SYMLINK -> Stat.S_IFLNK;
-      default -> Stat.S_IFREG;
-    };
+  Stat createStat(Inode inode) {
+    return createStat(inode, inode.getAttributes());
   }
 
   static boolean isDirectory(Inode inode) {
-    return inode.getAttributes().getType() == EntryType.DIRECTORY;
+    return inode.getSnapshot().attributes().getType() == EntryType.DIRECTORY;
+  }
+
+  private Stat createStat(Inode inode, Attributes attributes) {
+    return new Stat(
+        attributes.getId(),
+        Stat.getTypeBits(attributes.getType()) | attributes.getMode(),
+        // For a directory, 1 tells programs such as find that the subdirectory count is unknown.
+        inode.isUnlinked() ? 0 : 1,
+        identities.users.getId(attributes.getOwner()),
+        identities.groups.getId(attributes.getGroup()),
+        attributes.getDevice(),
+        attributes.getSize(),
+        inode.getAllocatedBytes(),
+        Timestamps.getAtime(attributes),
+        Timestamps.getMtime(attributes),
+        Timestamps.getCtime(attributes));
   }
 
   /** In POSIX, adding or removing a child changes a directory's times. */
-  private Stat fetchDirectoryStat(Inode inode) throws IOException {
-    ClientReply reply = executeOnInode(inode, Requests::getChildChangeTime);
+  private Stat fetchDirectoryStat(Caller caller, Inode inode) throws IOException {
+    ClientReply reply = executeOnInode(caller, inode, Requests::getChildChangeTime);
     inode.updateSnapshot(FileSnapshot.decode(reply));
-    Attributes attributes = inode.getAttributes();
+    Attributes.Builder attributes = inode.getAttributes().toBuilder();
     long changeMicros = reply.getChildChangeMicros();
+    if (changeMicros > attributes.getMtimeSetMicros()) {
+      Timestamps.setMtime(attributes, Timestamps.toInstant(changeMicros, 0));
+    }
     return createStat(
-        attributes.toBuilder()
-            .setMtimeMicros(
-                changeMicros > attributes.getMtimeSetMicros()
-                    ? changeMicros
-                    : attributes.getMtimeMicros())
-            .setCtimeMicros(Math.max(changeMicros, attributes.getCtimeMicros()))
-            .build());
+        inode,
+        attributes.setCtimeMicros(Math.max(changeMicros, attributes.getCtimeMicros())).build());
   }
 }

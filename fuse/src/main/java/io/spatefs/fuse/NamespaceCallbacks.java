@@ -1,7 +1,5 @@
 package io.spatefs.fuse;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.Callback;
@@ -10,9 +8,12 @@ import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
+import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -29,7 +30,11 @@ final class NamespaceCallbacks {
 
   @Callback(Member.LOOKUP)
   void lookUpName(Request request, long parentId, String name) throws IOException {
-    replyWithEntry(request, parentId, name, Requests::openForRead);
+    replyWithEntry(
+        request,
+        mount.identifyCaller(request),
+        mount.createLink(parentId, name),
+        Requests::openForRead);
   }
 
   @Callback(Member.FORGET)
@@ -39,29 +44,32 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.MKNOD)
-  void createNode(Request request, long parentId, String name, int mode, long unusedDevice)
+  void createNode(Request request, long parentId, String name, int mode, long device)
       throws IOException {
-    if ((mode & Stat.S_IFMT) != Stat.S_IFREG) {
-      throw new ErrnoException(Errno.EPERM);
-    }
-    replyWithEntry(
-        request, parentId, name, path -> Requests.create(path, mode & ~Stat.S_IFMT, false));
+    EntryType type = Stat.getEntryType(mode);
+    long number = EntryTypes.isDevice(type) ? device : 0;
+    createEntry(
+        request,
+        parentId,
+        name,
+        path -> Requests.createSpecialFile(path, type, mode & ~Stat.S_IFMT, number));
   }
 
   @Callback(Member.MKDIR)
   void createDirectory(Request request, long parentId, String name, int mode) throws IOException {
-    replyWithEntry(request, parentId, name, path -> Requests.mkdir(path, mode & ~Stat.S_IFMT));
+    createEntry(request, parentId, name, path -> Requests.mkdir(path, mode & ~Stat.S_IFMT));
   }
 
   @Callback(Member.SYMLINK)
   void createSymlink(Request request, String target, long parentId, String name)
       throws IOException {
-    replyWithEntry(request, parentId, name, path -> Requests.createSymlink(path, target));
+    createEntry(request, parentId, name, path -> Requests.createSymlink(path, target));
   }
 
   @Callback(Member.READLINK)
   void readSymlink(Request request, long id) {
-    byte[] target = mount.inodes.getInode(id).getAttributes().getSymlinkTarget().getBytes(UTF_8);
+    byte[] target =
+        FileNames.unescape(mount.inodes.getInode(id).getAttributes().getSymlinkTarget());
     request.replyBuffer(request.allocateBuffer(target.length).put(target));
   }
 
@@ -89,6 +97,7 @@ final class NamespaceCallbacks {
     }
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
+    Caller caller = mount.beginChange(request);
     Inode replaced;
     mount.inodes.beginRename(source);
     try {
@@ -96,9 +105,13 @@ final class NamespaceCallbacks {
           mount.inodes.callWithPaths(
               List.of(source.parent(), destination.parent()),
               paths ->
-                  mount.client.execute(
-                      Requests.rename(
-                              paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
+                  mount.executeRequest(
+                      caller
+                          .addIdentity(
+                              Requests.rename(
+                                  paths.get(0).resolve(name),
+                                  paths.get(1).resolve(newName),
+                                  flags == 0))
                           .setExpectedParentId(parentId)
                           .setExpectedDestinationParentId(newParentId)));
       replaced =
@@ -106,8 +119,11 @@ final class NamespaceCallbacks {
     } finally {
       mount.inodes.endRename(source);
     }
-    if (replaced != null) {
+    if (replaced != null && replaced.hasWriter()) {
+      // Another client may have moved it away after the kernel's lookup, and then its writes count.
       replaced.detectUnlink();
+    } else if (replaced != null) {
+      mount.inodes.recordRemoval(replaced.getId());
     }
     request.replySuccess();
   }
@@ -117,20 +133,31 @@ final class NamespaceCallbacks {
       throws IOException {
     FileSnapshot removed =
         mount.executeOnLink(
-            link, path -> Requests.delete(path, false).setExpectDirectory(directory));
+            mount.beginChange(request),
+            link,
+            path -> Requests.delete(path, false).setExpectDirectory(directory));
     mount.inodes.recordRemoval(removed.attributes().getId());
     request.replySuccess();
   }
 
-  private void replyWithEntry(
+  private void createEntry(
       Request request,
       long parentId,
       String name,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
-    InodeTable.Link link = mount.createLink(parentId, name);
+    replyWithEntry(
+        request, mount.beginChange(request), mount.createLink(parentId, name), operation);
+  }
+
+  private void replyWithEntry(
+      Request request,
+      Caller caller,
+      InodeTable.Link link,
+      Function<SpatePath, ClientRequest.Builder> operation)
+      throws IOException {
     long startVersion = mount.inodes.getVersion();
-    request.replyEntry(
-        mount.registerEntry(link, mount.executeOnLink(link, operation), startVersion));
+    mount.replyEntry(
+        request, caller, link, mount.executeOnLink(caller, link, operation), startVersion);
   }
 }

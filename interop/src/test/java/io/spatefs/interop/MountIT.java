@@ -7,10 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs programs on mounts. The scripts hold the assertions. */
 class MountIT {
@@ -34,16 +38,44 @@ class MountIT {
         .endsWith("passed\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mount_system_calls.py", "mount_open_files.py"})
+  void followsPosixOnTwoMounts(String script) throws IOException {
+    runPythonTests(script, userMount, getOperatorMount());
+  }
+
   @Test
-  void followsPosixOnTwoMounts() throws IOException {
-    String operatorMount = cluster.getMount("operator", cluster.getOperatorConfig()).toString();
-    assertThat(
-            TestCluster.runCommand(
-                "python3",
-                TestCluster.SCRIPTS.resolve("mount_system_calls.py").toString(),
-                userMount,
-                operatorMount))
-        .endsWith("OK\n");
+  void servesEachLocalUserWithOwnRights() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can share a mount");
+    Path token = cluster.getOperatorConfig().resolveSibling("node.token");
+    TestCluster.runSpate(
+        cluster.getOperatorConfig(), "token", "issue", "node", "--mount", "--output=" + token);
+    Path limited =
+        cluster.getMount("node", cluster.getUserConfig("alice"), "--set=token.file=" + token);
+    runPythonTests("mount_users.py", getOperatorMount(), limited.toString());
+  }
+
+  @Test
+  void survivesKilledCallersAndStopsCleanly() throws IOException {
+    String disposable = cluster.getMount("disposable", cluster.getUserConfig("alice")).toString();
+    ProcessHandle mount =
+        ProcessHandle.current()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").endsWith(disposable))
+            .findFirst()
+            .orElseThrow();
+    List<String> storePids = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      Path processFile =
+          cluster.getOperatorConfig().resolveSibling("run/store-" + index + ".process");
+      storePids.add(Files.readAllLines(processFile).get(0));
+    }
+    runPythonTests(
+        "mount_faults.py",
+        disposable,
+        userMount,
+        Long.toString(mount.pid()),
+        String.join(",", storePids));
   }
 
   @Test
@@ -65,5 +97,16 @@ class MountIT {
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
     assertThatThrownBy(() -> TestCluster.runScriptAsNobody("! ls ${0%/*} || ls $0", userMount))
         .hasMessageContaining("Permission denied");
+  }
+
+  private String getOperatorMount() throws IOException {
+    return cluster.getMount("operator", cluster.getOperatorConfig()).toString();
+  }
+
+  private static void runPythonTests(String script, String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of("python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
+    Collections.addAll(command, arguments);
+    assertThat(TestCluster.runCommand(command.toArray(String[]::new))).endsWith("OK\n");
   }
 }

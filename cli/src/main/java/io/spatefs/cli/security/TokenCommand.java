@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -31,7 +32,9 @@ public final class TokenCommand {
     @Spec CommandSpec spec = CommandSpec.create();
     @Mixin ConfigOptions config = new ConfigOptions();
 
-    @Parameters(paramLabel = "USER", description = "The user that the token acts as.")
+    @Parameters(
+        paramLabel = "USER",
+        description = "The user that the token acts as. With --mount, a name for the machine.")
     String user = "";
 
     @Option(
@@ -43,6 +46,12 @@ public final class TokenCommand {
 
     @Option(names = "--superuser", description = "Passes every permission check.")
     boolean superuser;
+
+    @Option(
+        names = "--mount",
+        description =
+            "Lets a mount that root starts act for each local user; for root only with --superuser.")
+    boolean mount;
 
     @Option(
         names = "--lifetime",
@@ -60,13 +69,20 @@ public final class TokenCommand {
 
     @Override
     public void run() {
+      if (mount && groups != null) {
+        throw new ParameterException(
+            spec.commandLine(),
+            "--groups does not apply to --mount, which uses each caller's groups");
+      }
       ClusterSecret secret = ClusterSecret.read(config.loadSettings().getPath(Setting.SECRET_FILE));
       if (Files.exists(outputFile)) {
         // Throws for any other content, such as the cluster secret.
         Token.read(outputFile);
       }
       Token token =
-          secret.issueToken(user, groups == null ? List.of() : groups, superuser, lifetime);
+          mount
+              ? secret.issueMountToken(user, superuser, lifetime)
+              : secret.issueToken(user, groups == null ? List.of() : groups, superuser, lifetime);
       token.write(outputFile);
       spec.commandLine()
           .getOut()

@@ -46,6 +46,19 @@ public @interface Callback {
     LISTXATTR,
     REMOVEXATTR,
     ACCESS,
-    CREATE
+    CREATE,
+    GETLK,
+    SETLK,
+    BMAP,
+    IOCTL,
+    POLL,
+    WRITE_BUF,
+    RETRIEVE_REPLY,
+    FORGET_MULTI,
+    FLOCK,
+    FALLOCATE,
+    READDIRPLUS,
+    COPY_FILE_RANGE,
+    LSEEK
   }
 }

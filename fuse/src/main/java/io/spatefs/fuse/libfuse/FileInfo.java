@@ -11,6 +11,7 @@ public record FileInfo(MemorySegment struct) {
   private static final int HANDLE_OFFSET = 16;
   private static final int O_ACCMODE = 03;
   private static final int O_WRONLY = 01;
+  private static final int FMODE_EXEC = 040;
   private static final int O_EXCL = 0200;
   private static final int O_TRUNC = 01000;
   private static final int O_APPEND = 02000;
@@ -30,6 +31,11 @@ public record FileInfo(MemorySegment struct) {
 
   public boolean isWritable() {
     return (getFlags() & O_ACCMODE) != 0;
+  }
+
+  /** Returns whether execve(2) opens the file. */
+  public boolean isExecuting() {
+    return (getFlags() & FMODE_EXEC) != 0;
   }
 
   public boolean isExclusive() {

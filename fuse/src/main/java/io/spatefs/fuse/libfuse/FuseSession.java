@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.google.protobuf.ByteString;
+import io.spatefs.protocol.FileNames;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -18,6 +18,7 @@ import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
@@ -25,7 +26,9 @@ import java.util.function.Function;
  * path-based API, a descriptor follows the name when another client replaces the file.
  */
 public final class FuseSession implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 128;
+  /** A request must reach a thread before its caller can be killed, also during an outage. */
+  private static final int MAX_THREAD_COUNT = 1024;
+
   private static final int CONNECTION_WANT_OFFSET = 24;
   private static final int FUSE_CAP_AUTO_INVAL_DATA = 1 << 12;
   private static final int FUSE_CAP_HANDLE_KILLPRIV = 1 << 20;
@@ -34,6 +37,9 @@ public final class FuseSession implements AutoCloseable {
   private final Function<Throwable, Errno> errorMapper;
   private final CacheTimeouts timeouts;
   private final MemorySegment session;
+  private final PendingRequests pendingRequests =
+      new PendingRequests(
+          Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory()));
   private boolean mounted;
 
   /**
@@ -41,12 +47,14 @@ public final class FuseSession implements AutoCloseable {
    *
    * @param handlers objects with {@link Callback} methods
    * @param errorMapper gives the reply to a request whose method threw
+   * @param shared whether other users than the one who mounts are served
    */
   public FuseSession(
       Path mountPoint,
       List<Object> handlers,
       Function<Throwable, Errno> errorMapper,
-      CacheTimeouts timeouts)
+      CacheTimeouts timeouts,
+      boolean shared)
       throws IOException {
     String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
     if (!platform.equals("Linux amd64")) {
@@ -57,9 +65,12 @@ public final class FuseSession implements AutoCloseable {
     this.timeouts = timeouts;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment operations = createOperationTable(handlers, arena);
-      // Without allow_other, the kernel refuses every user but the one who mounted.
-      MemorySegment arguments =
-          encodeArguments(arena, "spate", "-ofsname=spate,subtype=spate,noatime");
+      // Without allow_other, the kernel refuses every user but the one who mounted. With it, only
+      // default_permissions protects FIFOs and sockets, which the kernel opens without a request.
+      String options =
+          "-ofsname=spate,subtype=spate,noatime,nosuid,nodev"
+              + (shared ? ",allow_other,default_permissions" : "");
+      MemorySegment arguments = encodeArguments(arena, "spate", options);
       session =
           library.fuseSessionNew(arguments, operations, operations.byteSize(), MemorySegment.NULL);
       if (session.address() == 0
@@ -79,6 +90,11 @@ public final class FuseSession implements AutoCloseable {
     if (result < 0) {
       throw new IOException("the FUSE session failed with errno " + -result);
     }
+  }
+
+  /** Writes back and drops the kernel's pages of {@code inode}. A callback must not wait for it. */
+  public void invalidatePages(long inode) {
+    library.fuseLowlevelNotifyInvalInode(session, inode, 0, 0);
   }
 
   /** Unmounts. The session's memory is kept, because threads of libfuse may still be using it. */
@@ -147,6 +163,7 @@ public final class FuseSession implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       Request request = new Request(library, (MemorySegment) arguments[0], arena, timeouts);
       arguments[0] = request;
+      pendingRequests.add(request);
       try {
         Class<?>[] types = method.getParameterTypes();
         for (int index = 1; index < arguments.length; index++) {
@@ -160,19 +177,17 @@ public final class FuseSession implements AutoCloseable {
         request.replyError(
             errorMapper.apply(
                 e instanceof InvocationTargetException thrown ? thrown.getTargetException() : e));
+      } finally {
+        pendingRequests.remove(request);
       }
     }
   }
 
-  private static Object decodePointer(MemorySegment pointer, Class<?> type) throws ErrnoException {
+  private static Object decodePointer(MemorySegment pointer, Class<?> type) {
     if (type == String.class) {
       // ISO 8859-1 preserves the bytes; decoding as UTF-8 would replace invalid ones.
       String raw = pointer.reinterpret(Integer.MAX_VALUE).getString(0, StandardCharsets.ISO_8859_1);
-      ByteString bytes = ByteString.copyFrom(raw, StandardCharsets.ISO_8859_1);
-      if (!bytes.isValidUtf8()) {
-        throw new ErrnoException(Errno.EILSEQ);
-      }
-      return bytes.toStringUtf8();
+      return FileNames.escape(raw.getBytes(StandardCharsets.ISO_8859_1));
     }
     if (type == FileInfo.class) {
       return FileInfo.wrap(pointer);

@@ -44,6 +44,10 @@ interface LibFuse {
 
   void fuseSessionUnmount(MemorySegment session);
 
+  int fuseLowlevelNotifyInvalInode(MemorySegment session, long inode, long offset, long length);
+
+  MemorySegment fuseReqCtx(MemorySegment request);
+
   int fuseReplyErr(MemorySegment request, int errno);
 
   void fuseReplyNone(MemorySegment request);
@@ -59,6 +63,10 @@ interface LibFuse {
   int fuseReplyWrite(MemorySegment request, long byteCount);
 
   int fuseReplyBuf(MemorySegment request, MemorySegment buffer, long size);
+
+  int fuseReplyXattr(MemorySegment request, long byteCount);
+
+  int fuseReplyLseek(MemorySegment request, long offset);
 
   int fuseReplyStatfs(MemorySegment request, MemorySegment statvfs);
 }

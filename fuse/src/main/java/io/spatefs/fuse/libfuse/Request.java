@@ -2,15 +2,18 @@ package io.spatefs.fuse.libfuse;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spatefs.protocol.FileNames;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 
 /**
- * A request of the kernel. Exactly one reply method must be called, and it must be the last use.
+ * A request of the kernel. Only its first reply counts, which {@link PendingRequests} may have
+ * sent. A method that returns false was too late, and the kernel does not know what it described.
  */
 public final class Request {
   private static final int ENTRY_SIZE = 176;
@@ -24,12 +27,19 @@ public final class Request {
   private final MemorySegment pointer;
   private final Arena arena;
   private final CacheTimeouts timeouts;
+  private final CallingThread thread;
+  private final AtomicBoolean answered = new AtomicBoolean();
 
   Request(LibFuse library, MemorySegment pointer, Arena arena, CacheTimeouts timeouts) {
     this.library = library;
     this.pointer = pointer;
     this.arena = arena;
     this.timeouts = timeouts;
+    thread = CallingThread.decode(library.fuseReqCtx(pointer));
+  }
+
+  public CallingThread getThread() {
+    return thread;
   }
 
   /** Returns a native buffer that lives as long as the request. */
@@ -40,7 +50,7 @@ public final class Request {
   /** Appends a {@code struct fuse_dirent} to {@code buffer}, and returns whether it fit. */
   public boolean addDirectoryEntry(
       ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
-    byte[] nameBytes = name.getBytes(UTF_8);
+    byte[] nameBytes = FileNames.unescape(name);
     int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
     if (size > buffer.remaining()) {
       return false;
@@ -58,49 +68,68 @@ public final class Request {
   }
 
   public void replySuccess() {
-    library.fuseReplyErr(pointer, 0);
+    sendReply(() -> library.fuseReplyErr(pointer, 0));
   }
 
   public void replyNone() {
-    library.fuseReplyNone(pointer);
+    if (!answered.getAndSet(true)) {
+      library.fuseReplyNone(pointer);
+    }
   }
 
   public void replyError(Errno errno) {
-    library.fuseReplyErr(pointer, errno.getNumber());
+    sendReply(() -> library.fuseReplyErr(pointer, errno.getNumber()));
   }
 
-  public void replyEntry(Stat stat) {
-    library.fuseReplyEntry(pointer, encodeEntry(stat));
+  public boolean replyEntry(Stat stat) {
+    MemorySegment entry = encodeEntry(stat);
+    return sendReply(() -> library.fuseReplyEntry(pointer, entry));
   }
 
-  public void replyCreate(Stat stat, FileInfo file) {
-    library.fuseReplyCreate(pointer, encodeEntry(stat), file.struct());
+  public boolean replyCreate(Stat stat, FileInfo file) {
+    MemorySegment entry = encodeEntry(stat);
+    return sendReply(() -> library.fuseReplyCreate(pointer, entry, file.struct()));
   }
 
   public void replyAttributes(Stat stat) {
     MemorySegment struct = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
     stat.encode(struct);
-    library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds());
+    sendReply(() -> library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds()));
   }
 
-  public void replyOpen(FileInfo file) {
-    library.fuseReplyOpen(pointer, file.struct());
+  public boolean replyOpen(FileInfo file) {
+    return sendReply(() -> library.fuseReplyOpen(pointer, file.struct()));
   }
 
   public void replyWrite(long byteCount) {
-    library.fuseReplyWrite(pointer, byteCount);
+    sendReply(() -> library.fuseReplyWrite(pointer, byteCount));
+  }
+
+  public void replyOffset(long offset) {
+    sendReply(() -> library.fuseReplyLseek(pointer, offset));
+  }
+
+  /** Answers getxattr or listxattr, whose {@code bufferSize} of 0 asks for the length only. */
+  public void replyXattr(byte[] bytes, long bufferSize) {
+    if (bufferSize == 0) {
+      sendReply(() -> library.fuseReplyXattr(pointer, bytes.length));
+    } else if (bufferSize < bytes.length) {
+      replyError(Errno.ERANGE);
+    } else {
+      replyBuffer(allocateBuffer(bytes.length).put(bytes));
+    }
   }
 
   /** Replies with the bytes before the position of a buffer from {@link #allocateBuffer}. */
   public void replyBuffer(ByteBuffer buffer) {
-    library.fuseReplyBuf(pointer, MemorySegment.ofBuffer(buffer.flip()), buffer.limit());
+    sendReply(
+        () -> library.fuseReplyBuf(pointer, MemorySegment.ofBuffer(buffer.flip()), buffer.limit()));
   }
 
   public void replyCapacity(long totalBytes, long freeBytes, int maxNameBytes) {
     long freeBlocks = freeBytes / BLOCK_BYTES;
     // struct statvfs. The zeros are inode counts, the file system id, flags and padding.
-    library.fuseReplyStatfs(
-        pointer,
+    MemorySegment struct =
         arena.allocateFrom(
             JAVA_LONG,
             new long[] {
@@ -118,7 +147,12 @@ public final class Request {
               0,
               0,
               0
-            }));
+            });
+    sendReply(() -> library.fuseReplyStatfs(pointer, struct));
+  }
+
+  private boolean sendReply(IntSupplier reply) {
+    return !answered.getAndSet(true) && reply.getAsInt() == 0;
   }
 
   private MemorySegment encodeEntry(Stat stat) {

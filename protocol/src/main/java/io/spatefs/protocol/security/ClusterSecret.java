@@ -148,6 +148,18 @@ public final class ClusterSecret extends Credentials {
 
   /** Signs a token. The first of {@code groups} is the primary group, by default {@code user}. */
   public Token issueToken(String user, List<String> groups, boolean superuser, Duration lifetime) {
+    return signToken(user, groups, superuser, false, lifetime);
+  }
+
+  /**
+   * Signs the token of a shared mount, which acts for all users, and for root if {@code superuser}.
+   */
+  public Token issueMountToken(String name, boolean superuser, Duration lifetime) {
+    return signToken(name, List.of(), superuser, true, lifetime);
+  }
+
+  private Token signToken(
+      String user, List<String> groups, boolean superuser, boolean mount, Duration lifetime) {
     validateName(user);
     groups.forEach(ClusterSecret::validateName);
     SigningKey key = getNewestKey();
@@ -157,6 +169,7 @@ public final class ClusterSecret extends Credentials {
             .setUser(user)
             .addAllGroups(groups.isEmpty() ? List.of(user) : groups)
             .setSuperuser(superuser)
+            .setMount(mount)
             .setExpiryMillis(Instant.now().plus(lifetime).toEpochMilli())
             .setKeyId(key.computeId())
             .build();

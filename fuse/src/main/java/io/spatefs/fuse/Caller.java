@@ -1,0 +1,36 @@
+package io.spatefs.fuse;
+
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.Stat;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ActingUser;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The origin of a request and its identity in Spate.
+ *
+ * @param actingUser null on a private mount, whose requests run as the token's user
+ */
+record Caller(CallingThread thread, Principal principal, @Nullable ActingUser actingUser) {
+  ClientRequest.Builder addIdentity(ClientRequest.Builder request) {
+    return actingUser == null ? request : request.setActingUser(actingUser);
+  }
+
+  boolean isOwner(Attributes entry) {
+    return principal.superuser() || principal.user().equals(entry.getOwner());
+  }
+
+  /** Throws {@code EACCES} unless the mode grants {@code access}, a mask of access(2). */
+  void requireAccess(Attributes entry, int access) throws ErrnoException {
+    // Even a superuser executes only a file with an execute bit.
+    boolean executable = entry.getType() == EntryType.DIRECTORY || (entry.getMode() & 0111) != 0;
+    if (!principal.hasAccess(entry, access) || ((access & Stat.X_OK) != 0 && !executable)) {
+      throw new ErrnoException(Errno.EACCES);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.spatefs.fuse;
+
+import io.spatefs.fuse.libfuse.AccountDatabase;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.Delegation;
+import io.spatefs.protocol.wire.ActingUser;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides whom a mount serves, and as which Spate user each request runs. */
+final class Identities {
+  final IdentityMap users;
+  final IdentityMap groups;
+
+  private final Principal token;
+  private final boolean shared;
+
+  /** A mount is shared if root starts it with a token that can act for other users. */
+  Identities(Principal token, long processUid, long processGid) throws IOException {
+    this.token = token;
+    shared = processUid == 0 && token.delegation() != Delegation.NONE;
+    if (!shared && token.delegation() != Delegation.NONE && !token.superuser()) {
+      throw new IOException("only root can mount with a mount token; the uid is " + processUid);
+    }
+    if (shared) {
+      users = new IdentityMap(AccountDatabase.USERS, Delegation.ROOT_NAME, 0);
+      groups = new IdentityMap(AccountDatabase.GROUPS, Delegation.ROOT_NAME, 0);
+    } else {
+      String group = token.groups().stream().findFirst().orElse(token.user());
+      users = new IdentityMap(AccountDatabase.USERS, token.user(), processUid);
+      groups = new IdentityMap(AccountDatabase.GROUPS, group, processGid);
+    }
+  }
+
+  boolean isShared() {
+    return shared;
+  }
+
+  Caller identifyCaller(CallingThread thread) {
+    if (!shared) {
+      return new Caller(thread, token, null);
+    }
+    boolean superuser = squashRoot(thread.uid()) == 0;
+    List<Integer> supplementaryIds = superuser ? List.of() : thread.readGroupIds();
+    ActingUser acting =
+        ActingUser.newBuilder()
+            .setUser(users.getName(squashRoot(thread.uid())))
+            .addAllGroups(
+                Stream.concat(Stream.of(thread.gid()), supplementaryIds.stream())
+                    .map(id -> groups.getName(squashRoot(id)))
+                    .distinct()
+                    .limit(Delegation.MAX_GROUP_COUNT)
+                    .toList())
+            .setSuperuser(superuser)
+            .build();
+    return new Caller(
+        thread, new Principal(acting.getUser(), acting.getGroupsList(), superuser, false), acting);
+  }
+
+  /** Maps the user and group root to nobody unless the token covers them, as NFS does. */
+  private int squashRoot(int id) {
+    return id == 0 && token.delegation() != Delegation.ALL_USERS ? IdentityMap.NOBODY_ID : id;
+  }
+}

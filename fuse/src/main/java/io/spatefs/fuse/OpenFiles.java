@@ -1,0 +1,224 @@
+package io.spatefs.fuse;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a mount's open files coherent with other clients: publishes their writes, and drops the
+ * kernel's pages of those that changed elsewhere. See journal/mount-open-files.md.
+ */
+final class OpenFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OpenFiles.class);
+  private static final Duration PUBLICATION_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+  private static final int THREAD_COUNT = 32;
+
+  interface SnapshotFetcher {
+    void refreshSnapshot(Caller caller, Inode inode) throws IOException;
+  }
+
+  private interface InodeTask {
+    void runOn(Inode inode) throws IOException;
+  }
+
+  private final WriteClock clock;
+  private final Set<Inode> inodes = ConcurrentHashMap.newKeySet();
+
+  /** The last user who opened each file for reading, and who can therefore fetch its extents. */
+  private final Map<Inode, Caller> readers = new ConcurrentHashMap<>();
+
+  private final ThreadFactory threads =
+      Thread.ofPlatform().daemon().name("spate-mount-", 0).factory();
+  private final ExecutorService publicationPool =
+      Executors.newFixedThreadPool(THREAD_COUNT, threads);
+  private final ExecutorService refreshPool = Executors.newFixedThreadPool(THREAD_COUNT, threads);
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(threads);
+
+  /** Each write holds the read lock, so none is under way when {@link #stopping} is set. */
+  private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
+
+  private boolean stopping;
+  private volatile LongConsumer pageInvalidator = _ -> {};
+
+  OpenFiles(WriteClock clock) {
+    this.clock = clock;
+  }
+
+  /** Starts the periodic work. {@code invalidator} writes back and drops an inode's pages. */
+  void start(SnapshotFetcher fetcher, LongConsumer invalidator) {
+    pageInvalidator = invalidator;
+    scheduleForEach(
+        inodes,
+        Inode::isDirty,
+        PUBLICATION_INTERVAL,
+        publicationPool,
+        inode -> inode.publishWrites(0));
+    scheduleForEach(
+        readers.keySet(),
+        inode -> !inode.isUnlinked(),
+        REFRESH_INTERVAL,
+        refreshPool,
+        inode -> {
+          Caller reader = readers.get(inode);
+          if (reader != null) {
+            fetcher.refreshSnapshot(reader, inode);
+            dropStalePages(inode);
+          }
+        });
+  }
+
+  /** Registers a descriptor that {@code inode} has already counted. */
+  synchronized void addDescriptor(Inode inode, @Nullable Caller reader) {
+    inodes.add(inode);
+    if (reader != null) {
+      readers.put(inode, reader);
+    }
+  }
+
+  @Nullable Caller findReader(Inode inode) {
+    return readers.get(inode);
+  }
+
+  /** Ends a descriptor. Writes that an outage kept from being published stay until it is over. */
+  void releaseDescriptor(Inode inode, boolean writable) throws IOException {
+    try {
+      while (writable && !tryPublish(inode, 0)) {
+        Uninterruptibles.sleepUninterruptibly(PUBLICATION_INTERVAL);
+      }
+      inode.releaseDescriptor(writable);
+    } finally {
+      removeIfClosed(inode);
+    }
+  }
+
+  /** See {@link Inode#editFile}. */
+  void editFile(Inode inode, CallingThread thread, boolean mayContinue, Inode.FileEdit edit)
+      throws IOException {
+    stopLock.readLock().lock();
+    try {
+      if (stopping && !inode.isInsideAppend()) {
+        throw new ErrnoException(Errno.ENOTCONN);
+      }
+      inode.editFile(thread, clock, mayContinue, edit);
+    } finally {
+      stopLock.readLock().unlock();
+    }
+  }
+
+  /**
+   * Publishes all writes of {@code thread}'s user, so that its next change does not overtake them.
+   */
+  void publishWritesOf(CallingThread thread) {
+    publishAll(inode -> inode.hasWritesOf(thread.uid()), thread.id());
+  }
+
+  /** Runs in the background, because the kernel may hold a page while it waits for the caller. */
+  void dropStalePages(Inode inode) {
+    if (inode.consumePagesStale()) {
+      refreshPool.execute(() -> pageInvalidator.accept(inode.getId()));
+    }
+  }
+
+  /** Refuses further writes and publishes the accepted ones. Returns whether all are durable. */
+  boolean stop() {
+    // This writes back the dirty pages of shared mappings.
+    inodes.stream()
+        .filter(Inode::hasWriter)
+        .forEach(inode -> pageInvalidator.accept(inode.getId()));
+    stopLock.writeLock().lock();
+    try {
+      stopping = true;
+    } finally {
+      stopLock.writeLock().unlock();
+    }
+    return publishAll(Inode::isDirty, 0);
+  }
+
+  private synchronized void removeIfClosed(Inode inode) {
+    if (!inode.isOpen()) {
+      inodes.remove(inode);
+      readers.remove(inode);
+    }
+  }
+
+  private boolean publishAll(Predicate<Inode> filter, int threadId) {
+    List<CompletableFuture<Boolean>> results =
+        inodes.stream()
+            .filter(filter)
+            .map(
+                inode ->
+                    CompletableFuture.supplyAsync(
+                        () -> tryPublish(inode, threadId), publicationPool))
+            .toList();
+    return !results.stream().map(CompletableFuture::join).toList().contains(false);
+  }
+
+  /** Returns false if the writes are still pending. A final error reaches the file's writer. */
+  private static boolean tryPublish(Inode inode, int threadId) {
+    try {
+      if (inode.isDirty()) {
+        inode.publishWrites(threadId);
+      }
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("the writes to inode {} were not published: {}", inode.getId(), e.toString());
+      return !Inode.isTransient(e);
+    }
+  }
+
+  /** Runs at most one {@code task} per inode at a time, so a slow file delays no other. */
+  private void scheduleForEach(
+      Set<Inode> candidates,
+      Predicate<Inode> filter,
+      Duration interval,
+      Executor pool,
+      InodeTask task) {
+    Set<Inode> running = ConcurrentHashMap.newKeySet();
+    Consumer<Inode> runner =
+        inode -> {
+          try {
+            task.runOn(inode);
+          } catch (IOException e) {
+            LOGGER.warn("inode {} was not synchronized: {}", inode.getId(), e.toString());
+          } finally {
+            running.remove(inode);
+          }
+        };
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {
+              for (Inode inode : candidates) {
+                if (filter.test(inode) && running.add(inode)) {
+                  pool.execute(() -> runner.accept(inode));
+                }
+              }
+            },
+            interval.toMillis(),
+            interval.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,111 @@
+package io.spatefs.fuse;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.client.Requests;
+import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.protocol.ExtendedAttributes;
+import io.spatefs.protocol.FileNames;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ExtendedAttribute;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Function;
+
+/** The requests on extended attributes. */
+final class XattrCallbacks {
+  private static final int XATTR_CREATE = 1;
+  private static final int XATTR_REPLACE = 2;
+
+  private final MountState mount;
+
+  XattrCallbacks(MountState mount) {
+    this.mount = mount;
+  }
+
+  @Callback(Member.GETXATTR)
+  void getXattr(Request request, long id, String name, long size) throws IOException {
+    if (!ExtendedAttributes.isSupported(name)) {
+      // The kernel asks for security.capability before every write, so this avoids an exception.
+      request.replyError(name.startsWith("security.") ? Errno.ENODATA : Errno.EOPNOTSUPP);
+      return;
+    }
+    ExtendedAttribute xattr =
+        fetchXattrs(request, id).stream()
+            .filter(candidate -> candidate.getName().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new ErrnoException(Errno.ENODATA));
+    if (!xattr.hasValue()) {
+      throw new ErrnoException(Errno.EACCES);
+    }
+    request.replyXattr(xattr.getValue().toByteArray(), size);
+  }
+
+  @Callback(Member.LISTXATTR)
+  void listXattrs(Request request, long id, long size) throws IOException {
+    ByteArrayOutputStream names = new ByteArrayOutputStream();
+    for (ExtendedAttribute xattr : fetchXattrs(request, id)) {
+      names.writeBytes(FileNames.unescape(xattr.getName()));
+      names.write(0);
+    }
+    request.replyXattr(names.toByteArray(), size);
+  }
+
+  @Callback(Member.SETXATTR)
+  void setXattr(Request request, long id, String name, MemorySegment bytes, long size, int flags)
+      throws IOException {
+    requireSupported(name);
+    if (size > ExtendedAttributes.MAX_TOTAL_BYTES) {
+      throw new ErrnoException(Errno.ENOSPC);
+    }
+    ByteString value = ByteString.copyFrom(bytes.reinterpret(size).asByteBuffer());
+    changeXattr(
+        request,
+        id,
+        path -> {
+          ClientRequest.Builder change = Requests.setXattr(path, name, value);
+          if ((flags & (XATTR_CREATE | XATTR_REPLACE)) != 0) {
+            change.getXattrChangeBuilder().setExpectExisting((flags & XATTR_REPLACE) != 0);
+          }
+          return change;
+        });
+  }
+
+  @Callback(Member.REMOVEXATTR)
+  void removeXattr(Request request, long id, String name) throws IOException {
+    requireSupported(name);
+    changeXattr(request, id, path -> Requests.removeXattr(path, name));
+  }
+
+  private static void requireSupported(String name) throws ErrnoException {
+    if (!ExtendedAttributes.isSupported(name)) {
+      throw new ErrnoException(Errno.EOPNOTSUPP);
+    }
+  }
+
+  private void changeXattr(
+      Request request, long id, Function<SpatePath, ClientRequest.Builder> change)
+      throws IOException {
+    Inode inode = mount.inodes.getInode(id);
+    Caller caller = mount.beginChange(request);
+    inode.publishWrites(caller.thread().id());
+    mount.executeOnInode(caller, inode, change);
+    request.replySuccess();
+  }
+
+  private List<ExtendedAttribute> fetchXattrs(Request request, long id) throws IOException {
+    Inode inode = mount.inodes.getInode(id);
+    if (inode.isUnlinked() && inode.getSnapshot().attributes().getXattrCount() == 0) {
+      return List.of();
+    }
+    return mount
+        .executeOnInode(mount.identifyCaller(request), inode, Requests::getXattrs)
+        .getXattrsList();
+  }
+}

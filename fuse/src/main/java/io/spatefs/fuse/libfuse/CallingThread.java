@@ -1,0 +1,67 @@
+package io.spatefs.fuse.libfuse;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The thread that made a request, with its file system ids.
+ *
+ * @param id 0 if the kernel made the request, or if the thread is outside this PID namespace
+ */
+public record CallingThread(int id, int uid, int gid) {
+  private static final Splitter FIELDS = Splitter.on(' ').trimResults().omitEmptyStrings();
+
+  // Indexes in /proc/ID/stat, counted from the field after the command name.
+  private static final int FLAGS_INDEX = 6;
+  private static final int PENDING_SIGNALS_INDEX = 28;
+
+  private static final long SIGKILL_MASK = 1 << 8;
+
+  /** PF_EXITING and PF_SIGNALED. */
+  private static final long KILLED_FLAGS = 0x4 | 0x400;
+
+  /** Decodes a {@code struct fuse_ctx}. */
+  static CallingThread decode(MemorySegment pointer) {
+    int[] fields = pointer.reinterpret(3L * Integer.BYTES).toArray(JAVA_INT);
+    return new CallingThread(fields[2], fields[0], fields[1]);
+  }
+
+  /** Returns the supplementary groups, which a request does not carry. */
+  public List<Integer> readGroupIds() {
+    return readProcFile("status").stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith("Groups:"))
+        .flatMap(line -> FIELDS.splitToStream(line.substring("Groups:".length())))
+        .map(Integer::parseUnsignedInt)
+        .toList();
+  }
+
+  /** Linux turns a fatal signal into a pending SIGKILL for each thread, until it starts to exit. */
+  boolean isKilled() {
+    return readProcFile("stat")
+        .map(stat -> FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1)))
+        .filter(
+            fields ->
+                (Long.parseUnsignedLong(fields.get(PENDING_SIGNALS_INDEX)) & SIGKILL_MASK) != 0
+                    || (Long.parseLong(fields.get(FLAGS_INDEX)) & KILLED_FLAGS) == KILLED_FLAGS)
+        .isPresent();
+  }
+
+  private Optional<String> readProcFile(String name) {
+    try {
+      return Optional.of(
+          Files.readString(Path.of("/proc/" + id + "/task/" + id, name), ISO_8859_1));
+    } catch (IOException e) {
+      // The thread has ended, or has no id here.
+      return Optional.empty();
+    }
+  }
+}
