@@ -48,7 +48,11 @@ final class CollectorCommand implements Callable<Integer> {
     blobStore.requireInitialized();
     try (SpateClient client = SpateClient.connect(settings)) {
       GarbageCollector collector =
-          new GarbageCollector(client, blobStore, settings.getDuration(Setting.CONTENT_RETENTION));
+          new GarbageCollector(
+              client,
+              blobStore,
+              settings.getDuration(Setting.CONTENT_RETENTION),
+              settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
       do {
         long deletedCount = 0;
         for (int partition = 0; partition < partitionCount; partition++) {

@@ -218,18 +218,20 @@ class ContentsIT {
   }
 
   @Test
-  void reportsEvictionOfIdleWriter() throws IOException {
-    OpenFile evicted = createAndWrite("lost");
+  void keepsAppendsOfHundredsOfOpenWriters() throws IOException {
+    alice.client.create(path);
     List<OpenFile> writers = new ArrayList<>();
-    while (writers.size() < 256) {
+    StringBuilder expected = new StringBuilder();
+    while (writers.size() < 300) {
       writers.add(alice.contents.openForWrite(path));
     }
-    assertThatThrownBy(evicted::close).hasMessageContaining("evicted");
-    writers.get(0).append(UTF_8.encode("kept"));
     for (OpenFile writer : writers) {
+      String line = expected.length() + "\n";
+      expected.append(line);
+      writer.append(UTF_8.encode(line));
       writer.close();
     }
-    assertThat(readText(path)).isEqualTo("kept");
+    assertThat(readText(path)).isEqualTo(expected.toString());
   }
 
   @Test
@@ -293,8 +295,8 @@ class ContentsIT {
     alice.writeFile(path, "bytes".getBytes(UTF_8));
     String blob = findBlobs(alice.client.stat(path).getId()).get(0).toString();
     String script =
-        "exec 2>/dev/null; cat $0 && ! ls ${0%/*} && ! ls ${0%/*/*} && ! (echo >>$0) && ! rm -f $0 && ! mv $0 $0.moved";
-    assertThat(TestCluster.runScriptAsNobody(script, blob)).isEqualTo("bytes");
+        "exec 2>/dev/null; wc -c <$0 && ! ls ${0%/*} && ! ls ${0%/*/*} && ! (echo >>$0) && ! rm -f $0 && ! mv $0 $0.moved";
+    assertThat(TestCluster.runScriptAsNobody(script, blob)).isEqualTo("5\n");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.spatefs.protocol;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.Extent;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,31 +10,25 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A mutable set of disjoint extents. Namenodes and clients apply a {@link ContentEdit} with it. */
+/** A mutable set of disjoint extents. */
 public final class ExtentMap {
-  /** Bounds the size of an entry, and the descriptors that an open file needs. */
-  public static final int MAX_STORED_EXTENTS = 32;
+  /** Bounds the size of an entry. A file with more extents keeps them in pages. */
+  public static final int MAX_INLINE_EXTENTS = 16;
+
+  /** Bounds a commit, and fits an edit into a user's request. */
+  public static final int MAX_EDIT_EXTENTS = 1024;
 
   /** One pebibyte, so that sums of offsets and lengths cannot overflow. */
   public static final long MAX_FILE_SIZE = 1L << 50;
 
   public static final int KEY_BYTES = 16;
 
+  private static final long MIN_RECLAIMED_BYTES = 1 << 20;
+
   private final NavigableMap<Long, Extent> extentsByOffset = new TreeMap<>();
 
   public ExtentMap(List<Extent> extents) {
     extents.forEach(this::put);
-  }
-
-  /** Applies {@code edit} to a file of {@code size} bytes, and returns the new size. */
-  public long applyEdit(ContentEdit edit, long size) {
-    long retainedSize = edit.hasTruncatedSize() ? Math.min(size, edit.getTruncatedSize()) : size;
-    truncate(retainedSize);
-    long shift = edit.getAppend() ? retainedSize : 0;
-    for (Extent extent : edit.getExtentsList()) {
-      put(extent.toBuilder().setFileOffset(extent.getFileOffset() + shift).build());
-    }
-    return Math.max(retainedSize, shift + edit.getMinSize());
   }
 
   /** Adds {@code extent} in place of whatever it overlaps. */
@@ -62,6 +55,17 @@ public final class ExtentMap {
     return entry == null ? null : entry.getValue();
   }
 
+  /** Returns the last extent that starts at or before {@code position}, or else the first. */
+  public @Nullable Extent findNearest(long position) {
+    Map.Entry<Long, Extent> entry = extentsByOffset.floorEntry(position);
+    entry = entry == null ? extentsByOffset.firstEntry() : entry;
+    return entry == null ? null : entry.getValue();
+  }
+
+  public int size() {
+    return extentsByOffset.size();
+  }
+
   public List<Extent> toList() {
     return List.copyOf(extentsByOffset.values());
   }
@@ -70,27 +74,77 @@ public final class ExtentMap {
     return extent.getFileOffset() + extent.getLength();
   }
 
+  public static Extent shift(Extent extent, long distance) {
+    return extent.toBuilder().setFileOffset(extent.getFileOffset() + distance).build();
+  }
+
+  /** Returns the part of {@code extent} in {@code [start, end)}, which must not be empty. */
+  public static Extent slice(Extent extent, long start, long end) {
+    long sliceStart = Math.max(start, extent.getFileOffset());
+    return extent.toBuilder()
+        .setFileOffset(sliceStart)
+        .setLength(Math.min(end, getEnd(extent)) - sliceStart)
+        .setBlobOffset(extent.getBlobOffset() + sliceStart - extent.getFileOffset())
+        .build();
+  }
+
+  /** The blob offset lets {@link #put} merge adjacent holes. */
+  public static Extent createHole(long offset, long length) {
+    return Extent.newBuilder()
+        .setFileOffset(offset)
+        .setLength(length)
+        .setBlobOffset(offset)
+        .build();
+  }
+
+  public static boolean isHole(Extent extent) {
+    return extent.getBlobKey().isEmpty() && !extent.hasSource() && !extent.hasPage();
+  }
+
+  /** A restore copies a source into a blob, and keeps the source as the name of its references. */
+  public static boolean isExternal(Extent extent) {
+    return extent.hasSource() && extent.getBlobKey().isEmpty();
+  }
+
+  /** Returns whether some bytes of {@code extent} are in a blob of format 1. */
+  public static boolean hasPlaintext(Extent extent) {
+    return extent.getPage().getHasPlaintext()
+        || (!extent.getBlobKey().isEmpty() && !extent.hasSeal());
+  }
+
+  /** Returns the number of bytes in {@code extents} that are not in holes. */
+  public static long countDataBytes(List<Extent> extents) {
+    long dataBytes = 0;
+    for (Extent extent : extents) {
+      if (!isHole(extent)) {
+        dataBytes += extent.hasPage() ? extent.getPage().getDataBytes() : extent.getLength();
+      }
+    }
+    return dataBytes;
+  }
+
+  /** Returns whether a file's blobs hold so many unused bytes that copying the others pays. */
+  public static boolean isMostlyUnused(long unusedBytes, long dataBytes) {
+    return unusedBytes > dataBytes + MIN_RECLAIMED_BYTES;
+  }
+
   /** Returns the distinct blob keys of {@code extents}, in a mutable set. */
   public static Set<ByteString> collectKeys(List<Extent> extents) {
     Set<ByteString> keys = new LinkedHashSet<>();
     extents.forEach(extent -> keys.add(extent.getBlobKey()));
+    keys.remove(ByteString.EMPTY);
     return keys;
   }
 
-  private void removeRange(long start, long end) {
+  public void removeRange(long start, long end) {
     Extent extent;
     while ((extent = findNext(start)) != null && extent.getFileOffset() < end) {
       extentsByOffset.remove(extent.getFileOffset());
       if (extent.getFileOffset() < start) {
-        insert(extent.toBuilder().setLength(start - extent.getFileOffset()).build());
+        insert(slice(extent, 0, start));
       }
       if (getEnd(extent) > end) {
-        insert(
-            extent.toBuilder()
-                .setFileOffset(end)
-                .setLength(getEnd(extent) - end)
-                .setBlobOffset(extent.getBlobOffset() + end - extent.getFileOffset())
-                .build());
+        insert(slice(extent, end, Long.MAX_VALUE));
       }
     }
   }

@@ -8,7 +8,7 @@ public final class OperationTypes {
 
   public static boolean isMutation(OperationType type) {
     return switch (type) {
-      case STAT, LIST, GET_CHILD_CHANGE_TIME, OPEN_FOR_READ -> false;
+      case STAT, LIST, GET_CHILD_CHANGE_TIME, OPEN_FOR_READ, READ_EXTENT_PAGE -> false;
       default -> true;
     };
   }

@@ -32,8 +32,15 @@ public interface BlobStore {
     /** Appends all of {@code source}, and returns the offset of its first byte. */
     long append(ByteBuffer source) throws IOException;
 
-    /** Appends {@code length} zeros, sparsely if possible. Another append must follow. */
-    void appendGap(long length) throws IOException;
+    /**
+     * Declared so that implementations for version 0.1 still compile.
+     *
+     * @deprecated never called, because holes are not stored in blobs
+     */
+    @Deprecated
+    default void appendGap(long length) throws IOException {
+      throw new UnsupportedOperationException("appendGap");
+    }
 
     /** Ends writing, and makes the blob durable and readable by other clients. */
     void seal() throws IOException;

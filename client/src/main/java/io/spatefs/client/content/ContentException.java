@@ -18,7 +18,7 @@ public final class ContentException extends IOException {
 
   private final Kind kind;
 
-  ContentException(Kind kind, String message) {
+  public ContentException(Kind kind, String message) {
     super(message);
     this.kind = kind;
   }

@@ -15,14 +15,18 @@ public final class ContentStreams {
   public static void appendAndClose(InputStream source, OpenFile file) throws IOException {
     try (file) {
       try {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        for (int length; (length = source.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-          file.append(ByteBuffer.wrap(buffer, 0, length));
-        }
+        appendAll(source, file);
       } catch (IOException | RuntimeException e) {
         file.abandonWriter();
         throw e;
       }
+    }
+  }
+
+  static void appendAll(InputStream source, OpenFile file) throws IOException {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    for (int length; (length = source.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+      file.append(ByteBuffer.wrap(buffer, 0, length));
     }
   }
 

@@ -240,11 +240,6 @@ public final class DirectoryBlobStore implements BlobStore {
     }
 
     @Override
-    public synchronized void appendGap(long gapLength) {
-      length += gapLength;
-    }
-
-    @Override
     public synchronized void seal() throws IOException {
       channel.force(true);
       syncName(path);

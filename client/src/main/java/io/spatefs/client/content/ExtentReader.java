@@ -1,5 +1,6 @@
 package io.spatefs.client.content;
 
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,7 +13,7 @@ interface ExtentReader extends Closeable {
   void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
 
   static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
-    if (extent.hasSource()) {
+    if (ExtentMap.isExternal(extent)) {
       return new SourceReader(extent.getSource());
     }
     BlobStore.Blob blob = openBlob(store, fileId, extent);

@@ -61,12 +61,15 @@ public final class ExternalSources {
     return Path.of(URI.create("file://" + escaped.replace("%2f", "/")));
   }
 
-  /** Deletes {@code source} if it is unchanged, and returns whether it did. */
-  static boolean deleteSource(ExternalSource source) throws IOException {
+  /** Deletes {@code source} unless it has changed. */
+  static void deleteSource(ExternalSource source) throws IOException {
     try (SourceReader reader = new SourceReader(source)) {
-      return reader.deleteSource();
+      reader.deleteSource();
     } catch (ContentException e) {
-      return false;
+      // Without its directory, the source's file system may just not be mounted here.
+      if (!Files.isDirectory(requireNonNull(getPath(source).getParent()))) {
+        throw e;
+      }
     }
   }
 

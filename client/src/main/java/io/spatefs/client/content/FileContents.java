@@ -8,55 +8,40 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import java.io.IOException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Opens files for reading and writing. Metadata goes through a {@link SpateClient}, and bytes go
  * directly to a {@link BlobStore}. Thread-safe. Close it before the client.
  */
 public final class FileContents implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileContents.class);
-  private static final int MAX_PENDING_RELEASES = 256;
-  private static final int CLOSE_TIMEOUT_SECONDS = 2;
-
-  private static final ExecutorService RELEASE_THREADS =
-      Executors.newCachedThreadPool(
-          task -> {
-            Thread thread = new Thread(task, "spate-writer-release");
-            thread.setDaemon(true);
-            return thread;
-          });
-
   private final SpateClient client;
   private final BlobStore blobStore;
   private final @Nullable RequestExecutor resumer;
-  private final Semaphore releasePermits;
+  private final Leases leases;
 
   public FileContents(SpateClient client, BlobStore blobStore) {
-    this(client, blobStore, null, new Semaphore(MAX_PENDING_RELEASES));
+    this(client, blobStore, Settings.DEFAULTS);
   }
 
   /** Uses the directory {@code content.directory}. */
   public FileContents(SpateClient client, Settings settings) {
-    this(client, new DirectoryBlobStore(settings));
+    this(client, new DirectoryBlobStore(settings), settings);
+  }
+
+  /** Renews open files often enough for the collector's timeouts in {@code settings}. */
+  public FileContents(SpateClient client, BlobStore blobStore, Settings settings) {
+    this(client, blobStore, null, new Leases(client, settings));
   }
 
   private FileContents(
-      SpateClient client,
-      BlobStore blobStore,
-      @Nullable RequestExecutor resumer,
-      Semaphore releasePermits) {
+      SpateClient client, BlobStore blobStore, @Nullable RequestExecutor resumer, Leases leases) {
     this.client = client;
     this.blobStore = blobStore;
     this.resumer = resumer;
-    this.releasePermits = releasePermits;
+    this.leases = leases;
   }
 
   /**
@@ -74,7 +59,7 @@ public final class FileContents implements AutoCloseable {
                     .setSequence(sequence.incrementAndGet())
                     .setTimestampMicros(timestampMicros)
                     .build());
-    return new FileContents(client, blobStore, executor, releasePermits);
+    return new FileContents(client, blobStore, executor, leases);
   }
 
   public SpateClient getClient() {
@@ -121,42 +106,34 @@ public final class FileContents implements AutoCloseable {
   /** Opens a file with a {@code CREATE} or an {@code OPEN_FOR_WRITE} request. */
   public OpenFile openForWrite(ClientRequest.Builder request) throws SpateException {
     WriterRegistration writer = registerWriter(request);
-    return new OpenFile(this, writer.getInitialSnapshot(), writer);
+    return new OpenFile(this, FileSnapshot.decode(writer.getInitialReply()), writer);
+  }
+
+  /**
+   * Creates a file from {@code source} with {@code create}, a {@code CREATE} request whose checks
+   * are made before any byte is read. A failure or a crash leaves the path as it was.
+   */
+  public void upload(ClientRequest.Builder create, InputStream source) throws IOException {
+    new Upload(this, create).complete(source);
   }
 
   /** Waits briefly for the registrations of closed files to end. Those that do not will expire. */
   @Override
   public void close() {
-    try {
-      if (releasePermits.tryAcquire(
-          MAX_PENDING_RELEASES, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        releasePermits.release(MAX_PENDING_RELEASES);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    leases.awaitRequests();
   }
 
   WriterRegistration registerWriter(ClientRequest.Builder request) throws SpateException {
-    return new WriterRegistration(this::executeMutation, request);
+    WriterRegistration writer = new WriterRegistration(client, this::executeMutation, request);
+    leases.addWriter(writer);
+    return writer;
   }
 
   boolean isRepeatable() {
     return resumer != null;
   }
 
-  /** Ends a registration in the background: it publishes nothing, so no caller has to wait. */
-  void releaseWriter(WriterRegistration writer) {
-    releasePermits.acquireUninterruptibly();
-    RELEASE_THREADS.execute(
-        () -> {
-          try {
-            writer.unregister(client::execute);
-          } catch (SpateException | IllegalStateException e) {
-            LOGGER.debug("a writer was not unregistered", e);
-          } finally {
-            releasePermits.release();
-          }
-        });
+  Leases getLeases() {
+    return leases;
   }
 }

@@ -47,13 +47,26 @@ public record FileSnapshot(Attributes attributes, ContentReply reply) {
       throw new OperationFailedException(
           Status.INVALID_ARGUMENT,
           path
-              + " has a size but no contents: it was imported, or its size was set as an attribute");
+              + " has a size but no contents: its size was set as an attribute, or version 0.1 imported it");
     }
   }
 
   /** Returns false for a file whose bytes are kept outside Spate. */
   public boolean hasContents() {
     return reply.hasContent() || attributes.getSize() == 0;
+  }
+
+  /** Returns the number of bytes that are not in holes. */
+  public long getAllocatedBytes() {
+    return reply.getDataBytes();
+  }
+
+  boolean isConflict() {
+    return reply.getResult() == ContentReply.Result.CONFLICT;
+  }
+
+  boolean hasPages() {
+    return !getExtents().isEmpty() && getExtents().get(0).hasPage();
   }
 
   List<Extent> getExtents() {

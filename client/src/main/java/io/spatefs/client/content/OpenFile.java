@@ -1,20 +1,15 @@
 package io.spatefs.client.content;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.ByteString;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.RetryableException;
+import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.ContentEdit;
-import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.Status;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,100 +17,150 @@ import org.jspecify.annotations.Nullable;
  * new blob, and become visible to other clients atomically at {@link #publish} or {@link #close}.
  */
 public final class OpenFile implements Closeable {
-  private static final int COPY_BUFFER_BYTES = 1 << 20;
-  private static final byte[] ZEROS = new byte[64 << 10];
-
   private final FileContents contents;
   private final FileBlobs blobs;
-  private FileSnapshot base;
-  private ExtentMap extents;
-  private long size;
+  private final FileView view;
+  private BlobAppender appender;
+  private @Nullable WriterRegistration writer;
+  private boolean detached;
   private boolean closed;
 
-  private @Nullable WriterRegistration writer;
-  private @Nullable PendingEdit pendingEdit;
-  private BlobStore.@Nullable WritableBlob log;
-  private long logLength;
+  /** A publication that an outage has interrupted. The next change or publication continues it. */
+  private @Nullable Publication publication;
 
-  /** Ends writing: after a failed fsync or an unknown outcome, a second commit could lose bytes. */
-  private @Nullable IOException commitFailure;
+  /** Ends writing: after a failed write or fsync, the bytes of the pending edit may be lost. */
+  private @Nullable IOException failure;
 
   OpenFile(FileContents contents, FileSnapshot snapshot, @Nullable WriterRegistration writer) {
     this.contents = contents;
     this.writer = writer;
     blobs = new FileBlobs(contents.getBlobStore(), snapshot.attributes().getId());
-    base = snapshot;
-    extents = new ExtentMap(snapshot.getExtents());
-    size = snapshot.attributes().getSize();
+    view = new FileView(contents, blobs, snapshot);
+    appender = new BlobAppender(blobs);
   }
 
   /** Returns the published version that this file is based on. */
   public synchronized FileSnapshot getSnapshot() {
-    return base;
+    return view.getBase();
   }
 
   /** Returns the size including unpublished writes. */
   public synchronized long getSize() {
-    return size;
+    return view.getSize();
+  }
+
+  /** Returns the number of bytes that are not in holes; with unpublished writes, an upper bound. */
+  public synchronized long getAllocatedBytes() {
+    PendingEdit pending = view.getPendingEdit();
+    long retainedBytes =
+        Math.min(view.getBase().getAllocatedBytes(), pending.getRetainedSize(view.getBaseSize()));
+    return Math.min(getSize(), retainedBytes + ExtentMap.countDataBytes(pending.getExtents()));
   }
 
   /** Fills {@code destination} up to the end of the file. Returns the byte count, -1 at the end. */
   public synchronized int read(ByteBuffer destination, long position) throws IOException {
     requireOpen();
     requireOffset("position", position);
-    if (position >= size) {
+    if (position >= getSize()) {
       return destination.hasRemaining() ? -1 : 0;
     }
-    if (!hasAllExtents()) {
-      base.requireReadable("file " + base.attributes().getId());
+    int length = (int) Math.min(destination.remaining(), getSize() - position);
+    view.readFully(destination.slice(destination.position(), length), position);
+    destination.position(destination.position() + length);
+    return length;
+  }
+
+  /** Returns the first offset from {@code position} on that is not in a hole, or -1. */
+  public synchronized long findData(long position) throws IOException {
+    requireOpen();
+    Extent extent = view.findNext(position);
+    return extent == null ? -1 : extent.getFileOffset();
+  }
+
+  /** Returns the first offset from {@code position} on that is in a hole or past the end. */
+  public synchronized long findHole(long position) throws IOException {
+    requireOpen();
+    long offset = position;
+    for (Extent extent;
+        (extent = view.findNext(offset)) != null && extent.getFileOffset() == offset; ) {
+      offset = ExtentMap.getEnd(extent);
     }
-    long end = Math.min(size, position + destination.remaining());
-    for (long offset = position; offset < end; ) {
-      offset += readExtentOrGap(destination, offset, end);
-    }
-    return (int) (end - position);
+    return offset;
   }
 
   public synchronized void write(ByteBuffer source, long position) throws IOException {
-    writeToLog(source, position, false);
+    prepareChange();
+    writeBytes(source, position, false);
   }
 
   /** Writes at the end. Concurrent appenders do not overwrite one another. */
   public synchronized void append(ByteBuffer source) throws IOException {
-    writeToLog(source, size, true);
+    prepareChange();
+    writeBytes(source, getSize(), true);
   }
 
   /** Shortens the file, or extends it with zeros. */
   public synchronized void truncate(long newSize) throws IOException {
-    requireWriter();
     requireOffset("size", newSize);
-    getPendingEdit().addTruncation(newSize, base.attributes().getSize());
-    extents.truncate(newSize);
-    size = newSize;
+    prepareChange().addTruncation(newSize, view.getBaseSize());
+  }
+
+  /** Extends the file with zeros to at least {@code minSize}. Never shortens it. */
+  public synchronized void extend(long minSize) throws IOException {
+    requireOffset("minSize", minSize);
+    prepareChange().addExtension(minSize, view.getBaseSize());
+  }
+
+  /** Makes a range read as zeros and frees its space. Keeps the size. */
+  public synchronized void punchHole(long position, long length) throws IOException {
+    requireOffset("position", position);
+    requireOffset("length", length);
+    PendingEdit pending = prepareChange();
+    long holeLength = Math.min(length, getSize() - position);
+    if (holeLength > 0) {
+      pending.addWrite(ExtentMap.createHole(position, holeLength), false, view.getBaseSize());
+    }
+  }
+
+  /** Sets the mtime, in server time, that the unpublished changes will have. Call it after them. */
+  public synchronized void setWriteTimeMicros(long micros) {
+    if (!view.getPendingEdit().isEmpty()) {
+      view.getPendingEdit().setWriteTimeMicros(micros);
+    }
   }
 
   /**
    * Makes the writes durable, and then visible with a new size and mtime. Fails with {@code
-   * NOT_FOUND} if the file was deleted or replaced.
+   * NOT_FOUND} if the file was deleted or replaced, and with {@code ID_MISMATCH} if the writer has
+   * expired. After a retryable failure or an unknown outcome it may be called again.
    */
   public synchronized void publish() throws IOException {
-    if (pendingEdit != null) {
-      commit(pendingEdit, false);
+    commitPendingEdit(false);
+  }
+
+  /** Publishes, and then copies adopted bytes and those of format 1 into blobs with checksums. */
+  public synchronized void rewrite() throws IOException {
+    Compactor compactor = prepareCompaction();
+    while (!compactor.copyMatches(extent -> !extent.hasSeal())) {
+      view.getBase().requireReadable("file " + view.getBase().attributes().getId());
     }
   }
 
   /** Fails with {@code NOT_FOUND} if the file was deleted or replaced. Publishes nothing. */
   public synchronized void renewWriter() throws IOException {
-    requireWriter().renewExpiry();
+    requireWriter().renewLease();
   }
 
   /** Continues from {@code snapshot} of the same file, unless that is an older version. */
   public synchronized void refresh(FileSnapshot snapshot) throws IOException {
-    int order = Long.compare(snapshot.getVersion(), base.getVersion());
+    int order = Long.compare(snapshot.getVersion(), view.getBase().getVersion());
     boolean readable = snapshot.reply().getReadable();
-    boolean wasReadable = base.reply().getReadable();
-    if (wasReadable ? readable && order > 0 : order >= 0) {
-      rebase(snapshot);
+    boolean wasReadable = view.getBase().reply().getReadable();
+    // A later version may already have the appends of an interrupted publication.
+    if (!closed
+        && (publication == null || order == 0)
+        && (wasReadable ? readable && order > 0 : order >= 0)) {
+      view.rebase(snapshot);
     }
   }
 
@@ -124,215 +169,169 @@ public final class OpenFile implements Closeable {
     requireOpen();
     publish();
     WriterRegistration started =
-        contents.registerWriter(request.setExpectedId(base.attributes().getId()));
-    releaseWriter();
+        contents.registerWriter(request.setExpectedId(view.getBase().attributes().getId()));
+    discardWrites();
+    detached = false;
     writer = started;
-    rebase(started.getInitialSnapshot());
+    view.rebase(FileSnapshot.decode(started.getInitialReply()));
   }
 
   /** Publishes the writes, and leaves the file open for reading. */
   public synchronized void stopWriting() throws IOException {
     try {
-      if (pendingEdit != null) {
-        commit(pendingEdit, true);
-      }
+      commitPendingEdit(true);
     } catch (IOException e) {
       abandonWriter();
       throw e;
     }
-    discardWrites();
+    if (!detached) {
+      discardWrites();
+    }
   }
 
   /** Drops the unpublished writes, and leaves the file open for reading. */
   public synchronized void discardWrites() throws IOException {
-    releaseWriter();
-    pendingEdit = null;
-    log = null;
-    commitFailure = null;
-    rebase(base);
-  }
-
-  @Override
-  public synchronized void close() throws IOException {
+    publication = null;
+    failure = null;
+    appender = new BlobAppender(blobs);
     try {
-      stopWriting();
+      view.clearPendingEdit();
     } finally {
-      closed = true;
-      blobs.retainBlobs(List.of());
+      releaseWriter();
     }
-  }
-
-  /** Like {@link #discardWrites}, but keeps the registration if a repeated call will need it. */
-  synchronized void abandonWriter() throws IOException {
-    if (contents.isRepeatable()) {
-      writer = null;
-    }
-    discardWrites();
-  }
-
-  /** Opens every blob now, so that a missing one fails the open and a deletion does not matter. */
-  synchronized void openBlobs() throws IOException {
-    for (Extent extent : base.getExtents()) {
-      blobs.getBlob(extent.getBlobKey());
-    }
-  }
-
-  private int readExtentOrGap(ByteBuffer destination, long offset, long end) throws IOException {
-    Extent extent = extents.findNext(offset);
-    if (extent == null || extent.getFileOffset() > offset) {
-      long gapEnd = extent == null ? end : Math.min(end, extent.getFileOffset());
-      int length = (int) Math.min(ZEROS.length, gapEnd - offset);
-      destination.put(ZEROS, 0, length);
-      return length;
-    }
-    int length = (int) (Math.min(end, ExtentMap.getEnd(extent)) - offset);
-    blobs
-        .getBlob(extent.getBlobKey())
-        .readFully(
-            destination.slice(destination.position(), length),
-            extent.getBlobOffset() + offset - extent.getFileOffset());
-    destination.position(destination.position() + length);
-    return length;
-  }
-
-  private void writeToLog(ByteBuffer source, long position, boolean append) throws IOException {
-    ByteString key = requireWriter().getLogKey();
-    int length = source.remaining();
-    requireOffset("position", position);
-    requireOffset("size", position + length);
-    if (length == 0) {
-      return;
-    }
-    if (log == null) {
-      log = blobs.createBlob(key);
-    }
-    PendingEdit edit = getPendingEdit();
-    Extent extent = createExtent(key, log.append(source), position, length);
-    logLength = extent.getBlobOffset() + length;
-    edit.addWrite(extent, append, base.attributes().getSize());
-    extents.put(extent);
-    size = Math.max(size, position + length);
-  }
-
-  private void commit(PendingEdit pending, boolean close) throws IOException {
-    WriterRegistration registration = requireWriter();
-    ContentEdit edit = ContentEdit.getDefaultInstance();
-    try {
-      if (log != null) {
-        log.seal();
-        log = null;
-      }
-      while (pendingEdit != null) {
-        edit = prepareEdit(pending, registration.getCompactionKey());
-        FileSnapshot result = registration.commitEdit(edit, close);
-        if (result.reply().getResult() == ContentReply.Result.APPLIED) {
-          // Under a repeated request id, the result has the blobs of the first execution.
-          blobs.markPublished(
-              result.reply().getReadable() ? result.getExtents() : edit.getExtentsList());
-          pendingEdit = null;
-          writer = close ? null : registration;
-        } else if (!result.reply().getReadable()) {
-          throw new OperationFailedException(
-              Status.PERMISSION_DENIED,
-              "the file has too many extents, and merging them needs read permission");
-        }
-        rebase(result);
-      }
-    } catch (IOException e) {
-      if (e instanceof OutcomeUnknownException) {
-        blobs.markPublished(edit.getExtentsList());
-      }
-      commitFailure = e;
-      throw e;
-    }
-  }
-
-  /**
-   * Returns the edit to commit, after compaction if the file is fragmented or mostly overwritten.
-   */
-  private ContentEdit prepareEdit(PendingEdit pending, ByteString compactionKey)
-      throws IOException {
-    List<Extent> current = extents.toList();
-    boolean overwritten = logLength > 2 * size + COPY_BUFFER_BYTES && !current.isEmpty();
-    if (!hasAllExtents() || (!overwritten && current.size() <= ExtentMap.MAX_STORED_EXTENTS)) {
-      return pending.build();
-    }
-    Compaction.Range range =
-        overwritten ? new Compaction.Range(0, current.size()) : Compaction.selectRange(current);
-    ExtentMap compacted = new ExtentMap(current);
-    compacted.put(
-        copyRange(
-            compactionKey,
-            current.get(range.start()).getFileOffset(),
-            ExtentMap.getEnd(current.get(range.end() - 1))));
-    return ContentEdit.newBuilder()
-        .setTruncatedSize(0)
-        .addAllExtents(compacted.toList())
-        .setMinSize(size)
-        .setExpectedVersion(base.getVersion())
-        .build();
-  }
-
-  private Extent copyRange(ByteString key, long start, long end) throws IOException {
-    BlobStore.WritableBlob copy = blobs.createBlob(key);
-    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(COPY_BUFFER_BYTES, end - start));
-    for (long offset = start; offset < end; ) {
-      long dataOffset = Math.max(offset, requireNonNull(extents.findNext(offset)).getFileOffset());
-      copy.appendGap(dataOffset - offset);
-      offset =
-          dataOffset
-              + readExtentOrGap(
-                  buffer.clear(), dataOffset, Math.min(end, dataOffset + buffer.capacity()));
-      copy.append(buffer.flip());
-    }
-    copy.seal();
-    return createExtent(key, 0, start, end - start);
-  }
-
-  private void rebase(FileSnapshot snapshot) throws IOException {
-    base = snapshot;
-    extents = new ExtentMap(snapshot.getExtents());
-    size = snapshot.attributes().getSize();
-    if (pendingEdit != null) {
-      size = extents.applyEdit(pendingEdit.build(), size);
-    }
-    if (log == null) {
-      blobs.retainBlobs(extents.toList());
-    }
-  }
-
-  private boolean hasAllExtents() {
-    return base.reply().getReadable() || base.attributes().getSize() == 0;
-  }
-
-  private PendingEdit getPendingEdit() {
-    if (pendingEdit == null) {
-      pendingEdit = new PendingEdit();
-      logLength = 0;
-    }
-    return pendingEdit;
   }
 
   /** Ends writing without publishing. The writes stay readable until {@link #discardWrites}. */
   public synchronized void releaseWriter() {
     if (writer != null) {
-      contents.releaseWriter(writer);
+      contents.getLeases().releaseWriter(writer);
       writer = null;
     }
   }
 
-  private WriterRegistration requireWriter() throws IOException {
-    requireOpen();
-    if (commitFailure != null) {
-      String message = "an earlier commit failed: " + commitFailure.getMessage();
-      throw commitFailure instanceof OperationFailedException failure
-          ? new OperationFailedException(failure.getStatus(), message)
-          : new IOException(message, commitFailure);
+  /** For a deleted file: from now on it can be changed and read, and nothing is published. */
+  public synchronized void detach() {
+    releaseWriter();
+    detached = true;
+    publication = null;
+    failure = failure instanceof SpateException ? null : failure;
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
     }
+    try {
+      stopWriting();
+      discardWrites();
+    } finally {
+      closed = true;
+      view.close();
+    }
+  }
+
+  /** Opens every blob now, so that a missing one fails the open. Pins a file with too many. */
+  public synchronized void openBlobs() throws IOException {
+    if (view.getBase().hasPages()) {
+      contents.getLeases().storePins();
+      return;
+    }
+    for (Extent extent : view.getBase().getExtents()) {
+      blobs.getReader(extent);
+    }
+  }
+
+  /** Like {@link #discardWrites}, but keeps the registration if a repeated call will need it. */
+  synchronized void abandonWriter() throws IOException {
+    if (contents.isRepeatable() && writer != null) {
+      contents.getLeases().removeWriter(writer);
+      writer = null;
+    }
+    discardWrites();
+  }
+
+  /** Does the compaction that a writer without read permission could not. */
+  synchronized void compact() throws IOException {
+    Compactor compactor = prepareCompaction();
+    compactor.copyMatches(ExtentMap::hasPlaintext);
+    compactor.mergeAllSmallExtents();
+    compactor.reclaimUnusedBytes();
+  }
+
+  private Compactor prepareCompaction() throws IOException {
+    publish();
+    view.getBase().requireReadable("file " + view.getBase().attributes().getId());
+    return new Compactor(view, blobs, requireWriter());
+  }
+
+  private void writeBytes(ByteBuffer source, long position, boolean append) throws IOException {
+    requireOffset("position", position);
+    requireOffset("size", position + source.remaining());
+    if (source.hasRemaining()) {
+      try {
+        view.getPendingEdit()
+            .addWrite(appender.append(source, position, writer), append, view.getBaseSize());
+      } catch (IOException e) {
+        throw recordFailure(e);
+      }
+    }
+  }
+
+  private PendingEdit prepareChange() throws IOException {
+    requireUsable();
+    if (!detached) {
+      requireWriter();
+    }
+    if (publication != null) {
+      publish();
+    }
+    return view.getPendingEdit();
+  }
+
+  private void commitPendingEdit(boolean close) throws IOException {
+    if (detached || (view.getPendingEdit().isEmpty() && failure == null)) {
+      return;
+    }
+    WriterRegistration registration = requireWriter();
+    try {
+      if (publication == null) {
+        appender = new BlobAppender(blobs);
+        publication = new Publication(view, blobs, registration);
+      }
+      if (publication.commitEdits(close)) {
+        contents.getLeases().removeWriter(registration);
+        writer = null;
+      }
+      publication = null;
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  private IOException recordFailure(IOException cause) {
+    if (!(cause instanceof RetryableException || cause instanceof OutcomeUnknownException)) {
+      failure = cause;
+    }
+    return cause;
+  }
+
+  private WriterRegistration requireWriter() throws IOException {
+    requireUsable();
     if (writer == null) {
       throw new IOException("the file is not open for writing");
     }
     return writer;
+  }
+
+  private void requireUsable() throws IOException {
+    requireOpen();
+    if (failure != null) {
+      String message = "an earlier write or commit failed: " + failure.getMessage();
+      throw failure instanceof OperationFailedException refusal
+          ? new OperationFailedException(refusal.getStatus(), message)
+          : new IOException(message, failure);
+    }
   }
 
   private void requireOpen() throws IOException {
@@ -346,15 +345,5 @@ public final class OpenFile implements Closeable {
       throw new IllegalArgumentException(
           name + " is " + value + "; expected 0 to " + ExtentMap.MAX_FILE_SIZE);
     }
-  }
-
-  private static Extent createExtent(
-      ByteString key, long blobOffset, long fileOffset, long length) {
-    return Extent.newBuilder()
-        .setBlobKey(key)
-        .setBlobOffset(blobOffset)
-        .setFileOffset(fileOffset)
-        .setLength(length)
-        .build();
   }
 }

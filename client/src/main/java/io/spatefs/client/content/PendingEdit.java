@@ -3,26 +3,31 @@ package io.spatefs.client.content;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.Extent;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The changes of a writer since its last commit. */
+/** The changes of a writer since its last commit. {@code baseSize} is the file's published size. */
 final class PendingEdit {
   /** While there are only appends, they follow the end of the file as other writers move it. */
   private final ContentEdit.Builder edit = ContentEdit.newBuilder().setAppend(true);
 
   private ExtentMap extents = new ExtentMap(List.of());
+  private boolean empty = true;
 
-  /** Records a write to a file whose published size is {@code baseSize}. */
+  boolean isEmpty() {
+    return empty;
+  }
+
+  /** Records a write, or a hole. */
   void addWrite(Extent extent, boolean append, long baseSize) {
     if (!append) {
       fixOffsets(baseSize);
     }
-    Extent recorded =
-        edit.getAppend()
-            ? extent.toBuilder().setFileOffset(extent.getFileOffset() - baseSize).build()
-            : extent;
+    Extent recorded = ExtentMap.shift(extent, -getShift(baseSize));
     extents.put(recorded);
     edit.setMinSize(Math.max(edit.getMinSize(), ExtentMap.getEnd(recorded)));
+    empty = false;
   }
 
   void addTruncation(long size, long baseSize) {
@@ -30,17 +35,77 @@ final class PendingEdit {
     extents.truncate(size);
     edit.setTruncatedSize(edit.hasTruncatedSize() ? Math.min(size, edit.getTruncatedSize()) : size)
         .setMinSize(size);
+    empty = false;
   }
 
-  ContentEdit build() {
-    return edit.clone().addAllExtents(extents.toList()).build();
+  void addExtension(long minSize, long baseSize) {
+    fixOffsets(baseSize);
+    edit.setMinSize(Math.max(edit.getMinSize(), minSize));
+    empty = false;
+  }
+
+  void setWriteTimeMicros(long micros) {
+    edit.setWriteTimeMicros(micros);
+  }
+
+  /** Replaces extents by copies of their bytes. Offsets are as in {@link #getExtents}. */
+  void replaceExtents(List<Extent> copies) {
+    copies.forEach(extents::put);
+  }
+
+  /** Returns the extents as the edit has them, which for appends count from the end. */
+  List<Extent> getExtents() {
+    return extents.toList();
+  }
+
+  /** Returns the first extent or hole that ends after {@code position} of the file, or null. */
+  @Nullable Extent findNext(long position, long baseSize) {
+    Extent extent = extents.findNext(position - getShift(baseSize));
+    return extent == null ? null : ExtentMap.shift(extent, getShift(baseSize));
+  }
+
+  /** Returns how many of the published bytes are not cut off. */
+  long getRetainedSize(long baseSize) {
+    return edit.hasTruncatedSize() ? Math.min(baseSize, edit.getTruncatedSize()) : baseSize;
+  }
+
+  long getSize(long baseSize) {
+    return Math.max(getRetainedSize(baseSize), getShift(baseSize) + edit.getMinSize());
+  }
+
+  /** Returns whether the edit removes or replaces any of the published bytes. */
+  boolean isOverwriting(long baseSize) {
+    Extent first = findNext(0, baseSize);
+    return getRetainedSize(baseSize) < baseSize
+        || (first != null && first.getFileOffset() < baseSize);
+  }
+
+  /** Returns one edit for each batch of this one's extents. The last one sets the size. */
+  List<ContentEdit> buildEdits(List<List<Extent>> batches) {
+    List<ContentEdit> edits = new ArrayList<>();
+    for (List<Extent> batch : batches) {
+      ContentEdit.Builder part = edit.clone().addAllExtents(batch);
+      if (!edits.isEmpty()) {
+        part.clearTruncatedSize();
+      }
+      if (edits.size() < batches.size() - 1) {
+        part.setMinSize(ExtentMap.getEnd(batch.get(batch.size() - 1)));
+      }
+      edits.add(part.build());
+    }
+    return edits;
+  }
+
+  private long getShift(long baseSize) {
+    return edit.getAppend() ? baseSize : 0;
   }
 
   private void fixOffsets(long baseSize) {
-    if (edit.getAppend() && edit.getMinSize() > 0) {
-      ContentEdit appends = build();
-      extents = new ExtentMap(List.of());
-      edit.setMinSize(extents.applyEdit(appends, baseSize));
+    if (edit.getAppend() && !empty) {
+      extents =
+          new ExtentMap(
+              getExtents().stream().map(extent -> ExtentMap.shift(extent, baseSize)).toList());
+      edit.setMinSize(baseSize + edit.getMinSize());
     }
     edit.setAppend(false);
   }

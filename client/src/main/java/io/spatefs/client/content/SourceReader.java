@@ -61,7 +61,7 @@ final class SourceReader implements ExtentReader {
   }
 
   /** Deletes the source, unless its name now belongs to another file. */
-  boolean deleteSource() throws IOException {
+  void deleteSource() throws IOException {
     Object fileKey = Files.readAttributes(descriptor, BasicFileAttributes.class).fileKey();
     Path name = requireNonNull(path.getFileName());
     try (DirectoryStream<Path> stream =
@@ -71,11 +71,9 @@ final class SourceReader implements ExtentReader {
           directory
               .getFileAttributeView(name, BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
               .readAttributes();
-      if (!named.fileKey().equals(fileKey)) {
-        return false;
+      if (named.fileKey().equals(fileKey)) {
+        directory.deleteFile(name);
       }
-      directory.deleteFile(name);
-      return true;
     }
   }
 

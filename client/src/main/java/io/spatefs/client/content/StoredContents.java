@@ -1,6 +1,7 @@
 package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.FileContent;
@@ -101,7 +102,7 @@ public final class StoredContents {
    * @throws ContentException if it does not
    */
   public static void checkExtent(BlobStore store, long fileId, Extent extent) throws IOException {
-    if (extent.hasSource()) {
+    if (ExtentMap.isExternal(extent)) {
       new SourceReader(extent.getSource()).close();
       return;
     }

@@ -1,117 +1,219 @@
 package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentRequest;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.OperationType;
-import java.security.SecureRandom;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A writer's registration in a file's entry, which it follows through renames. */
+/**
+ * A writer's registration in a file's entry, which it follows through renames. Thread-safe, because
+ * it is renewed in the background.
+ *
+ * <p>Only the registration and the edits use the executor of a repeatable view. Whether the other
+ * requests are sent depends on timing, so they would shift its request ids.
+ */
 final class WriterRegistration {
-  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int MAX_RELEASED_KEY_COUNT = 64;
 
+  private final SpateClient client;
   private final RequestExecutor executor;
   private final ClientRequest.Builder commitTemplate;
-  private final FileSnapshot initialSnapshot;
-  private List<ByteString> reservedKeys = generateReservedKeys();
+  private final ClientReply initialReply;
+  private final Deque<ByteString> releasedKeys = new ArrayDeque<>();
+
+  /** Reserved and unused, so that creating the next blob needs no request. */
+  private @Nullable ByteString spareKey;
+
+  /** The last request, if its outcome is unknown. It may have consumed a forwarding record. */
+  private @Nullable ClientRequest unresolvedRequest;
+
+  private long commitCount;
+  private volatile long renewalNanos = System.nanoTime();
 
   /** Runs {@code request}, a {@code CREATE} or an {@code OPEN_FOR_WRITE}, with a new writer. */
-  WriterRegistration(RequestExecutor executor, ClientRequest.Builder request)
+  WriterRegistration(SpateClient client, RequestExecutor executor, ClientRequest.Builder request)
       throws SpateException {
+    this.client = client;
     this.executor = executor;
+    ByteString firstKey = ContentCalls.generateKey();
     request
         .getContentBuilder()
         .setWriter(
-            ContentWriter.newBuilder().setToken(generateKey()).addAllReservedKeys(reservedKeys));
-    initialSnapshot = FileSnapshot.decode(executor.execute(request));
+            ContentWriter.newBuilder()
+                .setToken(ContentCalls.generateKey())
+                .addReservedKeys(firstKey));
+    initialReply = executor.execute(request);
     commitTemplate =
         ClientRequest.newBuilder()
             .setType(OperationType.COMMIT_CONTENT)
             .setPath(request.getPath())
-            .setExpectedId(initialSnapshot.attributes().getId());
+            .setExpectedId(FileSnapshot.decode(initialReply).attributes().getId());
     if (request.hasActingUser()) {
       commitTemplate.setActingUser(request.getActingUser());
     }
-    // Under a repeated request id, the registered token is that of the first execution.
-    updateRegistration(initialSnapshot.reply());
+    updateRegistration(initialReply.getContent(), firstKey);
   }
 
-  FileSnapshot getInitialSnapshot() {
-    return initialSnapshot;
+  ClientReply getInitialReply() {
+    return initialReply;
   }
 
-  /** Returns the key of the blob that receives the writes before the next commit. */
-  ByteString getLogKey() {
-    return reservedKeys.get(0);
-  }
-
-  ByteString getCompactionKey() {
-    return reservedKeys.get(1);
-  }
-
-  /** Returns the file after {@code edit}, or its current state if the result is a conflict. */
-  FileSnapshot commitEdit(ContentEdit edit, boolean close) throws SpateException {
-    List<ByteString> nextKeys = close ? List.of() : generateReservedKeys();
-    FileSnapshot snapshot = sendCommit(executor, edit, nextKeys);
-    if (snapshot.reply().getResult() == ContentReply.Result.APPLIED && !close) {
-      reservedKeys = nextKeys;
-      updateRegistration(snapshot.reply());
+  /** Returns a key for a new blob, or null if the file was deleted or the writer has closed it. */
+  synchronized @Nullable ByteString reserveKey() throws SpateException {
+    try {
+      if (spareKey == null) {
+        renewLease();
+      }
+    } catch (OperationFailedException e) {
+      if (e.getStatus() != Status.NOT_FOUND) {
+        throw e;
+      }
     }
-    return snapshot;
+    ByteString key = spareKey;
+    spareKey = null;
+    return key;
   }
 
-  void renewExpiry() throws SpateException {
-    updateRegistration(sendCommit(executor, null, reservedKeys).reply());
+  /** Records that the blob of a reserved key does not exist, so it needs no garbage record. */
+  synchronized void releaseKey(ByteString key) {
+    releasedKeys.add(key);
   }
 
-  void unregister(RequestExecutor releaseExecutor) throws SpateException {
-    sendCommit(releaseExecutor, null, List.of());
-  }
-
-  private FileSnapshot sendCommit(
-      RequestExecutor sender, @Nullable ContentEdit edit, List<ByteString> nextKeys)
+  /**
+   * Returns the file after {@code edit}, or its current state if the result is a conflict. After a
+   * failure, a call with the same edit applies it at most once.
+   */
+  synchronized FileSnapshot commitEdit(ContentEdit edit, boolean close, FileBlobs blobs)
       throws SpateException {
-    while (true) {
-      ClientRequest.Builder request = commitTemplate.clone();
-      ContentRequest.Builder content = request.getContentBuilder().setClose(nextKeys.isEmpty());
-      content.getWriterBuilder().addAllReservedKeys(nextKeys);
-      if (edit != null) {
-        content.setEdit(edit);
+    ContentRequest.Builder content =
+        ContentRequest.newBuilder().setEdit(edit).setClose(close).setCommitNumber(commitCount + 1);
+    FileSnapshot result = sendEdit(executor, content, blobs);
+    commitCount++;
+    return result;
+  }
+
+  synchronized FileSnapshot commitCompaction(ContentEdit edit, FileBlobs blobs)
+      throws SpateException {
+    return sendEdit(client::execute, ContentRequest.newBuilder().setEdit(edit), blobs);
+  }
+
+  boolean isIdleFor(Duration duration) {
+    return System.nanoTime() - renewalNanos >= duration.toNanos();
+  }
+
+  synchronized void renewLease() throws SpateException {
+    sendCommit(client::execute, ContentRequest.newBuilder());
+  }
+
+  synchronized void unregister() throws SpateException {
+    sendCommit(client::execute, ContentRequest.newBuilder().setClose(true));
+  }
+
+  private FileSnapshot sendEdit(
+      RequestExecutor sender, ContentRequest.Builder content, FileBlobs blobs)
+      throws SpateException {
+    List<Extent> extents = content.getEdit().getExtentsList();
+    try {
+      FileSnapshot result = sendCommit(sender, content);
+      // Under a repeated request id, the first execution may have published its own blobs instead.
+      if (ExtentMap.collectKeys(extents).contains(result.reply().getPublishedKey())) {
+        blobs.markMaybePublished(extents);
       }
-      ClientReply reply = sender.execute(request);
-      if (reply.getContent().getResult() != ContentReply.Result.MOVED) {
-        return FileSnapshot.decode(reply);
-      }
-      commitTemplate.getContentBuilder().setLocator(reply.getContent().getLocator());
-      // A forwarding record of storage format 1 has no path.
-      if (!reply.getContent().getMovedPath().isEmpty()) {
-        commitTemplate.setPath(reply.getContent().getMovedPath());
-      }
+      return result;
+    } catch (OutcomeUnknownException | RuntimeException e) {
+      blobs.markMaybePublished(extents);
+      throw e;
     }
   }
 
-  private void updateRegistration(ContentReply reply) {
-    commitTemplate
-        .getContentBuilder()
-        .setLocator(reply.getLocator())
-        .setWriter(reply.getContent().getWriters(0));
+  private FileSnapshot sendCommit(RequestExecutor sender, ContentRequest.Builder content)
+      throws SpateException {
+    if (content.getClose() && spareKey != null) {
+      releasedKeys.add(spareKey);
+      spareKey = null;
+    }
+    releasedKeys.stream().limit(MAX_RELEASED_KEY_COUNT).forEach(content::addReleasedKeys);
+    ByteString addedKey =
+        spareKey == null && !content.getClose() ? ContentCalls.generateKey() : null;
+    if (addedKey != null) {
+      content.getWriterBuilder().addReservedKeys(addedKey);
+    }
+    resolveLastRequest();
+    ClientReply reply;
+    try {
+      do {
+        reply = sender.execute(commitTemplate.clone().mergeContent(content.build()));
+      } while (followMove(reply.getContent()));
+    } catch (OutcomeUnknownException e) {
+      unresolvedRequest = e.getRequest().orElse(null);
+      throw e;
+    }
+    if (reply.getContent().getResult() == ContentReply.Result.APPLIED) {
+      releasedKeys.removeAll(content.getReleasedKeysList());
+      updateRegistration(reply.getContent(), addedKey);
+    }
+    return FileSnapshot.decode(reply);
   }
 
-  private static List<ByteString> generateReservedKeys() {
-    return List.of(generateKey(), generateKey());
+  private void resolveLastRequest() throws SpateException {
+    if (unresolvedRequest != null) {
+      try {
+        ContentReply reply = client.resume(unresolvedRequest).getContent();
+        if (!followMove(reply)) {
+          updateRegistration(reply, null);
+        }
+      } catch (OperationFailedException e) {
+        // The next request gets the same error, if it still holds.
+      } catch (OutcomeUnknownException e) {
+        // An outage leaves the outcome unknown, and so does a request older than the retry history.
+        client.stat(SpatePath.ROOT.toString());
+      }
+      unresolvedRequest = null;
+    }
   }
 
-  private static ByteString generateKey() {
-    byte[] key = new byte[ExtentMap.KEY_BYTES];
-    RANDOM.nextBytes(key);
-    return ByteString.copyFrom(key);
+  private boolean followMove(ContentReply reply) {
+    if (reply.getResult() != ContentReply.Result.MOVED) {
+      return false;
+    }
+    commitTemplate.getContentBuilder().setLocator(reply.getLocator());
+    // A forwarding record of storage format 1 has no path.
+    if (!reply.getMovedPath().isEmpty()) {
+      commitTemplate.setPath(reply.getMovedPath());
+    }
+    return true;
+  }
+
+  /** Under a repeated request id, the reply has the token and the key of the first execution. */
+  private void updateRegistration(ContentReply reply, @Nullable ByteString addedKey) {
+    for (ContentWriter writer : reply.getContent().getWritersList()) {
+      commitTemplate
+          .getContentBuilder()
+          .setLocator(reply.getLocator())
+          .getWriterBuilder()
+          .setToken(writer.getToken())
+          .setExpiryMicros(writer.getExpiryMicros());
+      if (addedKey != null && writer.getReservedKeysList().contains(addedKey)) {
+        spareKey = addedKey;
+      }
+      renewalNanos = System.nanoTime();
+    }
   }
 }

@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.RelayedRequest;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** A client's operation on a path. */
 abstract class ClientTask extends Task<ClientReply.Builder> {
@@ -51,6 +52,10 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
       case OPEN_FOR_WRITE -> new OpenForWrite(call);
       case COMMIT_CONTENT -> new CommitContent(call);
       case COLLECT_GARBAGE -> new CollectGarbage(call);
+      case READ_EXTENT_PAGE -> new ReadExtentPage(call);
+      case PIN_FILES -> new PinFiles(call);
+      case LIST_CONTENT_RECORDS -> new ListContentRecords(call);
+      case MAINTAIN_CONTENT -> new MaintainContent(call);
       default ->
           throw new OperationException(
               Status.INVALID_ARGUMENT, "unknown operation type " + call.request().getTypeValue());
@@ -73,8 +78,17 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
 
   /** Runs a check that throws {@link IllegalArgumentException} for a malformed request. */
   static void validateArgument(Runnable check) {
+    parseArgument(
+        () -> {
+          check.run();
+          return true;
+        });
+  }
+
+  /** Like {@link #validateArgument}, for a check that has a result. */
+  static <T> T parseArgument(Supplier<T> parser) {
     try {
-      check.run();
+      return parser.get();
     } catch (IllegalArgumentException e) {
       throw new OperationException(Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }

@@ -3,6 +3,8 @@ package io.spatefs.namenode.operation;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.content.ContentReplies;
+import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
@@ -10,12 +12,17 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
 
 /** Creates an entry of any type. */
 final class Create extends MutationTask {
   private final EntryType type;
   private final int mode;
+  private @Nullable ContentEdit adoption;
 
   Create(ClientCall call, EntryType type, int defaultMode) {
     super(call);
@@ -39,11 +46,17 @@ final class Create extends MutationTask {
     requireArgument(
         !request.getHomeRoot() || (type == EntryType.DIRECTORY && path.equals(SpatePath.HOME_ROOT)),
         "home_root is valid only for the directory /user");
-    if (request.hasContent()) {
+    if (request.getContent().hasAdopted()) {
+      // The garbage of a replaced file could be the very source that is adopted.
+      requireArgument(
+          type == EntryType.FILE && !request.getReplace() && !request.getContent().hasWriter(),
+          "content.adopted is valid only for a file, without replace or a writer");
+      adoption = Contents.createAdoption(request, principal);
+    } else if (request.hasContent()) {
       requireArgument(
           type == EntryType.FILE && request.getSize() == 0,
           "only an empty file can be created with a writer");
-      Contents.validateRequest(request.getContent());
+      validateArgument(() -> ContentRequests.validateWriter(request.getContent().getWriter()));
     }
     if (type == EntryType.SYMLINK) {
       ByteString target = request.getDestination();
@@ -74,6 +87,13 @@ final class Create extends MutationTask {
     Permissions.require(
         principal.superuser()
             || !(EntryTypes.isDevice(type) || request.hasOwner() || request.hasGroup()));
+    if (request.getContent().hasWriter() && !request.getContent().getTemporaryName().isEmpty()) {
+      name = Contents.decodeName(request.getContent().getTemporaryName());
+      replaced = null;
+      if (driver.reader.lookUp(this, parent, name).exists()) {
+        throw new OperationException(Status.ALREADY_EXISTS, "content.temporary_name exists");
+      }
+    }
     Attributes.Builder attributes = createIdentity(parent);
     guard.prepareCreation(path, parent, attributes);
     driver.writer.prepare(this, parent, name);
@@ -86,7 +106,8 @@ final class Create extends MutationTask {
     if (type == EntryType.DIRECTORY) {
       getPartition().openDirectory(parent).setPathHash(path.getParent().hashCode());
     }
-    return driver.writer.put(this, parent, name, completeAttributes(attributes, parent, nowMicros));
+    return driver.writer.put(
+        this, parent, name, completeAttributes(attributes, parent, name, nowMicros));
   }
 
   /** Returns the type, mode, owner and group. */
@@ -115,7 +136,7 @@ final class Create extends MutationTask {
   }
 
   private Attributes completeAttributes(
-      Attributes.Builder attributes, Attributes parent, long nowMicros) {
+      Attributes.Builder attributes, Attributes parent, Name name, long nowMicros) {
     attributes
         .setId(getPartition().getLog().allocateId())
         .setMtimeMicros(nowMicros)
@@ -132,11 +153,21 @@ final class Create extends MutationTask {
               .setSize(FileNames.unescape(attributes.getSymlinkTarget()).length);
       default -> attributes.setSize(request.getSize()).setDevice(request.getDevice());
     }
-
-    if (request.hasContent()) {
-      Contents.putWriter(
-          getPartition(), attributes, request.getContent().getWriter(), true, nowMicros);
-      contentReply = Contents.createWriterReply(attributes, parent, getEntryName(path));
+    if (adoption != null) {
+      attributes.getContentBuilder().setVersion(1).addAllExtents(adoption.getExtentsList());
+    } else if (request.hasContent()) {
+      ContentWriter writer =
+          Writers.createWriter(request.getContent().getWriter(), true, nowMicros).toBuilder()
+              .setTemporaryName(request.getContent().getTemporaryName())
+              .build();
+      attributes.getContentBuilder().addWriters(writer);
+      contentReply =
+          ContentReplies.createWriterReply(
+                  attributes,
+                  writer,
+                  writer.getReservedKeysList(),
+                  Contents.locateEntry(parent, name))
+              .build();
     }
     return attributes.build();
   }

@@ -1,5 +1,6 @@
 package io.spatefs.namenode.operation;
 
+import com.google.common.cache.Cache;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
@@ -13,6 +14,7 @@ import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares writes, by locking and invalidating (C1), and applies decided ones. */
 final class NamespaceWriter {
+  final Cache<ByteString, ExtentPage> pageCache = PageReads.createCache();
+
   private final Instance instance;
   private final PendingRecords records;
 
@@ -63,6 +67,8 @@ final class NamespaceWriter {
   /** Decides a prepared write. Returns the encoded attributes. */
   ByteString put(Task<?> task, Attributes directory, Name name, Attributes attributes) {
     ByteString encoded = attributes.toByteString();
+    Contents.appendMarker(
+        task.getPartition().getLog(), directory.getId(), name, attributes.getContent());
     task.requireDurable(write(task.getPartition(), directory, name, encoded, false));
     return encoded;
   }
@@ -85,6 +91,11 @@ final class NamespaceWriter {
         Name.decode(intent.getName()),
         intent.getAttributes().toByteString(),
         true);
+    Contents.appendMarker(
+        partition.getLog(),
+        directory.getId(),
+        Name.decode(intent.getName()),
+        intent.getAttributes().getContent());
     recordChildChange(partition, directory, instance.clock.issueMicros());
     if (intent.hasReplaced()) {
       dispose(partition, intent.getReplaced());

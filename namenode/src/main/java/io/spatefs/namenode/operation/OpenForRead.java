@@ -1,5 +1,6 @@
 package io.spatefs.namenode.operation;
 
+import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -24,6 +25,6 @@ final class OpenForRead extends ClientTask {
     return ClientReply.newBuilder()
         .setAttributes(StoredAttributes.removeContent(entry.toByteString()))
         .addAllXattrs(request.getWithXattrs() ? Xattrs.listVisible(entry, principal) : List.of())
-        .setContent(Contents.createReply(entry, readable));
+        .setContent(ContentReplies.createReply(entry, readable));
   }
 }

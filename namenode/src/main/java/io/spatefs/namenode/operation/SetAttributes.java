@@ -3,17 +3,20 @@ package io.spatefs.namenode.operation;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 
 /** Changes the mode, owner, group, size, times or an extended attribute of an entry. */
 final class SetAttributes extends MutationTask {
   private final DirectoryCheck check = new DirectoryCheck(this);
+  private final PageReads pageReads = new PageReads(this);
 
   SetAttributes(ClientCall call) {
     super(call);
@@ -48,7 +51,7 @@ final class SetAttributes extends MutationTask {
         "only a regular file has a settable size");
     requirePermissions(current);
     requireArgument(
-        !request.hasSize() || !current.hasContent(),
+        !request.hasSize() || !current.hasContent() || request.getContent().hasAdopted(),
         "size cannot be set on a file that has contents; truncate it");
     Attributes.Builder updated =
         AttributeRules.applyChanges(current, request, principal, instance.clock.issueMicros());
@@ -57,6 +60,14 @@ final class SetAttributes extends MutationTask {
     }
     if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
       updateRemovableFlag(parent, name, current, updated);
+    }
+    if (request.getContent().hasAdopted()) {
+      requireArgument(request.hasSize(), "content.adopted needs a size");
+      ContentEdit adoption = Contents.createAdoption(request, principal);
+      ContentChange change =
+          pageReads.startChange(parent, name, updated.setSize(current.getSize()).build());
+      change.applyEdit(adoption);
+      return Contents.storeChange(this, parent, name, current, change);
     }
     driver.writer.prepare(this, parent, name);
     return driver.writer.put(this, parent, name, updated.build());

@@ -67,6 +67,10 @@ public enum Setting {
   // Adapters.
   CONTENT_DIRECTORY("content.directory", null, "Shared directory that holds the bytes of files."),
   CONTENT_RETENTION("content.retention", "10m", "How long the bytes of a deleted file are kept."),
+  CONTENT_LEASE_TIMEOUT(
+      "content.lease.timeout",
+      "1h",
+      "Silence after which a client's open files are presumed closed."),
   CONTENT_COLLECTION_INTERVAL(
       "content.collection.interval", "1m", "Length of a collector's pass over all partitions."),
 

@@ -1,0 +1,101 @@
+package io.spatefs.client.content;
+
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.OperationType;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The first part of a collector's pass: the work on live files, and the reading of the pins. */
+final class ContentMaintenance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ContentMaintenance.class);
+
+  private final SpateClient client;
+  private final FileContents contents;
+  private final long leaseTimeoutMicros;
+
+  /** The oldest pinned version of each file, at some time after {@code readNanos}. */
+  record Pins(Map<Long, Long> versionsByFileId, long readNanos) {
+    boolean holds(Garbage garbage) {
+      return versionsByFileId.getOrDefault(garbage.getFileId(), Long.MAX_VALUE)
+          < garbage.getVersion();
+    }
+
+    Duration getAge() {
+      return Duration.ofNanos(System.nanoTime() - readNanos);
+    }
+  }
+
+  ContentMaintenance(SpateClient client, BlobStore blobStore, Duration leaseTimeout) {
+    this.client = client;
+    contents = new FileContents(client, blobStore);
+    leaseTimeoutMicros = TimeUnit.MICROSECONDS.convert(leaseTimeout);
+  }
+
+  Pins startPass() throws SpateException {
+    List<EntryLocator> dueEntries = new ArrayList<>();
+    Pins pins = readRecords(dueEntries);
+    if (dueEntries.isEmpty()) {
+      return pins;
+    }
+    for (EntryLocator entry : dueEntries) {
+      try {
+        maintainEntry(entry);
+      } catch (IOException e) {
+        LOGGER.warn(
+            "a file in directory {} was not maintained: {}", entry.getDirectoryId(), e.toString());
+      }
+    }
+    contents.close();
+    // Only pins that are read now allow this pass to collect what the maintenance has left.
+    return readRecords(new ArrayList<>());
+  }
+
+  private Pins readRecords(List<EntryLocator> dueEntries) throws SpateException {
+    Pins pins = new Pins(new HashMap<>(), System.nanoTime());
+    int partitionCount = 1;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      ClientRequest.Builder request =
+          ContentCalls.createRequest(OperationType.LIST_CONTENT_RECORDS, partition);
+      request.getContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
+      do {
+        ContentReply page = client.execute(request).getContent();
+        partitionCount = page.getPartitionCount();
+        page.getPinsList()
+            .forEach(
+                pin -> pins.versionsByFileId().merge(pin.getFileId(), pin.getVersion(), Math::min));
+        dueEntries.addAll(page.getMaintainedEntriesList());
+        request.getContentBuilder().setStartKey(page.getNextKey());
+      } while (!request.getContent().getStartKey().isEmpty());
+    }
+    return pins;
+  }
+
+  private void maintainEntry(EntryLocator entry) throws IOException {
+    ClientRequest.Builder request =
+        ContentCalls.createRequest(OperationType.MAINTAIN_CONTENT, entry);
+    request.getContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
+    FileContent remaining;
+    do {
+      remaining = client.execute(request).getContent().getContent();
+    } while (remaining.getDetachedPagesCount() > 0);
+    if (remaining.getCompactionRequested()) {
+      try (OpenFile file =
+          contents.openForWrite(ContentCalls.createRequest(OperationType.OPEN_FOR_WRITE, entry))) {
+        file.compact();
+      }
+    }
+  }
+}

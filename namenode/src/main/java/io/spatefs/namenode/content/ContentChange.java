@@ -1,0 +1,166 @@
+package io.spatefs.namenode.content;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Computes a change of a file's extents and size: the new entry, the pages to store and the
+ * garbage. It writes nothing, and can apply one edit or one {@link #releaseDetachedPages}.
+ */
+public final class ContentChange {
+  /** Together these bound the work of one commit on removed pages. The collector does the rest. */
+  private static final int RELEASE_ROUND_COUNT = 4;
+
+  private static final int RELEASE_ROUND_PAGE_COUNT = 8;
+
+  private final Attributes.Builder file;
+  private final PageBuffer pages;
+  private final Garbage.Builder garbage = Garbage.newBuilder();
+  private final ReferenceCounts references = new ReferenceCounts();
+
+  public ContentChange(Attributes file, PageBuffer pages) {
+    this.file = file.toBuilder();
+    this.pages = pages;
+  }
+
+  /** Returns the garbage that unlinking {@code file} for good leaves. */
+  public static Garbage.Builder collectAll(Attributes file) {
+    FileContent content = file.getContent();
+    Garbage.Builder garbage =
+        Garbage.newBuilder().setFileId(file.getId()).setVersion(content.getVersion() + 1);
+    for (List<Extent> root :
+        List.of(
+            content.getExtentsList(),
+            content.getDetachedPagesList(),
+            content.getReferenceCountsList())) {
+      for (Extent extent : root) {
+        if (extent.hasPage()) {
+          garbage.addSubtrees(extent.getPage());
+        } else if (!ExtentMap.isHole(extent)) {
+          ReferenceCounts.addGarbage(extent, garbage);
+        }
+      }
+    }
+    content
+        .getWritersList()
+        .forEach(writer -> garbage.addAllBlobKeys(writer.getReservedKeysList()));
+    Set<ByteString> keys = new LinkedHashSet<>(garbage.getBlobKeysList());
+    return garbage.clearBlobKeys().addAllBlobKeys(keys);
+  }
+
+  public Attributes.Builder getFile() {
+    return file;
+  }
+
+  public PageBuffer getPages() {
+    return pages;
+  }
+
+  public Garbage.Builder buildGarbage() {
+    return garbage
+        .clone()
+        .setFileId(file.getId())
+        .setVersion(file.getContent().getVersion())
+        .addAllPages(pages.getConsumedPages());
+  }
+
+  /** Makes garbage of unpublished blobs. */
+  public void discardBlobs(Collection<ByteString> keys) {
+    // A registration of format 1 can still name a key that it has published.
+    Set<ByteString> publishedKeys = ExtentMap.collectKeys(file.getContent().getExtentsList());
+    keys.stream().filter(key -> !publishedKeys.contains(key)).forEach(garbage::addBlobKeys);
+  }
+
+  /**
+   * Applies {@code edit}, whose extents must be complete. Returns false if it conflicts; this
+   * change must then be dropped.
+   */
+  public boolean applyEdit(ContentEdit edit) {
+    FileContent.Builder content = file.getContentBuilder();
+    long size = file.getSize();
+    boolean compaction = edit.hasExpectedVersion();
+    if (compaction
+        && (content.getOverwriteVersion() > edit.getExpectedVersion()
+            || edit.getMinSize() > size)) {
+      return false;
+    }
+    long retainedSize = edit.hasTruncatedSize() ? Math.min(size, edit.getTruncatedSize()) : size;
+    long shift = edit.getAppend() ? retainedSize : 0;
+    List<Extent> added =
+        edit.getExtentsList().stream().map(extent -> ExtentMap.shift(extent, shift)).toList();
+    replaceExtents(retainedSize, added);
+    content.setVersion(content.getVersion() + 1);
+    if (!compaction
+        && (retainedSize < size
+            || added.stream().anyMatch(extent -> extent.getFileOffset() < size))) {
+      // Whoever may read a part of a plaintext blob can read all of it, removed bytes included.
+      if (content.getExtentsList().stream().anyMatch(ExtentMap::hasPlaintext)) {
+        return false;
+      }
+      content.setOverwriteVersion(content.getVersion());
+    }
+    file.setSize(Math.max(retainedSize, shift + edit.getMinSize()));
+    releaseDetachedPages();
+    return true;
+  }
+
+  /** Releases the references of some detached pages, and settles all reference counts. */
+  public void releaseDetachedPages() {
+    FileContent.Builder content = file.getContentBuilder();
+    List<Extent> detached = new ArrayList<>(content.getDetachedPagesList());
+    for (int round = 0; round < RELEASE_ROUND_COUNT && !detached.isEmpty(); round++) {
+      // Depth first, which keeps the list short.
+      List<Extent> last =
+          detached.subList(
+              Math.max(0, detached.size() - RELEASE_ROUND_PAGE_COUNT), detached.size());
+      List<Extent> children = pages.consumePages(last);
+      last.clear();
+      references.addOldExtents(children);
+      children.stream().filter(Extent::hasPage).forEach(detached::add);
+    }
+    content.clearDetachedPages().addAllDetachedPages(detached);
+    references.applyTo(content, pages, garbage);
+  }
+
+  private void replaceExtents(long retainedSize, List<Extent> added) {
+    FileContent.Builder content = file.getContentBuilder();
+    List<Long> offsets = new ArrayList<>();
+    if (retainedSize < file.getSize()) {
+      offsets.add(retainedSize);
+    }
+    for (Extent extent : added) {
+      offsets.add(extent.getFileOffset());
+      offsets.add(ExtentMap.getEnd(extent) - 1);
+    }
+    ExtentTree tree = new ExtentTree(content.getExtentsList(), offsets, pages);
+    ExtentMap items = tree.getItems();
+    List<Extent> oldItems = items.toList();
+    items.truncate(retainedSize);
+    for (Extent extent : added) {
+      if (ExtentMap.isHole(extent)) {
+        items.removeRange(extent.getFileOffset(), ExtentMap.getEnd(extent));
+      } else {
+        items.put(extent);
+      }
+    }
+    List<Extent> newItems = items.toList();
+    references.addOldExtents(oldItems);
+    references.addNewExtents(newItems);
+    Set<Extent> retainedItems = new HashSet<>(newItems);
+    oldItems.stream()
+        .filter(item -> item.hasPage() && !retainedItems.contains(item))
+        .forEach(content::addDetachedPages);
+    content.clearExtents().addAllExtents(tree.pack());
+  }
+}

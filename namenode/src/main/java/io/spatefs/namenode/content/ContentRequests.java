@@ -1,0 +1,124 @@
+package io.spatefs.namenode.content;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.BlobCipher;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.BlobSeal;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.FileContent;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Validates what a client sends, with {@link IllegalArgumentException}. Stored extents are rebuilt
+ * field by field, so a user cannot plant a source, a page or another writer's blob in a file.
+ */
+public final class ContentRequests {
+  private static final int CHECKSUM_BYTES = 32;
+  private static final int MAX_SOURCE_PATH_BYTES = 4095;
+
+  private ContentRequests() {}
+
+  public static void validateWriter(ContentWriter writer) {
+    checkArgument(
+        isKey(writer.getToken())
+            && writer.getReservedKeysList().stream().allMatch(ContentRequests::isKey),
+        "the token and keys of content.writer must have %s bytes each",
+        ExtentMap.KEY_BYTES);
+  }
+
+  /** Returns {@code edit} with the seal of each blob in all its extents. */
+  public static ContentEdit completeEdit(ContentEdit edit) {
+    checkArgument(
+        isOffset(edit.getTruncatedSize()) && isOffset(edit.getMinSize()),
+        "the sizes in content.edit must be from 0 to %s",
+        ExtentMap.MAX_FILE_SIZE);
+    checkArgument(
+        edit.getExtentsCount() <= ExtentMap.MAX_EDIT_EXTENTS,
+        "content.edit has more than %s extents",
+        ExtentMap.MAX_EDIT_EXTENTS);
+    checkArgument(
+        !edit.hasExpectedVersion() || !(edit.hasTruncatedSize() || edit.getAppend()),
+        "an edit with expected_version cannot truncate or append");
+    ContentEdit.Builder completed = edit.toBuilder().clearExtents();
+    Map<ByteString, BlobSeal> seals = new HashMap<>();
+    for (Extent extent : edit.getExtentsList()) {
+      checkArgument(
+          !extent.hasSource() && !extent.hasPage(), "content.edit cannot name a source or a page");
+      Extent.Builder stored = copyRange(extent, edit.getMinSize());
+      if (!ExtentMap.isHole(extent)) {
+        BlobSeal seal = seals.computeIfAbsent(extent.getBlobKey(), _ -> copySeal(extent.getSeal()));
+        copyBlobOffset(
+            extent, seal.getLength(), stored.setBlobKey(extent.getBlobKey()).setSeal(seal));
+      }
+      completed.addExtents(stored);
+    }
+    return completed.build();
+  }
+
+  /** Returns the edit that gives a file of {@code size} bytes the contents {@code adopted}. */
+  public static ContentEdit createAdoption(FileContent adopted, long size) {
+    checkArgument(isOffset(size), "size must be from 0 to %s", ExtentMap.MAX_FILE_SIZE);
+    checkArgument(adopted.getExtentsCount() <= 1, "content.adopted has more than one extent");
+    ContentEdit.Builder edit = ContentEdit.newBuilder().setTruncatedSize(0).setMinSize(size);
+    for (Extent extent : adopted.getExtentsList()) {
+      ExternalSource source = extent.getSource();
+      String path = source.getPath().toStringUtf8();
+      checkArgument(
+          path.startsWith("/")
+              && path.indexOf(0) < 0
+              && source.getPath().size() <= MAX_SOURCE_PATH_BYTES,
+          "the source of content.adopted needs an absolute path of at most %s bytes",
+          MAX_SOURCE_PATH_BYTES);
+      Extent.Builder stored = copyRange(extent, size).setSource(source);
+      copyBlobOffset(extent, source.getSize(), stored);
+      edit.addExtents(stored);
+    }
+    return edit.build();
+  }
+
+  public static boolean isKey(ByteString key) {
+    return key.size() == ExtentMap.KEY_BYTES;
+  }
+
+  private static Extent.Builder copyRange(Extent extent, long size) {
+    checkArgument(
+        isOffset(extent.getFileOffset())
+            && extent.getLength() > 0
+            && extent.getLength() <= size - extent.getFileOffset(),
+        "an extent must be a non-empty range below the size %s",
+        size);
+    return Extent.newBuilder().setFileOffset(extent.getFileOffset()).setLength(extent.getLength());
+  }
+
+  private static void copyBlobOffset(Extent extent, long blobLength, Extent.Builder stored) {
+    checkArgument(
+        isOffset(extent.getBlobOffset())
+            && extent.getBlobOffset() + extent.getLength() <= blobLength,
+        "an extent must lie within the %s bytes of its blob or source",
+        blobLength);
+    stored.setBlobOffset(extent.getBlobOffset());
+  }
+
+  private static BlobSeal copySeal(BlobSeal seal) {
+    checkArgument(
+        isOffset(seal.getLength())
+            && seal.getChecksum().size() == CHECKSUM_BYTES
+            && seal.getSecret().size() == BlobCipher.SECRET_BYTES,
+        "the first extent of each blob needs a seal with a length, a checksum and a secret");
+    return BlobSeal.newBuilder()
+        .setLength(seal.getLength())
+        .setChecksum(seal.getChecksum())
+        .setSecret(seal.getSecret())
+        .build();
+  }
+
+  private static boolean isOffset(long offset) {
+    return offset >= 0 && offset <= ExtentMap.MAX_FILE_SIZE;
+  }
+}

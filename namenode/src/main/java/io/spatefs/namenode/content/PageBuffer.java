@@ -1,0 +1,71 @@
+package io.spatefs.namenode.content;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.PageReference;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The pages that one change consumes and creates. Nothing is stored until the change is. */
+public final class PageBuffer {
+  /** A key authorizes reading its page, so it must not come from the event loop's generator. */
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final PageSource source;
+  private final int partition;
+  private final List<PageReference> consumedPages = new ArrayList<>();
+  private final Map<ByteString, ExtentPage> createdPages = new LinkedHashMap<>();
+
+  /** Reads stored pages. It may abort the change with an exception, to run it again later. */
+  public interface PageSource {
+    List<ExtentPage> readPages(List<PageReference> references);
+  }
+
+  /** New pages will be stored in {@code partition}. */
+  public PageBuffer(PageSource source, int partition) {
+    this.source = source;
+    this.partition = partition;
+  }
+
+  public Map<ByteString, ExtentPage> getCreatedPages() {
+    return createdPages;
+  }
+
+  List<PageReference> getConsumedPages() {
+    return consumedPages;
+  }
+
+  /** Returns the extents in the stored {@code pages}, which become garbage. */
+  List<Extent> consumePages(List<Extent> pages) {
+    List<PageReference> references = pages.stream().map(Extent::getPage).toList();
+    List<Extent> children = new ArrayList<>();
+    source.readPages(references).forEach(page -> children.addAll(page.getExtentsList()));
+    consumedPages.addAll(references);
+    return children;
+  }
+
+  /** Returns the extent that stands for {@code children} in their parent. */
+  Extent createPage(List<Extent> children) {
+    byte[] randomBytes = new byte[ExtentMap.KEY_BYTES];
+    RANDOM.nextBytes(randomBytes);
+    ByteString key = ByteString.copyFrom(randomBytes);
+    createdPages.put(key, ExtentPage.newBuilder().addAllExtents(children).build());
+    Extent first = children.getFirst();
+    return Extent.newBuilder()
+        .setFileOffset(first.getFileOffset())
+        .setLength(ExtentMap.getEnd(children.getLast()) - first.getFileOffset())
+        .setPage(
+            PageReference.newBuilder()
+                .setPartition(partition)
+                .setKey(key)
+                .setHeight(first.getPage().getHeight() + 1)
+                .setDataBytes(ExtentMap.countDataBytes(children))
+                .setHasPlaintext(children.stream().anyMatch(ExtentMap::hasPlaintext)))
+        .build();
+  }
+}

@@ -1,0 +1,263 @@
+package io.spatefs.namenode.content;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.BlobSeal;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.PageReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the tree of pages, and its garbage, against a flat map of extents. */
+class ContentChangeTest {
+  private final Map<ByteString, ExtentPage> storedPages = new HashMap<>();
+  private final Map<ByteString, Long> storedBlobLengths = new HashMap<>();
+  private Attributes file = Attributes.getDefaultInstance();
+  private int blobCount;
+  private int readPageCount;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void matchesFlatMapAndLeavesNoGarbageBehind(int seed) {
+    Random random = new Random(seed);
+    ExtentMap expected = new ExtentMap(List.of());
+    int span = 100 << (3 * seed);
+    int maxHeight = 0;
+    for (int step = 0; step < 300; step++) {
+      ContentEdit.Builder edit = ContentEdit.newBuilder().setMinSize(span);
+      if (random.nextInt(60) == 0) {
+        edit.setTruncatedSize(random.nextInt(3) * random.nextInt(span / 2));
+        expected.truncate(edit.getTruncatedSize());
+      }
+      Extent blob = createBlob(1 << 30);
+      for (int index = random.nextInt(1 + 50 * seed); index >= 0; index--) {
+        int length = 1 + random.nextInt(random.nextInt(2000) == 0 ? span / 2 : 10);
+        int offset = random.nextInt(span - length);
+        Extent extent =
+            blob.toBuilder()
+                .setFileOffset(offset)
+                .setLength(length)
+                .setBlobOffset(index << 20)
+                .build();
+        boolean hole = index > 0 && random.nextInt(10) == 0;
+        edit.addExtents(hole ? ExtentMap.createHole(offset, length) : extent);
+        expected.put(extent);
+        if (hole) {
+          expected.removeRange(offset, offset + length);
+        }
+      }
+      assertThat(applyEdit(edit)).isTrue();
+      maxHeight = Math.max(maxHeight, file.getContent().getExtents(0).getPage().getHeight());
+      assertThat(file.getContent().getExtentsCount())
+          .isLessThanOrEqualTo(ExtentMap.MAX_INLINE_EXTENTS);
+      assertThat(storedBlobLengths.keySet().containsAll(ExtentMap.collectKeys(expected.toList())))
+          .isTrue();
+      if (step % 20 == 19) {
+        releaseDetachedPages();
+        assertStoredState(expected.toList());
+      }
+    }
+    assertThat(maxHeight).isGreaterThanOrEqualTo(seed == 1 ? 1 : 2);
+
+    collectGarbage(ContentChange.collectAll(file).build());
+    assertThat(storedPages).isEmpty();
+    assertThat(storedBlobLengths).isEmpty();
+  }
+
+  @Test
+  void boundsEntryAndReadsForAnyNumberOfAppends() {
+    int maxReadCount = 0;
+    for (int index = 0; index < 20_000; index++) {
+      readPageCount = 0;
+      applyEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1).addExtents(createBlob(1)));
+      maxReadCount = Math.max(maxReadCount, readPageCount);
+      assertThat(file.getSerializedSize()).isLessThan(1500);
+    }
+    assertThat(file.getSize()).isEqualTo(20_000);
+    assertThat(maxReadCount).isLessThanOrEqualTo(3);
+
+    readPageCount = 0;
+    applyEdit(ContentEdit.newBuilder().setTruncatedSize(1).setMinSize(1));
+    assertThat(readPageCount).isLessThan(40);
+    releaseDetachedPages();
+    assertThat(storedBlobLengths).hasSize(1);
+    assertThat(storedPages).isEmpty();
+  }
+
+  @Test
+  void refusesToLeaveRemovedBytesInPlaintextBlob() {
+    Extent plaintext = createBlob(10).toBuilder().clearSeal().build();
+    file =
+        Attributes.newBuilder()
+            .setSize(10)
+            .setContent(FileContent.newBuilder().addExtents(plaintext))
+            .build();
+    assertThat(applyEdit(ContentEdit.newBuilder().setTruncatedSize(9))).isFalse();
+    assertThat(applyEdit(ContentEdit.newBuilder().setMinSize(1).addExtents(createBlob(1))))
+        .isFalse();
+    assertThat(
+            applyEdit(
+                ContentEdit.newBuilder().setAppend(true).setMinSize(1).addExtents(createBlob(1))))
+        .isTrue();
+    assertThat(applyEdit(ContentEdit.newBuilder().setTruncatedSize(0))).isTrue();
+    assertThat(storedBlobLengths).doesNotContainKey(plaintext.getBlobKey());
+  }
+
+  @Test
+  void keepsPlaintextBlobWhileAnyOfItsExtentsRemains() {
+    Extent first = createBlob(10).toBuilder().clearSeal().setLength(4).build();
+    Extent second = first.toBuilder().setFileOffset(6).setBlobOffset(6).build();
+    file =
+        Attributes.newBuilder()
+            .setSize(10)
+            .setContent(FileContent.newBuilder().addExtents(first).addExtents(second))
+            .build();
+    for (int index = 0; index < 100; index++) {
+      applyEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1).addExtents(createBlob(1)));
+    }
+    ContentEdit.Builder compaction = ContentEdit.newBuilder().setExpectedVersion(0).setMinSize(10);
+    assertThat(applyEdit(compaction.clone().addExtents(createBlob(4)))).isTrue();
+    assertThat(storedBlobLengths).containsKey(first.getBlobKey());
+    assertThat(applyEdit(compaction.addExtents(ExtentMap.shift(createBlob(4), 6)))).isTrue();
+    assertThat(storedBlobLengths).doesNotContainKey(first.getBlobKey());
+  }
+
+  @Test
+  void refusesCompactionOfOverwrittenBytes() {
+    applyEdit(ContentEdit.newBuilder().setMinSize(10).addExtents(createBlob(10)));
+    applyEdit(ContentEdit.newBuilder().setMinSize(1).addExtents(createBlob(1)));
+    assertThat(
+            applyEdit(
+                ContentEdit.newBuilder()
+                    .setExpectedVersion(1)
+                    .setMinSize(10)
+                    .addExtents(createBlob(10))))
+        .isFalse();
+  }
+
+  @Test
+  void refusesForgedExtents() {
+    Extent blob = createBlob(1);
+    for (Extent.Builder forged :
+        List.of(
+            blob.toBuilder().clearSeal(),
+            blob.toBuilder().setBlobOffset(1),
+            blob.toBuilder().setPage(PageReference.getDefaultInstance()),
+            blob.toBuilder()
+                .clearBlobKey()
+                .setSource(
+                    ExternalSource.newBuilder().setPath(ByteString.copyFromUtf8("/private"))))) {
+      ContentEdit edit = ContentEdit.newBuilder().setMinSize(1).addExtents(forged).build();
+      assertThatThrownBy(() -> ContentRequests.completeEdit(edit))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  private void assertStoredState(List<Extent> expected) {
+    FileContent content = file.getContent();
+    Set<ByteString> reachablePages = new HashSet<>();
+    assertThat(flatten(content.getExtentsList(), reachablePages)).isEqualTo(expected);
+    flatten(content.getReferenceCountsList(), reachablePages);
+    assertThat(storedPages.keySet()).isEqualTo(reachablePages);
+    assertThat(storedBlobLengths.keySet()).isEqualTo(ExtentMap.collectKeys(expected));
+    long dataBytes = ExtentMap.countDataBytes(expected);
+    assertThat(ExtentMap.countDataBytes(content.getExtentsList())).isEqualTo(dataBytes);
+    assertThat(content.getUnusedBytes())
+        .isEqualTo(
+            storedBlobLengths.values().stream().mapToLong(Long::longValue).sum() - dataBytes);
+  }
+
+  private Extent createBlob(int length) {
+    ByteString key = ByteString.copyFromUtf8("%016d".formatted(blobCount++));
+    storedBlobLengths.put(key, (long) length);
+    return Extent.newBuilder()
+        .setBlobKey(key)
+        .setLength(length)
+        .setSeal(
+            BlobSeal.newBuilder().setLength(length).setSecret(key).setChecksum(key.concat(key)))
+        .build();
+  }
+
+  private boolean applyEdit(ContentEdit.Builder edit) {
+    ContentChange change = startChange();
+    boolean applied = change.applyEdit(ContentRequests.completeEdit(edit.build()));
+    if (applied) {
+      storeChange(change);
+    }
+    return applied;
+  }
+
+  private void releaseDetachedPages() {
+    while (file.getContent().getDetachedPagesCount() > 0) {
+      ContentChange change = startChange();
+      change.releaseDetachedPages();
+      storeChange(change);
+    }
+  }
+
+  private ContentChange startChange() {
+    return new ContentChange(
+        file,
+        new PageBuffer(
+            references -> {
+              readPageCount += references.size();
+              return references.stream().map(this::getPage).toList();
+            },
+            0));
+  }
+
+  private void storeChange(ContentChange change) {
+    file = change.getFile().build();
+    storedPages.putAll(change.getPages().getCreatedPages());
+    collectGarbage(change.buildGarbage().build());
+  }
+
+  private void collectGarbage(Garbage garbage) {
+    garbage.getBlobKeysList().forEach(key -> assertThat(storedBlobLengths.remove(key)).isNotNull());
+    garbage
+        .getPagesList()
+        .forEach(page -> assertThat(storedPages.remove(page.getKey())).isNotNull());
+    Set<ByteString> pageKeys = new HashSet<>();
+    for (PageReference subtree : garbage.getSubtreesList()) {
+      List<Extent> extents =
+          flatten(List.of(Extent.newBuilder().setPage(subtree).build()), pageKeys);
+      storedBlobLengths.keySet().removeAll(ExtentMap.collectKeys(extents));
+    }
+    storedPages.keySet().removeAll(pageKeys);
+  }
+
+  private List<Extent> flatten(List<Extent> level, Set<ByteString> pageKeys) {
+    List<Extent> leaves = new ArrayList<>();
+    for (Extent extent : level) {
+      if (extent.hasPage()) {
+        pageKeys.add(extent.getPage().getKey());
+        leaves.addAll(flatten(getPage(extent.getPage()).getExtentsList(), pageKeys));
+      } else {
+        leaves.add(extent);
+      }
+    }
+    return leaves;
+  }
+
+  private ExtentPage getPage(PageReference reference) {
+    return requireNonNull(storedPages.get(reference.getKey()));
+  }
+}
