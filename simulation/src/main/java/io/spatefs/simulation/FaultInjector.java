@@ -10,7 +10,6 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedNetwork;
 import io.spatefs.simulation.runtime.SimulatedProcess;
-import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +27,7 @@ final class FaultInjector {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final RoutingFaults routing;
-  private final boolean strictLease;
+  private final PauseFaults pauses;
   private final List<Runnable> faults = new ArrayList<>();
   private final long meanGapNanos;
   private final double holdProbability;
@@ -36,14 +35,15 @@ final class FaultInjector {
   /** Strikes the next namenode that sends a store write or a peer message. */
   private @Nullable Consumer<SimulatedProcess> armedFault;
 
+  private @Nullable RandomReader reader;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, Workload workload) {
+  FaultInjector(SimulatedCluster cluster, Workload workload, ClockFaults clockFaults) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
     routing = new RoutingFaults(cluster);
-    strictLease = cluster.getOptions().getNamenodeOptions().strictLease();
+    pauses = new PauseFaults(cluster, clockFaults);
     meanGapNanos = scheduler.drawNanos(50 * MILLISECOND, SECOND);
     holdProbability = drawProbability();
     enableFault(() -> selectNamenode(SimulatedProcess::crash));
@@ -64,6 +64,12 @@ final class FaultInjector {
     enableFault(() -> selectNamenode(this::replaceDuringCoordinatorRestart));
     enableFault(() -> selectNamenode(this::delayGrants));
     enableFault(this::partitionNetwork);
+    if (scheduler.drawBoolean(0.3)) {
+      // A zombie shows only to a reader, and only if the other faults leave time for writes.
+      faults.addAll(
+          Collections.nCopies(faults.size() + 1, () -> selectNamenode(pauses::createZombie)));
+      reader = new RandomReader(cluster);
+    }
   }
 
   void startFaults() {
@@ -78,6 +84,9 @@ final class FaultInjector {
   void stopFaults() {
     stopped = true;
     armedFault = null;
+    if (reader != null) {
+      reader.stopReading();
+    }
     network.setFaults(LinkFaults.createReliable(cluster.getOptions().latencyNanos()));
     network.setInterceptor((_, _) -> false);
     cluster
@@ -126,6 +135,9 @@ final class FaultInjector {
 
   private boolean interceptMessage(SimulatedConnection sender, Envelope envelope) {
     routing.observeMessage(envelope);
+    if (pauses.shouldWithhold(sender.getPeer().getProcess(), envelope)) {
+      return true;
+    }
     if (SimulatedNetwork.isAttempt(envelope) && scheduler.drawBoolean(holdProbability)) {
       scheduler.schedule(
           scheduler.drawNanos(100 * MILLISECOND, 2 * MAX_DURATION_NANOS),
@@ -167,23 +179,8 @@ final class FaultInjector {
     } while (scheduler.drawBoolean(0.4));
   }
 
-  /**
-   * Outside strict mode one clock of a coordinator must advance (L5), which a wall clock that is
-   * stepped may not.
-   */
   private void freezeProcess(SimulatedProcess process) {
-    StoppedClocks stoppedClocks = StoppedClocks.NONE;
-    if (strictLease || cluster.getNamenodes().contains(process)) {
-      stoppedClocks = StoppedClocks.BOTH;
-    } else if (cluster.getOptions().maxSkewMicros() == 0) {
-      stoppedClocks = StoppedClocks.MONOTONIC;
-    }
-    if (scheduler.drawBoolean(0.5)) {
-      process.freeze(drawDurationNanos(), stoppedClocks);
-    } else {
-      process.freezeAtClockRead(
-          scheduler.getRandom().nextInt(1, 30), drawDurationNanos(), stoppedClocks);
-    }
+    pauses.pauseProcess(process, drawDurationNanos());
   }
 
   private void cutProcess(SimulatedProcess process) {

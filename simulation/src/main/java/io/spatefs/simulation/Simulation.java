@@ -56,8 +56,13 @@ public final class Simulation {
       auditor.runOperation(Requests.stat(SpatePath.ROOT));
     }
     listImportedFiles(cluster, auditor);
-    Workload workload = new Workload(cluster, scheduler.getRandom().nextInt(3, 11));
-    FaultInjector faults = new FaultInjector(cluster, workload);
+    boolean strictLease = options.getNamenodeOptions().strictLease();
+    ClockFaults clockFaults = ClockFaults.draw(scheduler, strictLease);
+    scheduler.traceEvent(() -> "FAULT clocks can stop in " + clockFaults);
+    boolean staleAnswersAllowed = clockFaults == ClockFaults.ALL_PROCESSES && !strictLease;
+    Workload workload =
+        new Workload(cluster, scheduler.getRandom().nextInt(3, 11), staleAnswersAllowed);
+    FaultInjector faults = new FaultInjector(cluster, workload, clockFaults);
     faults.startFaults();
     // An event, because runFor cannot return while nested freezes keep overlapping.
     scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
@@ -70,7 +75,11 @@ public final class Simulation {
       auditor.runOperation(Requests.create(directory.resolve("a"), 0644, false));
       auditor.runOperation(Requests.list(directory, Requests.DEFAULT_PAGE_SIZE));
     }
-    ClusterChecker.checkCluster(cluster);
+    if (staleAnswersAllowed) {
+      ClusterChecker.checkDurability(cluster);
+    } else {
+      ClusterChecker.checkCluster(cluster);
+    }
     return new Totals(
         cluster.getHistory().size(),
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),

@@ -4,6 +4,7 @@ import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.check.DurabilityChecker;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
@@ -28,10 +29,12 @@ final class Workload {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
+  private final boolean staleAnswersAllowed;
   private int crashCount;
   private boolean stopped;
 
-  Workload(SimulatedCluster cluster, int clientCount) {
+  Workload(SimulatedCluster cluster, int clientCount, boolean staleAnswersAllowed) {
+    this.staleAnswersAllowed = staleAnswersAllowed;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
@@ -56,7 +59,9 @@ final class Workload {
   void stopClients(long timeoutNanos) {
     stopped = true;
     if (!scheduler.runUntil(clients::isEmpty, timeoutNanos)) {
-      ClusterChecker.checkHistory(cluster);
+      if (!staleAnswersAllowed) {
+        ClusterChecker.checkHistory(cluster);
+      }
       throw new AssertionError(
           "no progress: these have no outcome, %d s after the last fault: %s"
               .formatted(
@@ -80,6 +85,9 @@ final class Workload {
       return;
     }
     ClientRequest.Builder request = generator.drawRequest();
+    if (staleAnswersAllowed) {
+      DurabilityChecker.restrictRequest(request);
+    }
     client.startOperation(
         request,
         reply -> {

@@ -33,6 +33,29 @@ public final class ClusterChecker {
    * ends in what the store holds. Faults and operations must have ended.
    */
   public static void checkCluster(SimulatedCluster cluster) {
+    StoredNamespace stored = awaitCleanup(cluster);
+    List<Operation> history = new ArrayList<>(cluster.getHistory());
+    long nowNanos = cluster.getScheduler().getNanos();
+    for (var listing : stored.listReachableDirectories().entrySet()) {
+      ClientRequest request = Requests.list(listing.getKey(), Integer.MAX_VALUE).build();
+      ClientReply reply =
+          ClientReply.newBuilder().setPage(listing.getValue().toByteString()).build();
+      nowNanos++;
+      history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
+    }
+    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
+    checkStructure(cluster, stored);
+  }
+
+  /** Like {@link #checkCluster}, but allows stale answers. See {@link DurabilityChecker}. */
+  public static void checkDurability(SimulatedCluster cluster) {
+    StoredNamespace stored = awaitCleanup(cluster);
+    DurabilityChecker.checkEntries(
+        cluster.getInitialEntries().values(), cluster.getHistory(), stored);
+    checkStructure(cluster, stored);
+  }
+
+  private static StoredNamespace awaitCleanup(SimulatedCluster cluster) {
     Scheduler scheduler = cluster.getScheduler();
     long deadlineNanos = scheduler.getNanos() + CLEANUP_TIMEOUT_NANOS;
     StoredNamespace stored;
@@ -43,16 +66,10 @@ public final class ClusterChecker {
     if (!stored.getPendingRecords().isEmpty()) {
       throw new AssertionError("leftover records: " + stored.getPendingRecords());
     }
-    List<Operation> history = new ArrayList<>(cluster.getHistory());
-    long nowNanos = scheduler.getNanos();
-    for (var listing : stored.listReachableDirectories().entrySet()) {
-      ClientRequest request = Requests.list(listing.getKey(), Integer.MAX_VALUE).build();
-      ClientReply reply =
-          ClientReply.newBuilder().setPage(listing.getValue().toByteString()).build();
-      nowNanos++;
-      history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
-    }
-    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
+    return stored;
+  }
+
+  private static void checkStructure(SimulatedCluster cluster, StoredNamespace stored) {
     if (!stored.findOrphans().isEmpty()) {
       throw new AssertionError("orphans: " + stored.findOrphans());
     }
