@@ -76,7 +76,7 @@ public interface Lease {
     void onGenerationEnd();
 
     /** A majority has granted a later renewal than before. Follows the other calls it causes. */
-    default void onConfirmation() {}
+    void onConfirmation();
 
     /** Must drop shared copies of {@code partition}, and its ownership, before returning. */
     void onDropPartition(int partition);

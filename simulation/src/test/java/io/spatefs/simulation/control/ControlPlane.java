@@ -76,7 +76,7 @@ final class ControlPlane implements FunctionPlatform {
     return process;
   }
 
-  private SimulatedProcess createProcess(String name) {
+  SimulatedProcess createProcess(String name) {
     return new SimulatedProcess(
         scheduler, name, Principal.SERVER, 10_000, scheduler.getRandom().nextDouble(0.98, 1.02));
   }
@@ -138,10 +138,9 @@ final class ControlPlane implements FunctionPlatform {
       return false;
     }
     SimulatedProcess process = createProcess("instance" + instanceId + ":1");
-    var lease =
-        new CoordinatorLease(
-            process, network.attachProcess(process), settings, instanceId, process.toString());
-    LeaseHolder holder = new LeaseHolder(instanceId, process, lease, () -> load);
+    Network attached = network.attachProcess(process);
+    var lease = new CoordinatorLease(process, attached, settings, instanceId, process.toString());
+    LeaseHolder holder = new LeaseHolder(instanceId, process, attached, lease, () -> load);
     holders.add(holder);
     process.addCrashListener(() -> holders.remove(holder));
     process.execute(

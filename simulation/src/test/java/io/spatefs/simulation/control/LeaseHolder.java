@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionLoad;
@@ -27,6 +28,7 @@ final class LeaseHolder implements Lease.Listener {
 
   final long id;
   final SimulatedProcess process;
+  final Network network;
   final Lease lease;
   final List<Integer> droppedPartitions = new ArrayList<>();
   RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
@@ -37,13 +39,16 @@ final class LeaseHolder implements Lease.Listener {
   int pendingQueryCount;
   int pendingOperationCount;
   boolean preparing;
+  Runnable confirmationListener = () -> {};
   private final Supplier<Load> load;
   private final List<Obligation> obligations = new ArrayList<>();
   private long operationCount;
 
-  LeaseHolder(long id, SimulatedProcess process, Lease lease, Supplier<Load> load) {
+  LeaseHolder(
+      long id, SimulatedProcess process, Network network, Lease lease, Supplier<Load> load) {
     this.id = id;
     this.process = process;
+    this.network = network;
     this.lease = lease;
     this.load = load;
   }
@@ -108,6 +113,11 @@ final class LeaseHolder implements Lease.Listener {
   @Override
   public void onGenerationEnd() {
     assertThat(lease.isValid()).isFalse();
+  }
+
+  @Override
+  public void onConfirmation() {
+    confirmationListener.run();
   }
 
   @Override

@@ -1,0 +1,55 @@
+package io.spatefs.simulation.control;
+
+import io.spatefs.namenode.frontend.LeaseGate;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.Network;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.PeerMessage;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A lease holder behind a {@link LeaseGate}. Each message's call id is the true time at which the
+ * latest client request that it depends on was sent.
+ */
+final class GatedHolder implements Network.Handler {
+  final LeaseHolder holder;
+  final LeaseGate gate;
+
+  /** The true time at which each renewal left the process, by its sequence. */
+  final TreeMap<Long, Long> renewalNanos = new TreeMap<>();
+
+  long consumedCount;
+  Consumer<Envelope> messageListener = _ -> {};
+  private final Map<GatedHolder, Connection> peers = new HashMap<>();
+  private long latestSendNanos;
+
+  GatedHolder(LeaseHolder holder) {
+    this.holder = holder;
+    gate = new LeaseGate(holder.process, holder.network, holder.lease);
+    gate.listen(getAddress(), this);
+    gate.start();
+    holder.confirmationListener = gate::deliverProvenMessages;
+  }
+
+  String getAddress() {
+    return holder.process.toString();
+  }
+
+  void sendToPeer(GatedHolder peer, PeerMessage.Builder message) {
+    holder.process.execute(
+        () ->
+            peers
+                .computeIfAbsent(peer, _ -> gate.connect(peer.getAddress(), this))
+                .send(Envelope.newBuilder().setCallId(latestSendNanos).setPeer(message).build()));
+  }
+
+  @Override
+  public void onMessage(Connection connection, Envelope envelope) {
+    consumedCount++;
+    latestSendNanos = Math.max(latestSendNanos, envelope.getCallId());
+    messageListener.accept(envelope);
+  }
+}

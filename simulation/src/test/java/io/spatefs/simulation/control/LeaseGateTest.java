@@ -1,0 +1,245 @@
+package io.spatefs.simulation.control;
+
+import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
+import static io.spatefs.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.GroupAcknowledgement;
+import io.spatefs.protocol.wire.HandoffReply;
+import io.spatefs.protocol.wire.HandoffRequest;
+import io.spatefs.protocol.wire.Invalidation;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** L5, case by case. {@link LeaseGatePropertyTest} combines the faults at random. */
+class LeaseGateTest {
+  private static final long PAUSE_MILLIS = 1_000;
+
+  /** How long the zombie hears no coordinator after its pause. Less than its lease has left. */
+  private static final long CUT_MILLIS = 150;
+
+  private final ControlPlane plane = new ControlPlane(1, ControlPlane.createSettings(3));
+  private final GatedHolder zombie = new GatedHolder(plane.holders.get(0));
+  private final GatedHolder peer = new GatedHolder(plane.holders.get(1));
+  private final RawSender client = new RawSender(plane, zombie);
+
+  static List<PeerMessage.Builder> listGatedMessages() {
+    return List.of(
+        PeerMessage.newBuilder().setRequest(PartitionRequest.getDefaultInstance()),
+        PeerMessage.newBuilder().setReply(PartitionReply.getDefaultInstance()),
+        PeerMessage.newBuilder().setAcknowledgedBy(1),
+        PeerMessage.newBuilder().setGroupAcknowledgement(GroupAcknowledgement.getDefaultInstance()),
+        PeerMessage.newBuilder().setHandoffReply(HandoffReply.getDefaultInstance()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGatedMessages")
+  void zombieHoldsTheMessageOfAPeerThatWasPausedWithIt(PeerMessage.Builder message) {
+    pauseZombie(peer.holder.process);
+    plane.runForMillis(60);
+
+    assertHeldUntilRenewal(() -> peer.sendToPeer(zombie, message));
+  }
+
+  @ParameterizedTest(name = "coordinatorIndex={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void oneCoordinatorMayBePausedWithTheZombieAndItsPeer(int coordinatorIndex) {
+    pauseZombie(peer.holder.process, plane.coordinators[coordinatorIndex]);
+    plane.runForMillis(60);
+
+    assertHeldUntilRenewal(() -> peer.sendToPeer(zombie, listGatedMessages().getFirst()));
+  }
+
+  @Test
+  void zombieHoldsAClientsRequest() {
+    establishAnchor();
+    pauseZombie();
+
+    assertHeldUntilRenewal(client::sendRequest);
+  }
+
+  @Test
+  void wallClockOfASuspendedClientRevealsThePause() {
+    establishAnchor();
+    client.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.MONOTONIC);
+    pauseZombie();
+
+    assertHeldUntilRenewal(client::sendRequest);
+  }
+
+  @Test
+  void earlierPauseOfAClientDoesNotHideALaterOneOfTheZombie() {
+    establishAnchor();
+    client.process.freeze(10 * SECOND, StoppedClocks.BOTH);
+    plane.runForMillis(10_000);
+    establishAnchor();
+    pauseZombie();
+
+    assertHeldUntilRenewal(client::sendRequest);
+  }
+
+  @Test
+  void clientOnTheZombiesMachineProvesNothing() {
+    client.process.setMachine(zombie.holder.process.getMachine());
+    plane.coordinators[0].setMachine(zombie.holder.process.getMachine());
+    establishAnchor();
+    pauseZombie(client.process);
+
+    assertHeldUntilRenewal(client::sendRequest);
+  }
+
+  @Test
+  void clusterOnOneMachineHoldsOnlyTheFirstRequest() {
+    client.process.setMachine(zombie.holder.process.getMachine());
+    Arrays.stream(plane.coordinators)
+        .forEach(coordinator -> coordinator.setMachine(client.process.getMachine()));
+    plane.runForMillis(100);
+
+    sendTraffic(2_000);
+
+    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
+  }
+
+  @Test
+  void queriesOfAZombieCompleteOnlyAfterARenewal() {
+    List<String> completed = new ArrayList<>();
+    plane.network.setInterceptor(
+        (sender, envelope) ->
+            envelope.getCoordinator().hasGrant()
+                && sender.getPeer().getProcess() == zombie.holder.process);
+    zombie.holder.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
+    plane.runForMillis(PAUSE_MILLIS);
+
+    zombie.holder.lease.expel(peer.holder.generation, 7, () -> completed.add("expulsion"));
+    zombie.holder.lease.listHolders(_ -> completed.add("listing"));
+    plane.runForMillis(CUT_MILLIS);
+
+    assertThat(peer.holder.droppedPartitions).containsOnly(7);
+    assertThat(completed).isEmpty();
+    plane.network.setInterceptor((_, _) -> false);
+    plane.assertWithinMillis(100, () -> completed.size() == 2);
+  }
+
+  @Test
+  void steadyTrafficIsNotHeldWhileACoordinatorIsDownOrAfterItsRestart() {
+    sendTraffic(1_000);
+    plane.coordinators[0].crash();
+    sendTraffic(5_000);
+    assertThat(zombie.gate.getTotalHeldPeerMessageCount()).isZero();
+
+    plane.restartCoordinator(0);
+    sendTraffic(1_500);
+    long heldCount = zombie.gate.getTotalHeldPeerMessageCount();
+    sendTraffic(2_000);
+
+    assertThat(zombie.gate.getTotalHeldPeerMessageCount()).isEqualTo(heldCount);
+    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
+  }
+
+  @Test
+  void requestAfterTwoIdleSecondsIsNotHeld() {
+    establishAnchor();
+    plane.runForMillis(2_000);
+
+    client.sendRequest();
+    plane.runForMillis(10);
+
+    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
+  }
+
+  @Test
+  void heldRequestsShareOneImmediateRenewal() {
+    plane.runForMillis(10);
+    long sequence = zombie.holder.lease.getSendTimeVerifier().getNextSequence();
+
+    for (int index = 0; index < 100; index++) {
+      client.sendRequest();
+    }
+
+    plane.assertWithinMillis(8, () -> zombie.consumedCount == 100);
+    assertThat(zombie.holder.lease.getSendTimeVerifier().getNextSequence() - sequence)
+        .isBetween(1L, 2L);
+  }
+
+  @Test
+  void instanceWithoutALeaseRefusesRequestsAndStillDropsState() {
+    cutZombieFromCoordinators(10_000);
+    plane.runForMillis(500);
+    ClientRequest request =
+        ClientRequest.newBuilder().setPath(ByteString.copyFrom(new byte[1 << 20])).build();
+
+    for (int index = 0; index < 40; index++) {
+      client.sendRequest(request);
+    }
+    peer.sendToPeer(zombie, PeerMessage.newBuilder().setInvalidation(Invalidation.newBuilder()));
+    peer.sendToPeer(
+        zombie, PeerMessage.newBuilder().setHandoffRequest(HandoffRequest.newBuilder()));
+    peer.sendToPeer(zombie, PeerMessage.newBuilder().setPing(true));
+    plane.runForMillis(100);
+
+    assertThat(zombie.consumedCount).isEqualTo(3);
+    assertThat(client.refusals).hasSize(9).containsOnly(Status.OVERLOADED);
+    plane.assertWithinMillis(2_200, () -> client.refusals.size() == 40);
+    assertThat(client.refusals.getLast()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(zombie.gate.getHeldCount()).isZero();
+  }
+
+  private void establishAnchor() {
+    for (int index = 0; index < 3; index++) {
+      client.sendRequest();
+      plane.runForMillis(60);
+    }
+  }
+
+  private void sendTraffic(long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 20) {
+      client.sendRequest();
+      peer.sendToPeer(zombie, listGatedMessages().getFirst());
+      zombie.sendToPeer(peer, listGatedMessages().getFirst());
+      plane.runForMillis(20);
+    }
+  }
+
+  /** Returns when the zombie and {@code others} wake. */
+  private void pauseZombie(SimulatedProcess... others) {
+    zombie.holder.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
+    for (SimulatedProcess process : others) {
+      process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
+    }
+    cutZombieFromCoordinators(PAUSE_MILLIS + CUT_MILLIS);
+    plane.runForMillis(PAUSE_MILLIS);
+  }
+
+  private void cutZombieFromCoordinators(long durationMillis) {
+    plane.network.cutLinks(
+        List.of(plane.coordinators)::contains,
+        zombie.holder.process::equals,
+        durationMillis * MILLISECOND,
+        true);
+  }
+
+  private void assertHeldUntilRenewal(Runnable sender) {
+    long consumedCount = zombie.consumedCount;
+
+    sender.run();
+    plane.runForMillis(20);
+
+    assertThat(zombie.holder.lease.isValid()).as("the lease by the zombie's clocks").isTrue();
+    assertThat(zombie.consumedCount).isEqualTo(consumedCount);
+    assertThat(zombie.gate.getHeldCount()).isEqualTo(1);
+    plane.assertWithinMillis(CUT_MILLIS + 100, () -> zombie.consumedCount > consumedCount);
+  }
+}

@@ -1,0 +1,48 @@
+package io.spatefs.simulation.control;
+
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.runtime.ElapsedClock;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A client with one connection to a {@link GatedHolder}, which replies only to refuse. */
+final class RawSender {
+  final SimulatedProcess process;
+  final List<Status> refusals = new ArrayList<>();
+  private final Scheduler scheduler;
+  private final ElapsedClock clock;
+  private final Connection connection;
+
+  RawSender(ControlPlane plane, GatedHolder target) {
+    scheduler = plane.scheduler;
+    process = plane.createProcess("client");
+    clock = new ElapsedClock(process, 0);
+    connection =
+        plane
+            .network
+            .attachProcess(process)
+            .connect(
+                target.getAddress(),
+                (_, reply) -> refusals.add(reply.getClientReply().getStatus()));
+  }
+
+  void sendRequest() {
+    sendRequest(ClientRequest.getDefaultInstance());
+  }
+
+  void sendRequest(ClientRequest request) {
+    process.execute(
+        () ->
+            connection.send(
+                Envelope.newBuilder()
+                    .setCallId(scheduler.getNanos())
+                    .setClientClockMicros(clock.getMicros())
+                    .setClientRequest(request)
+                    .build()));
+  }
+}
