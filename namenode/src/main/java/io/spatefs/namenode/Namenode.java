@@ -173,15 +173,15 @@ public final class Namenode implements Network.Handler, Lease.Listener {
           message.getGroupInvalidation(),
           result -> responder.accept(reply.setGroupAcknowledgement(result)));
     } else if (message.hasPing()) {
-      responder.accept(reply.setPing(true));
+      responder.accept(reply.setPong(true));
     } else if (message.hasJoiningAddress()) {
       instance.pingPeer(
           message.getJoiningAddress(),
           JoinPreparation.CALL_TIMEOUT,
-          _ -> responder.accept(reply.setPing(true)));
+          _ -> responder.accept(reply.setPong(true)));
     } else if (message.hasProbePartition()) {
       isolation.handleProbeRequest(
-          message.getProbePartition(), () -> responder.accept(reply.setPing(true)));
+          message.getProbePartition(), () -> responder.accept(reply.setPong(true)));
     } else if (message.hasHandoffRequest()
         && message.getHandoffRequest().getOwnerInstanceId() == instance.id) {
       handoffs.handle(

@@ -130,7 +130,7 @@ public final class LeaseGate implements Network {
     }
     return switch (envelope.getPeer().getBodyCase()) {
       case INVALIDATION, GROUP_INVALIDATION, HANDOFF_REQUEST -> false;
-      case PING, PROBE_PARTITION, JOINING_ADDRESS, BODY_NOT_SET -> false;
+      case PING, PROBE_PARTITION, JOINING_ADDRESS, PONG, BODY_NOT_SET -> false;
       default -> true;
     };
   }

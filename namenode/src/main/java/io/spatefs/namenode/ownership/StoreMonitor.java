@@ -83,7 +83,7 @@ final class StoreMonitor {
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setProbePartition(partition)),
         PEER_PROBE_TIMEOUT,
         reply -> {
-          if (reply != null && reply.getPeer().hasPing()) {
+          if (reply != null && reply.getPeer().hasPong()) {
             onSuccess.run();
           }
         });
