@@ -114,20 +114,22 @@ final class RequestGenerator {
           addWriter(
               Requests.openForWrite(path, scheduler.drawBoolean(0.3))
                   .setFollowSymlink(hdfsOptions));
-      case OPEN_FOR_READ -> Requests.getXattrs(path);
+      case OPEN_FOR_READ -> Requests.getXattrs(path).setFollowSymlink(hdfsOptions);
       case COMMIT_CONTENT ->
           appends.isEmpty() ? Requests.stat(path) : appends.remove(random.nextInt(appends.size()));
       case CREATE_SYMLINK ->
           scheduler.drawBoolean(0.3)
               ? drawSpecialFile(path)
-              : Requests.createSymlink(path, "target" + requestCount).setInheritGroup(hdfsOptions);
+              : Requests.createSymlink(path, "target" + requestCount)
+                  .setNamespaceTarget(hdfsOptions ? "/target" : "")
+                  .setInheritGroup(hdfsOptions);
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
       case SET_ATTRIBUTES ->
           drawChange(
               Requests.setAttributes(path).setExpectedId(expectedId).setFollowSymlink(hdfsOptions));
       case GET_CHILD_CHANGE_TIME -> Requests.getChildChangeTime(path);
-      default -> Requests.stat(path);
+      default -> Requests.stat(path).setFollowSymlink(hdfsOptions);
     };
   }
 

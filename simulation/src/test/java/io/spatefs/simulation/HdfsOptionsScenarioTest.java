@@ -58,6 +58,8 @@ class HdfsOptionsScenarioTest {
         List.of(
             Requests.stat(link.resolve("a/b")),
             Requests.list(link, 1),
+            Requests.stat(link).setFollowSymlink(true),
+            Requests.openForRead(link).setFollowSymlink(true),
             Requests.rename(FILE, link.resolve("a"), false),
             Requests.create(link, 0644, true).setFollowSymlink(true),
             Requests.setAttributes(link).setMode(0600).setFollowSymlink(true))) {
@@ -66,6 +68,16 @@ class HdfsOptionsScenarioTest {
       assertThat(reply.getSymlink().getPath()).isEqualTo("/project/link");
       assertThat(reply.getSymlink().getTarget()).isEqualTo("../target");
     }
+  }
+
+  @Test
+  void writesThroughNoForeignLinkInStickyDirectory() {
+    SpatePath link = SpatePath.parse("/link");
+    runSuccessfully(alice, Requests.createSymlink(link, "target"));
+    ClientRequest.Builder overwrite = Requests.create(link, 0644, true).setFollowSymlink(true);
+    assertThat(scenario.first.runOperation(overwrite.clone()).getStatus())
+        .isEqualTo(Status.PERMISSION_DENIED);
+    assertThat(getStatus(overwrite)).isEqualTo(Status.NOT_DIRECTORY);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The POSIX permission rules of the model, for one caller. */
@@ -25,6 +26,15 @@ record ModelPermissions(Principal caller) {
     boolean sticky = (parent.attributes().getMode() & STICKY) != 0;
     return mayAccess(parent, WRITE)
         && (child == null || !sticky || isOwner(parent) || isOwner(child));
+  }
+
+  /** In a sticky directory that all may write, only the caller's and its owner's links qualify. */
+  boolean mayWriteThroughLink(ModelNode parent, ModelNode link) {
+    int mode = parent.attributes().getMode();
+    return (mode & STICKY) == 0
+        || (mode & WRITE) == 0
+        || List.of(caller.user(), parent.attributes().getOwner())
+            .contains(link.attributes().getOwner());
   }
 
   /** As in HDFS, every directory of the subtree that is not empty needs full access. */

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -102,6 +103,7 @@ final class ModelStep {
 
   private void readEntry(List<ByteString> path) throws StepFailure {
     ModelNode node = resolveNode(path);
+    stopAtFollowedSymlink(path, node);
     ClientReply reply = operation.reply();
     if (request.getWithXattrs() && reply != null) {
       boolean readable = permissions.mayAccess(node, ModelPermissions.READ);
@@ -154,7 +156,7 @@ final class ModelStep {
     require(existing == null || !existing.isDirectory(), Status.IS_DIRECTORY);
     ModelNode parent = resolveParent(path);
     if (existing != null) {
-      stopAtFollowedSymlink(existing);
+      stopAtFollowedSymlink(path, existing);
       requirePermission(
           !request.getRequireWritable() || permissions.mayAccess(existing, ModelPermissions.WRITE));
     }
@@ -179,6 +181,7 @@ final class ModelStep {
     if (type == EntryType.SYMLINK) {
       created
           .setSymlinkTargetBytes(request.getDestination())
+          .setNamespaceTarget(request.getNamespaceTarget())
           .setSize(FileNames.unescape(created.getSymlinkTarget()).length);
     } else if (type == EntryType.DIRECTORY) {
       created.setMode(created.getMode() | (parent.attributes().getMode() & SETGID));
@@ -233,7 +236,7 @@ final class ModelStep {
 
   private void setAttributes(List<ByteString> path) throws StepFailure {
     ModelNode node = resolveNode(path);
-    stopAtFollowedSymlink(node);
+    stopAtFollowedSymlink(path, node);
     requireExpectedId(node);
     require(!request.hasSize() || !node.isDirectory(), Status.IS_DIRECTORY);
     require(
@@ -255,7 +258,7 @@ final class ModelStep {
 
   private void openFile(List<ByteString> path) throws StepFailure {
     ModelNode node = resolveNode(path);
-    stopAtFollowedSymlink(node);
+    stopAtFollowedSymlink(path, node);
     require(!node.isDirectory(), Status.IS_DIRECTORY);
     require(node.attributes().getType() == EntryType.FILE, Status.INVALID_ARGUMENT);
     requirePermission(permissions.mayAccess(node, ModelPermissions.WRITE));
@@ -321,8 +324,11 @@ final class ModelStep {
     return node;
   }
 
-  private void stopAtFollowedSymlink(ModelNode node) throws StepFailure {
+  private void stopAtFollowedSymlink(List<ByteString> path, ModelNode node) throws StepFailure {
     if (request.getFollowSymlink() && node.attributes().getType() == EntryType.SYMLINK) {
+      requirePermission(
+          !OperationTypes.isMutation(request.getType())
+              || permissions.mayWriteThroughLink(resolveParent(path), node));
       requireDirectory(node);
     }
   }

@@ -126,8 +126,11 @@ abstract class ClientTask extends Task<ClientReply.Builder> {
   }
 
   /** Applies {@code follow_symlink} to the entry at {@link #path}. */
-  final void stopAtFollowedSymlink(Attributes entry) {
-    if (request.getFollowSymlink()) {
+  final void stopAtFollowedSymlink(Attributes parent, Attributes entry) {
+    if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
+      if (this instanceof MutationTask) {
+        Permissions.requireTrustedLink(principal, parent, entry);
+      }
       stopAtSymlink(path, entry);
     }
   }

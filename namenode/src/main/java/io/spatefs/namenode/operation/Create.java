@@ -44,6 +44,9 @@ final class Create extends MutationTask {
         !request.getInheritGroup() || (mode & Permissions.SET_GROUP_ID) == 0,
         "mode must not have the setgid bit if the entry takes its parent's group");
     requireArgument(
+        request.getNamespaceTargetBytes().size() <= SpatePath.MAX_PATH_BYTES,
+        "namespace_target is longer than a path");
+    requireArgument(
         !request.getHomeRoot() || (type == EntryType.DIRECTORY && path.equals(SpatePath.HOME_ROOT)),
         "home_root is valid only for the directory /user");
     if (request.getContent().hasAdopted()) {
@@ -78,7 +81,7 @@ final class Create extends MutationTask {
       Permissions.requireAccess(principal, parent, Permissions.WRITE);
     } else {
       Replacement.requireCompatible(type, replaced, request.getReplace() && type == EntryType.FILE);
-      stopAtFollowedSymlink(replaced);
+      stopAtFollowedSymlink(parent, replaced);
       Permissions.requireRemovable(principal, parent, replaced);
       if (request.getRequireWritable()) {
         Permissions.requireAccess(principal, replaced, Permissions.WRITE);
@@ -150,6 +153,7 @@ final class Create extends MutationTask {
       case SYMLINK ->
           attributes
               .setSymlinkTargetBytes(request.getDestination())
+              .setNamespaceTarget(request.getNamespaceTarget())
               .setSize(FileNames.unescape(attributes.getSymlinkTarget()).length);
       default -> attributes.setSize(request.getSize()).setDevice(request.getDevice());
     }

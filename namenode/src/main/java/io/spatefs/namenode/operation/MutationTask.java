@@ -45,7 +45,9 @@ abstract class MutationTask extends ClientTask {
     }
     ClientReply.Builder earlier = driver.outcomes.find(this);
     if (earlier != null) {
-      return earlier;
+      return earlier.getFingerprint() == request.getFingerprint() || earlier.getFingerprint() == 0
+          ? earlier
+          : createError(Status.INVALID_ARGUMENT, "the request id was used with other data");
     }
     ClientReply.Builder reply;
     try {
@@ -63,6 +65,7 @@ abstract class MutationTask extends ClientTask {
         reply.setAttributes(StoredAttributes.removeContent(existingAttributes));
       }
     }
+    reply.setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
     if (reply.getStatus() == Status.OK || request.getAttempt() != 1) {
       driver.outcomes.store(this, reply.build());

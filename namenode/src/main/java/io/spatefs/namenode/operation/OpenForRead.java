@@ -19,7 +19,9 @@ final class OpenForRead extends ClientTask {
 
   @Override
   ClientReply.Builder execute() {
-    Attributes entry = driver.reader.getExisting(this, resolveParent(), getEntryName(path));
+    Attributes parent = resolveParent();
+    Attributes entry = driver.reader.getExisting(this, parent, getEntryName(path));
+    stopAtFollowedSymlink(parent, entry);
     requireExpectedId(entry);
     boolean readable = principal.hasAccess(entry, Permissions.READ);
     return ClientReply.newBuilder()

@@ -37,7 +37,7 @@ final class OpenForWrite extends MutationTask {
     Attributes parent = located ? Contents.getLocatedParent(this) : resolveParent();
     Name name = located ? Contents.decodeName(content.getLocator().getName()) : getEntryName(path);
     Attributes file = driver.reader.getExisting(this, parent, name);
-    stopAtFollowedSymlink(file);
+    stopAtFollowedSymlink(parent, file);
     requireExpectedId(file);
     if (file.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);

@@ -41,6 +41,18 @@ final class Permissions {
     requireOwner(getRequiredOwner(principal, directory), entry);
   }
 
+  /**
+   * As {@code fs.protected_symlinks} of Linux: a link that anyone could plant redirects no write.
+   */
+  static void requireTrustedLink(Principal principal, Attributes directory, Attributes link) {
+    if ((directory.getMode() & (STICKY | WRITE)) == (STICKY | WRITE)
+        && !link.getOwner().equals(principal.user())
+        && !link.getOwner().equals(directory.getOwner())) {
+      throw new OperationException(
+          Status.PERMISSION_DENIED, "another user's symbolic link in a sticky directory");
+    }
+  }
+
   static void require(boolean permitted) {
     if (!permitted) {
       throw new OperationException(Status.PERMISSION_DENIED);

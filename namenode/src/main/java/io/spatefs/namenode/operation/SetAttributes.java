@@ -41,7 +41,7 @@ final class SetAttributes extends MutationTask {
     Attributes parent = resolveParent();
     Name name = getEntryName(path);
     Attributes current = driver.reader.getExisting(this, parent, name);
-    stopAtFollowedSymlink(current);
+    stopAtFollowedSymlink(parent, current);
     requireExpectedId(current);
     if (request.hasSize() && current.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);

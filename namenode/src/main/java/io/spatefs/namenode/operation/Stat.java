@@ -2,6 +2,7 @@ package io.spatefs.namenode.operation;
 
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.protocol.StoredAttributes;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Status;
 
@@ -18,7 +19,11 @@ final class Stat extends ClientTask {
 
   @Override
   ClientReply.Builder execute() {
-    CachedEntry entry = driver.reader.lookUp(this, resolveParent(), getEntryName(path));
+    Attributes parent = resolveParent();
+    CachedEntry entry = driver.reader.lookUp(this, parent, getEntryName(path));
+    if (request.getFollowSymlink() && entry.exists()) {
+      stopAtFollowedSymlink(parent, entry.getAttributes());
+    }
     // Polling for a missing file is common, so it avoids the cost of an exception.
     return entry.exists()
         ? ClientReply.newBuilder().setAttributes(StoredAttributes.removeContent(entry.getEncoded()))

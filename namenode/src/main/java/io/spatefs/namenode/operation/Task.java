@@ -169,6 +169,8 @@ abstract class Task<R> implements LockHolder {
           Symlink.newBuilder()
               .setPathBytes(entryPath.encode())
               .setTarget(entry.getSymlinkTarget())
+              .setNamespaceTarget(entry.getNamespaceTarget())
+              .setOwner(entry.getOwner())
               .build();
       throw new OperationException(Status.NOT_DIRECTORY);
     }
