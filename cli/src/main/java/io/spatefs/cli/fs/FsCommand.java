@@ -22,5 +22,6 @@ import picocli.CommandLine.Command;
       PutCommand.class,
       GetCommand.class,
       CatCommand.class,
+      RewriteCommand.class,
     })
 public final class FsCommand {}

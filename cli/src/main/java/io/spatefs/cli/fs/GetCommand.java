@@ -4,20 +4,26 @@ import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.CopyOption;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 
 @Command(name = "get", description = "Copies files from the namespace to the local file system.")
 final class GetCommand extends TransferCommand {
   @Override
-  void copyFile(FileContents contents, String source, String temporaryName) throws IOException {
+  void copyFile(FileContents contents, String source) throws IOException {
     Path target = Path.of(paths.getLast());
     boolean inDirectory = Files.isDirectory(target);
     Path destination = inDirectory ? target.resolve(SpatePath.parse(source).getName()) : target;
@@ -28,23 +34,58 @@ final class GetCommand extends TransferCommand {
     }
     validateDestination(destination.toString(), inDirectory, Files.exists(destination));
     // toRealPath reports a missing parent under its own name.
-    Path temporary = destination.resolveSibling("").toRealPath().resolve(temporaryName);
+    Path temporary =
+        destination.resolveSibling("").toRealPath().resolve(".spate-" + UUID.randomUUID());
     try (OpenFile file = contents.openForRead(source)) {
-      try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.CREATE_NEW)) {
-        // As cp does: the copy of a private file is private.
-        Files.setAttribute(
-            temporary,
-            MODE_ATTRIBUTE,
-            (int) Files.getAttribute(temporary, MODE_ATTRIBUTE)
-                & file.getSnapshot().attributes().getMode());
-        ContentStreams.copyRange(file, 0, file.getSize(), output);
-      }
-      Files.move(
-          temporary,
-          destination,
-          force ? new CopyOption[] {StandardCopyOption.ATOMIC_MOVE} : new CopyOption[0]);
+      runWithCleanup(
+          contents,
+          () -> downloadFile(file, temporary, destination),
+          () -> Files.deleteIfExists(temporary));
     } finally {
       Files.deleteIfExists(temporary);
+    }
+  }
+
+  private void downloadFile(OpenFile file, Path temporary, Path destination) throws IOException {
+    boolean replacing = Files.exists(destination);
+    // As cp does: the copy of a private file is private. The umask applies too.
+    int mode = replacing ? 0600 : file.getSnapshot().attributes().getMode() & 0666;
+    String permissions =
+        Modes.formatMode(Attributes.newBuilder().setMode(mode).build()).substring(1);
+    try (OutputStream output =
+        Channels.newOutputStream(
+            Files.newByteChannel(
+                temporary,
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(
+                    PosixFilePermissions.fromString(permissions))))) {
+      ContentStreams.copyRange(file, 0, file.getSize(), output);
+    }
+    if (replacing) {
+      copyIdentity(destination, temporary);
+    }
+    Files.move(
+        temporary,
+        destination,
+        force ? new CopyOption[] {StandardCopyOption.ATOMIC_MOVE} : new CopyOption[0]);
+  }
+
+  /** Gives {@code copy} as much of the identity of {@code original} as this account may. */
+  private static void copyIdentity(Path original, Path copy) throws IOException {
+    int mode = (int) Files.getAttribute(original, MODE_ATTRIBUTE) & PERMISSION_BITS;
+    boolean sameGroup = copyAttribute(original, copy, "unix:gid");
+    Files.setAttribute(
+        copy, MODE_ATTRIBUTE, sameGroup ? mode : mode & ~GROUP_BITS, LinkOption.NOFOLLOW_LINKS);
+    copyAttribute(original, copy, "unix:uid");
+  }
+
+  private static boolean copyAttribute(Path original, Path copy, String name) throws IOException {
+    Object value = Files.getAttribute(original, name);
+    try {
+      Files.setAttribute(copy, name, value, LinkOption.NOFOLLOW_LINKS);
+      return true;
+    } catch (FileSystemException notPermitted) {
+      return false;
     }
   }
 }

@@ -4,6 +4,7 @@ import io.spatefs.cli.ErrorReporter;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.ContentException;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -59,7 +60,10 @@ abstract class OperandCommand implements Callable<Integer> {
   final void runStep(Step step) throws IOException {
     try {
       step.run();
-    } catch (OperationFailedException | FileSystemException | IllegalArgumentException e) {
+    } catch (OperationFailedException
+        | FileSystemException
+        | ContentException
+        | IllegalArgumentException e) {
       exitStatus = ErrorReporter.reportFailure(e, spec.commandLine());
     }
   }

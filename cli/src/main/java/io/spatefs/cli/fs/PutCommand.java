@@ -1,16 +1,22 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
-import io.spatefs.client.SpateException;
 import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.content.Upload;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -18,42 +24,70 @@ import picocli.CommandLine.Command;
     description = "Copies local files, or the standard input for '-', into the namespace.")
 final class PutCommand extends TransferCommand {
   @Override
-  void copyFile(FileContents contents, String source, String temporaryName) throws IOException {
+  void copyFile(FileContents contents, String source) throws IOException {
     SpateClient client = contents.getClient();
     String destination = Entries.resolveDestination(client, source, paths.getLast());
-    validateDestination(
-        destination,
-        !destination.equals(paths.getLast()),
-        Entries.findEntry(client, destination).isPresent());
+    Optional<Attributes> existing = Entries.findEntry(client, destination);
+    validateDestination(destination, !destination.equals(paths.getLast()), existing.isPresent());
     if (Files.isDirectory(Path.of(source))) {
       throw new IllegalArgumentException(source + " is a directory");
     }
-    SpatePath parent = SpatePath.parse(destination).getParent();
+    SpatePath path = SpatePath.parse(destination);
     // Reports a missing parent under its own name.
-    client.stat(parent.toString());
-    String temporary = parent.resolve(temporaryName).toString();
+    client.stat(path.getParent().toString());
     try (InputStream input =
         source.equals("-") ? System.in : Files.newInputStream(Path.of(source))) {
-      int mode =
-          source.equals("-")
-              ? Requests.DEFAULT_FILE_MODE
-              : (int) Files.getAttribute(Path.of(source), MODE_ATTRIBUTE) & 0755;
-      OpenFile file = contents.create(temporary, mode, false);
-      try {
-        ContentStreams.appendAndClose(input, file);
-        client.rename(temporary, destination, force);
-      } catch (IOException e) {
-        deleteTemporaryFile(client, temporary, e);
-        throw e;
+      if (existing.isPresent() && existing.get().getType() == EntryType.FILE) {
+        overwriteFile(contents, path, existing.get(), input);
+      } else {
+        int mode =
+            source.equals("-")
+                ? Requests.DEFAULT_FILE_MODE
+                : (int) Files.getAttribute(Path.of(source), MODE_ATTRIBUTE) & 0755;
+        Upload upload = new Upload(contents, Requests.create(path, mode, force));
+        runWithCleanup(contents, () -> upload.complete(input), upload::abort);
       }
     }
   }
 
-  private static void deleteTemporaryFile(SpateClient client, String path, IOException failure) {
+  /** As cp does, keeps the file with its owner and mode. Its bytes change in one commit. */
+  private static void overwriteFile(
+      FileContents contents, SpatePath path, Attributes existing, InputStream input)
+      throws IOException {
+    OpenFile file;
     try {
-      client.delete(path);
-    } catch (SpateException e) {
-      failure.addSuppressed(e);
+      file =
+          contents.openForWrite(Requests.openForWrite(path, false).setExpectedId(existing.getId()));
+    } catch (OperationFailedException e) {
+      // The file is read-only, or has a size but no contents.
+      if (e.getStatus() != Status.PERMISSION_DENIED && e.getStatus() != Status.INVALID_ARGUMENT) {
+        throw e;
+      }
+      replaceFile(contents, path, existing, input);
+      return;
     }
+    file.truncate(0);
+    runWithCleanup(contents, () -> ContentStreams.appendAndClose(input, file), file::discardWrites);
+  }
+
+  /**
+   * Gives the new file as much of the old one's identity as the caller may, and no wider access.
+   */
+  private static void replaceFile(
+      FileContents contents, SpatePath path, Attributes existing, InputStream input)
+      throws IOException {
+    SpateClient client = contents.getClient();
+    int mode = existing.getMode() & PERMISSION_BITS;
+    Upload upload = new Upload(contents, Requests.create(path, mode & ~GROUP_BITS, true));
+    AttributeChanges identity = new AttributeChanges().setGroup(existing.getGroup()).setMode(mode);
+    if (client.getPrincipal().superuser()) {
+      identity.setOwner(existing.getOwner());
+    }
+    try {
+      client.setAttributes(upload.getTemporaryPath().toString(), identity);
+    } catch (OperationFailedException e) {
+      Entries.ignoreStatus(e, Status.PERMISSION_DENIED);
+    }
+    runWithCleanup(contents, () -> upload.complete(input), upload::abort);
   }
 }

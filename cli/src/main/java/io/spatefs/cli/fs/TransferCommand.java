@@ -1,17 +1,20 @@
 package io.spatefs.cli.fs;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.bench.workload.Step;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A copy that goes through a temporary name, so that its destination is never partial. */
+/** A copy whose destination is never partial, and keeps its mode if it exists. */
 abstract class TransferCommand extends OperandCommand {
   static final String MODE_ATTRIBUTE = "unix:mode";
+  static final int PERMISSION_BITS = 0777;
+  static final int GROUP_BITS = 0070;
 
   @Option(
       names = {"-f", "--force"},
@@ -21,8 +24,7 @@ abstract class TransferCommand extends OperandCommand {
   @Parameters(arity = "2..*", paramLabel = "SOURCE... DESTINATION", hideParamSyntax = true)
   List<String> paths = new ArrayList<>();
 
-  abstract void copyFile(FileContents contents, String source, String temporaryName)
-      throws IOException;
+  abstract void copyFile(FileContents contents, String source) throws IOException;
 
   @Override
   final List<String> getOperands() {
@@ -32,7 +34,33 @@ abstract class TransferCommand extends OperandCommand {
   @Override
   final void processOperand(SpateClient client, String source) throws IOException {
     try (FileContents contents = new FileContents(client, config.loadSettings())) {
-      copyFile(contents, source, ".spate-" + UUID.randomUUID());
+      copyFile(contents, source);
+    }
+  }
+
+  /** Runs {@code transfer}. If a signal ends the process meanwhile, runs {@code cleanup} first. */
+  static void runWithCleanup(FileContents contents, Step transfer, Step cleanup)
+      throws IOException {
+    Thread hook =
+        new Thread(
+            () -> {
+              try (contents) {
+                cleanup.run();
+              } catch (IOException e) {
+                System.err.println(
+                    "spate: the interrupted copy was not removed: " + e.getMessage());
+              }
+            });
+    Runtime.getRuntime().addShutdownHook(hook);
+    try {
+      transfer.run();
+    } finally {
+      try {
+        Runtime.getRuntime().removeShutdownHook(hook);
+      } catch (IllegalStateException shuttingDown) {
+        // The hook still needs the client, which the caller is about to close.
+        Uninterruptibles.joinUninterruptibly(hook);
+      }
     }
   }
 
