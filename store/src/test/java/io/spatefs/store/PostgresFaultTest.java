@@ -12,9 +12,12 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
 class PostgresFaultTest {
@@ -62,6 +65,79 @@ class PostgresFaultTest {
       assertThatThrownBy(
               () -> StoreNode.start(unreplicated, cluster.getAddress(0), directory.resolve("new")))
           .hasMessageContaining("no schema spate_shard_1");
+    }
+  }
+
+  /** The user has only the privilege to create schemas, or also sees the standbys' progress. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "IN ROLE pg_read_all_stats"})
+  void refusesCommitsWhileTheServerCouldLoseThem(String roleOption, @TempDir Path directory)
+      throws IOException {
+    try (var postgres = new TestPostgres();
+        var cluster =
+            new TestCluster(
+                directory,
+                3,
+                "partition.count=1",
+                "store.shard.count=1",
+                "store.postgres.urls=" + postgres.getUrl().replace("user=spate", "user=ada"))) {
+      postgres.executeSql("CREATE USER ada " + roleOption);
+      postgres.executeSql("GRANT CREATE ON DATABASE postgres TO ada");
+      cluster.startInProcess(0, 1, 2);
+      BlockingStore store = cluster.getStore();
+      store.claim(0, 0, 1);
+
+      // Clearing the setting releases the waiting commit without a warning.
+      postgres.stopServer(TestPostgres.STANDBY);
+      var commit = store.submitCommit(createCommit(0, 1, 1, createPut("a", "1")));
+      TestCluster.pollUntil(
+          "the commit waits for the standby",
+          () -> postgres.executeSql("SELECT" + WAITING_SESSIONS));
+      postgres.changeSetting("synchronous_standby_names", "");
+      assertRefused(cluster, commit, "no synchronous_standby_names");
+      assertThat(store.readState(0).getEpoch()).isOne();
+      postgres.changeSetting("synchronous_standby_names", "*");
+      TestCluster.pollUntil(
+          "the repeat waits for the standby",
+          () -> postgres.executeSql("SELECT" + WAITING_SESSIONS));
+      assertThat(commit).isNotDone();
+      postgres.startServer(TestPostgres.STANDBY);
+      assertThat(commit.join()).isEqualTo(DURABLE);
+
+      postgres.changeSetting("fsync", "off");
+      commit = store.submitCommit(createCommit(0, 1, 2));
+      assertRefused(cluster, commit, "fsync=off");
+      postgres.executeSql("ALTER TABLE spate_shard_0.rows SET UNLOGGED");
+      postgres.changeSetting("fsync", "on");
+      assertRefused(cluster, commit, "unlogged table");
+      postgres.executeSql("ALTER TABLE spate_shard_0.rows SET LOGGED");
+      assertThat(commit.join()).isEqualTo(DURABLE);
+      cluster.waitUntil(StoreStatus::isHealthy);
+    }
+  }
+
+  private static void assertRefused(TestCluster cluster, Future<?> commit, String expectedReason) {
+    StoreStatus status =
+        cluster.waitUntil(
+            polled ->
+                commit.isDone() || polled.describeProblems().toString().contains(expectedReason));
+    assertThat(commit).isNotDone();
+    assertThat(status.isHealthy()).isFalse();
+  }
+
+  @Test
+  void requiresVerifiedTlsUnlessTheUrlHasAnSslMode(@TempDir Path directory) throws IOException {
+    try (var postgres = new TestPostgres();
+        var cluster = new TestCluster(directory, 3, "store.postgres.urls=" + postgres.getUrl())) {
+      Settings settings = cluster.getSettings().with(Setting.TLS_MODE, "always");
+      assertThatThrownBy(
+              () -> StoreNode.start(settings, cluster.getAddress(0), directory.resolve("a")))
+          .hasStackTraceContaining("does not support SSL");
+      StoreNode.start(
+              settings.with(Setting.POSTGRES_URLS, postgres.getUrl() + "&sslmode=disable"),
+              cluster.getAddress(0),
+              directory.resolve("a"))
+          .close();
     }
   }
 }

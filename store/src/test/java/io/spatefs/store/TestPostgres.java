@@ -52,8 +52,7 @@ final class TestPostgres implements AutoCloseable {
         "--write-recovery-conf",
         "--dbname=postgresql://spate@" + addresses.get(PRIMARY));
     startServer(STANDBY);
-    executeSql("ALTER SYSTEM SET synchronous_standby_names = '*'");
-    executeSql("SELECT pg_reload_conf()");
+    changeSetting("synchronous_standby_names", "*");
     TestCluster.pollUntil(
         "the standby is synchronous",
         () -> executeSql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"));
@@ -95,6 +94,15 @@ final class TestPostgres implements AutoCloseable {
   /** Stops without a checkpoint, as a crash does. */
   void stopServer(int server) throws IOException {
     runProgram("pg_ctl", server, "stop", "--mode=immediate");
+  }
+
+  /** Returns once the primary has signalled its sessions, and new ones have {@code value}. */
+  void changeSetting(String name, String value) {
+    executeSql("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    executeSql("SELECT pg_reload_conf()");
+    TestCluster.pollUntil(
+        name + " is reloaded",
+        () -> executeSql("SELECT WHERE current_setting('%s') = '%s'".formatted(name, value)));
   }
 
   void promoteStandby() throws IOException {

@@ -82,15 +82,18 @@ final class PostgresBackend implements StoreBackend {
       List<String> nodes = layout.selectInitialReplicas(shard, addresses);
       if (nodes.contains(address)) {
         String failure = shards.get(shard).getFailure();
+        String refusal = shards.get(shard).getWriteRefusal();
         ReplicaStatus.Role role =
-            findLeader(shard).equals(address)
-                ? ReplicaStatus.Role.LEADER
-                : ReplicaStatus.Role.FOLLOWER;
+            !refusal.isEmpty()
+                ? ReplicaStatus.Role.RECOVERING
+                : findLeader(shard).equals(address)
+                    ? ReplicaStatus.Role.LEADER
+                    : ReplicaStatus.Role.FOLLOWER;
         status
             .addReplicasBuilder()
             .setShard(shard)
             .setRole(failure.isEmpty() ? role : ReplicaStatus.Role.FAILED)
-            .setDetail(failure)
+            .setDetail(failure.isEmpty() ? refusal : failure)
             .addAllVoters(nodes.stream().map(PostgresBackend::createMember).toList());
       }
     }

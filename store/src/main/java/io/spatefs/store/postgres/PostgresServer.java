@@ -3,12 +3,17 @@ package io.spatefs.store.postgres;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.transport.NettyRuntime;
+import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The connections to one PostgreSQL primary. Thread-safe. */
@@ -27,14 +32,20 @@ final class PostgresServer implements AutoCloseable {
 
   private final PGSimpleDataSource dataSource = new PGSimpleDataSource();
   private final HikariDataSource pool;
+  private final DurabilityCheck durabilityCheck;
 
-  PostgresServer(String url, int poolSize) {
+  PostgresServer(Settings settings, String url, int poolSize) {
+    durabilityCheck = new DurabilityCheck(settings.getBoolean(Setting.POSTGRES_STANDBY_REQUIRED));
     try {
       dataSource.setUrl(url);
     } catch (IllegalArgumentException _) {
       // The exception quotes the URL, which may hold a password.
       throw new ConfigurationException(
           "store.postgres.urls has an invalid URL; expected jdbc:postgresql://HOST:PORT/DATABASE?user=USER");
+    }
+    // The driver's default accepts plaintext and any certificate, and rows hold names and keys.
+    if (dataSource.getSslMode() == null && requiresTls(settings)) {
+      dataSource.setSslMode("verify-full");
     }
     dataSource.setTargetServerType("primary");
     dataSource.setOptions(SESSION_OPTIONS);
@@ -48,6 +59,18 @@ final class PostgresServer implements AutoCloseable {
     config.setInitializationFailTimeout(-1);
     config.setConnectionTimeout(TimeUnit.SECONDS.toMillis(CONNECT_TIMEOUT_SECONDS));
     pool = new HikariDataSource(config);
+  }
+
+  private boolean requiresTls(Settings settings) {
+    return Stream.of(dataSource.getServerNames())
+        .anyMatch(
+            host -> {
+              try {
+                return NettyRuntime.mayUseTls(settings, host + ":0");
+              } catch (UnknownHostException e) {
+                return !settings.getString(Setting.TLS_MODE).equalsIgnoreCase("off");
+              }
+            });
   }
 
   Connection borrowConnection() throws SQLException {
@@ -66,17 +89,8 @@ final class PostgresServer implements AutoCloseable {
     pool.getHikariPoolMXBean().softEvictConnections();
   }
 
-  /** Refuses a server that could lose an acknowledged commit. */
-  void checkDurability(boolean standbyRequired) throws SQLException {
-    try (Connection connection = openTransaction()) {
-      if (!queryText(connection, "SHOW fsync").equals("on")) {
-        throw new ConfigurationException("PostgreSQL has fsync=off; expected on");
-      }
-      if (standbyRequired && queryText(connection, "SHOW synchronous_standby_names").isEmpty()) {
-        throw new ConfigurationException(
-            "PostgreSQL has no synchronous_standby_names, so a failover would lose acknowledged writes; add a synchronous standby or, for a server that never fails over, set store.postgres.standby.required=false");
-      }
-    }
+  DurabilityCheck getDurabilityCheck() {
+    return durabilityCheck;
   }
 
   static void executeSql(Connection connection, String sql) throws SQLException {

@@ -32,16 +32,14 @@ final class PostgresShard implements AutoCloseable {
   private final BatchWorker reader;
   private final BatchWorker cutWorker;
   private volatile String failure = "";
+  private volatile String writeRefusal = "";
 
   PostgresShard(ShardSchema schema, EventLoop loop) {
     this.schema = schema;
     cuts = new ShardCuts(schema);
     writer =
         new BatchWorker(
-            "postgres-write-" + schema.shard(),
-            loop,
-            MAX_BATCH_COST,
-            calls -> runTask(connection -> WriteBatch.executeWrites(connection, schema, calls)));
+            "postgres-write-" + schema.shard(), loop, MAX_BATCH_COST, this::executeWrites);
     reader =
         new BatchWorker(
             "postgres-read-" + schema.shard(),
@@ -67,10 +65,25 @@ final class PostgresShard implements AutoCloseable {
     return failure;
   }
 
-  /** Clears the failure if the server answers again. Blocks. */
+  /** Returns why the server may not be written, or the empty string. */
+  String getWriteRefusal() {
+    return writeRefusal;
+  }
+
+  /** Clears the failure and the refusal once their causes are gone. Blocks. */
   void probeServer() {
-    if (!failure.isEmpty()) {
-      runTask(connection -> PostgresServer.executeSql(connection, "SELECT 1"));
+    if (!failure.isEmpty() || !writeRefusal.isEmpty()) {
+      runTask(
+          connection -> {
+            schema.server().getDurabilityCheck().checkSettings(connection, schema);
+            writeRefusal = "";
+          });
+    }
+  }
+
+  private void executeWrites(List<Call> calls) {
+    if (writeRefusal.isEmpty()) {
+      runTask(connection -> WriteBatch.executeWrites(connection, schema, calls));
     }
   }
 
@@ -91,6 +104,14 @@ final class PostgresShard implements AutoCloseable {
     try (Connection connection = schema.server().borrowConnection()) {
       task.run(connection);
       failure = "";
+    } catch (DurabilityCheck.NotDurableException e) {
+      String refusal = "commits are refused: " + e.getMessage();
+      if (!refusal.equals(writeRefusal)) {
+        LOGGER.error("Shard {}: {}", schema.shard(), refusal);
+      }
+      writeRefusal = refusal;
+      failure = "";
+      schema.server().evictConnections();
     } catch (SQLException | RuntimeException e) {
       if (!e.toString().equals(failure)) {
         LOGGER.warn("Shard {}: {}", schema.shard(), e.toString());

@@ -13,6 +13,7 @@ import io.spatefs.store.server.StoreServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,19 +89,31 @@ public final class PostgresStoreNode {
         PostgresShard.MAX_POOLED_CONNECTIONS * Math.ceilDiv(layout.shardCount(), urls.size());
     List<PostgresServer> servers = new ArrayList<>();
     for (String url : urls) {
-      PostgresServer server = new PostgresServer(url, poolSize);
+      PostgresServer server = new PostgresServer(settings, url, poolSize);
       resources.register(server::close);
-      server.checkDurability(settings.getBoolean(Setting.POSTGRES_STANDBY_REQUIRED));
       servers.add(server);
     }
     List<ShardSchema> schemas =
         IntStream.range(0, layout.shardCount())
             .mapToObj(shard -> new ShardSchema(servers.get(shard % servers.size()), layout, shard))
             .toList();
+    for (ShardSchema schema : schemas) {
+      checkDurability(schema);
+    }
     ShardSchema.openSchemas(schemas, Files.exists(marker));
     Files.write(marker, new byte[0]);
     DurableFiles.syncPath(dataDirectory);
     return schemas;
+  }
+
+  private static void checkDurability(ShardSchema schema) throws SQLException {
+    DurabilityCheck check = schema.server().getDurabilityCheck();
+    try (Connection connection = schema.server().openTransaction()) {
+      check.checkSettings(connection, schema);
+      check.warnIfUnprivileged(connection);
+    } catch (DurabilityCheck.NotDurableException e) {
+      throw new ConfigurationException(String.valueOf(e.getMessage()));
+    }
   }
 
   private void scheduleRepeating(Runnable task) {

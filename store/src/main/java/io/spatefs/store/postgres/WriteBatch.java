@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class WriteBatch {
           WHERE (m.partition IN (TABLE swapped)) IS TRUE
             AND (m.table_number, m.partition, r.key)
               NOT IN (SELECT table_number, partition, key FROM puts))))
-      TABLE swapped
+      SELECT partition, pg_conf_load_time()::text FROM swapped
       """;
 
   private final ArrayColumns stateChanges = new ArrayColumns(INTEGER, BYTES, BYTES);
@@ -73,6 +74,8 @@ final class WriteBatch {
       StoreResult.Builder result = batch.addOperation(call.operation, snapshots.get(index).state());
       completions.put(call.operation.getPartition(), () -> call.result = result);
     }
+    List<Runnable> swappedCompletions = new ArrayList<>();
+    String loadTime = "";
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(WRITE_SQL))) {
       ArrayColumns.bindColumns(statement, batch.stateChanges, batch.puts, batch.deletions);
       try (ResultSet swapped = statement.executeQuery()) {
@@ -81,9 +84,13 @@ final class WriteBatch {
           throw statement.getWarnings();
         }
         while (swapped.next()) {
-          Objects.requireNonNull(completions.get(swapped.getInt(1))).run();
+          swappedCompletions.add(Objects.requireNonNull(completions.get(swapped.getInt(1))));
+          loadTime = swapped.getString(2);
         }
       }
+    }
+    if (schema.server().getDurabilityCheck().confirmCommit(connection, schema, loadTime)) {
+      swappedCompletions.forEach(Runnable::run);
     }
   }
 
