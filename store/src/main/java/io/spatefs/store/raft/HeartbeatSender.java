@@ -1,5 +1,7 @@
 package io.spatefs.store.raft;
 
+import org.jspecify.annotations.Nullable;
+import io.spatefs.protocol.wire.Envelope;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import io.spatefs.protocol.wire.RaftMessage;
@@ -10,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Keeps a leader's followers from starting an election while its replication is busy.
+ * Prevents elections, and a leader's resignation, while replication is busy.
  *
  * <p>JRaft's own heartbeats wait for the replicator's lock, for a read of the log, and behind the
  * entries on their connection. These name log index 0, which matches every log, so they need no
@@ -21,12 +23,16 @@ final class HeartbeatSender implements AutoCloseable {
   private record Follower(
       String groupId, String leaderId, String peerId, long term, long requestNanos) {}
 
+  private record Reply(long term, long sentNanos, Envelope envelope) {}
+
   private final RaftTransport transport;
   private final Duration interval;
+  private final Duration timeout;
   private final long leaseNanos;
   private final BooleanSupplier leading;
   private final Function<Message, RaftMessage> encoder;
   private final Map<String, Follower> followersByAddress = new ConcurrentHashMap<>();
+  private final Map<String, Reply> repliesByAddress = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /** A follower that JRaft has sent nothing for {@code lease} gets no further heartbeat. */
@@ -38,6 +44,7 @@ final class HeartbeatSender implements AutoCloseable {
       Function<Message, RaftMessage> encoder) {
     this.transport = transport;
     this.interval = interval;
+    this.timeout = interval.multipliedBy(2);
     this.leaseNanos = lease.toNanos();
     this.leading = leading;
     this.encoder = encoder;
@@ -62,6 +69,23 @@ final class HeartbeatSender implements AutoCloseable {
             transport.getLoop().getMonotonicNanos()));
   }
 
+  /**
+   * Returns a substitute for the reply to {@code request}, which timed out, if that is one of JRaft's
+   * heartbeats and the follower has answered one of these since {@code sentNanos}. Thread-safe.
+   */
+  @Nullable Envelope findReply(String address, Message request, long sentNanos) {
+    Reply reply = repliesByAddress.get(address);
+    // JRaft's probes have no entries either, but have empty data.
+    return reply != null
+            && request instanceof AppendEntriesRequest append
+            && append.getEntriesCount() == 0
+            && !append.hasData()
+            && append.getTerm() == reply.term
+            && reply.sentNanos - sentNanos >= 0
+        ? reply.envelope
+        : null;
+  }
+
   private void sendHeartbeats() {
     scheduleHeartbeats();
     long nowNanos = transport.getLoop().getMonotonicNanos();
@@ -71,7 +95,6 @@ final class HeartbeatSender implements AutoCloseable {
     }
   }
 
-  /** The reply is ignored: a leader whose replication gets none must still step down. */
   private void sendHeartbeat(String address, Follower follower) {
     var heartbeat =
         AppendEntriesRequest.newBuilder()
@@ -83,7 +106,12 @@ final class HeartbeatSender implements AutoCloseable {
             .setPrevLogTerm(0)
             .setCommittedIndex(0)
             .build();
-    transport.sendRequest(address, encoder.apply(heartbeat), interval.multipliedBy(2), _ -> {});
+    long sentNanos = transport.getLoop().getMonotonicNanos();
+    transport.sendRequest(address, encoder.apply(heartbeat), timeout, reply -> {
+      if (reply != null) {
+        repliesByAddress.put(address, new Reply(follower.term, sentNanos, reply));
+      }
+    });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spatefs.store.raft;
 
+import io.spatefs.protocol.wire.Envelope;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
@@ -185,6 +186,7 @@ public final class RaftNode implements AutoCloseable {
       heartbeats.recordRequest(address, append);
     }
     RaftMessage message = encodeRequest(request);
+    long sentNanos = context.loop().getMonotonicNanos();
     Executor executor = selectExecutor(request);
     context
         .transport()
@@ -192,17 +194,22 @@ public final class RaftNode implements AutoCloseable {
             address,
             message,
             timeout,
-            reply ->
-                executor.execute(
-                    () -> {
-                      if (reply == null) {
-                        callback.complete(
-                            null, new InvokeTimeoutException("no reply from " + address));
-                      } else {
-                        callback.complete(
-                            RaftCodec.decodeMessage(reply.getStore().getRaft()), null);
-                      }
-                    }));
+            directReply -> {
+              Envelope reply =
+                  directReply != null
+                      ? directReply
+                      : heartbeats.findReply(address, request, sentNanos);
+              executor.execute(() -> completeRequest(address, callback, reply));
+            });
+  }
+
+  private static void completeRequest(
+      String address, InvokeCallback callback, @Nullable Envelope reply) {
+    if (reply == null) {
+      callback.complete(null, new InvokeTimeoutException("no reply from " + address));
+    } else {
+      callback.complete(RaftCodec.decodeMessage(reply.getStore().getRaft()), null);
+    }
   }
 
   private RaftMessage encodeRequest(Message request) {
