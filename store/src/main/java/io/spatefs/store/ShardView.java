@@ -2,6 +2,7 @@ package io.spatefs.store;
 
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreNodeStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,10 @@ import java.util.stream.Stream;
  * The replicas of one shard that answered a status poll.
  *
  * @param replicas excludes failed replicas
+ * @param nodes all nodes that answered, by address
  */
-public record ShardView(int shard, Map<StoreMember, ReplicaStatus> replicas) {
+public record ShardView(
+    int shard, Map<StoreMember, ReplicaStatus> replicas, Map<String, StoreNodeStatus> nodes) {
   private static final Comparator<ReplicaStatus> LOG_ORDER =
       Comparator.comparingLong(ReplicaStatus::getLastLogTerm)
           .thenComparingLong(ReplicaStatus::getLastLogIndex)
@@ -48,6 +51,30 @@ public record ShardView(int shard, Map<StoreMember, ReplicaStatus> replicas) {
   /** Returns the addresses of the voters, the preferred leader first. */
   public List<String> getVoterAddresses() {
     return getNewestReplica().getVotersList().stream().map(StoreMember::getAddress).toList();
+  }
+
+  /** Returns the disk that now answers at the address of {@code voter}, if it is another one. */
+  public Optional<StoreMember> findSuccessor(StoreMember voter) {
+    return Optional.ofNullable(nodes.get(voter.getAddress()))
+        .map(node -> node.getIdentity().getMember())
+        .filter(member -> !member.equals(voter));
+  }
+
+  public boolean hasOtherDisk(StoreMember voter) {
+    return findSuccessor(voter).isPresent();
+  }
+
+  /** Returns whether {@code member} has the only replica, and all other voters have new disks. */
+  public boolean isLastCopy(StoreMember member) {
+    List<StoreMember> voters = listCommittedVoters(member);
+    return voters.contains(member)
+        && voters.stream().allMatch(voter -> voter.equals(member) || hasOtherDisk(voter));
+  }
+
+  /** Returns the voters that {@code member} knows, ignoring a change that is in progress. */
+  public List<StoreMember> listCommittedVoters(StoreMember member) {
+    ReplicaStatus replica = getReplica(member);
+    return replica.getOldVotersCount() > 0 ? replica.getOldVotersList() : replica.getVotersList();
   }
 
   /** Returns the leader with the highest term. */

@@ -7,6 +7,7 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
@@ -69,6 +70,30 @@ public final class StoreAdmin implements AutoCloseable {
   /** Lets the recovering replicas of a node trust their disk. An old copy would lose commits. */
   public void vouchForDisk(String address) {
     sendRequiredRequest(address, StoreAdminRequest.newBuilder().setVouch(true).build());
+  }
+
+  /**
+   * Continues each shard of which {@code address} has the last copy, and returns those shards.
+   * Commits that only the two lost disks had are lost.
+   */
+  public List<Integer> salvageShards(String address) {
+    StoreMember member =
+        sendRequiredRequest(address, StoreAdminRequest.getDefaultInstance())
+            .getIdentity()
+            .getMember();
+    List<Integer> shards =
+        getStatus().shards().stream()
+            .filter(shard -> shard.isLastCopy(member))
+            .map(ShardView::shard)
+            .toList();
+    if (shards.isEmpty()) {
+      throw new StoreException(
+          "store node "
+              + address
+              + " has the last copy of no shard; first start an empty node at the address of each lost disk");
+    }
+    sendRequiredRequest(address, StoreAdminRequest.newBuilder().setSalvage(true).build());
+    return shards;
   }
 
   StoreNodeStatus sendRequiredRequest(String address, StoreAdminRequest request) {

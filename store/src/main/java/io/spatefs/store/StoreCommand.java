@@ -112,4 +112,19 @@ public final class StoreCommand {
       admin.vouchForDisk(address);
     }
   }
+
+  @Command(
+      name = "salvage",
+      description = {
+        "Continue the shards that have lost two disks from the one that is left.",
+        "Writes that had not reached it are lost, so stop the namenodes first and run fsck."
+      })
+  void salvageShards(
+      @Mixin ConfigOptions config,
+      @Parameters(paramLabel = "NODE", description = "HOST:PORT of the remaining node.")
+          String address) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      System.out.println("salvaging shards " + admin.salvageShards(address));
+    }
+  }
 }

@@ -28,7 +28,7 @@ public record StoreStatus(
             .orElse(0);
     List<ShardView> shards =
         IntStream.range(0, shardCount)
-            .mapToObj(shard -> new ShardView(shard, new LinkedHashMap<>()))
+            .mapToObj(shard -> new ShardView(shard, new LinkedHashMap<>(), nodes))
             .toList();
     for (StoreNodeStatus node : nodes.values()) {
       for (ReplicaStatus replica : node.getReplicasList()) {
@@ -89,7 +89,21 @@ public record StoreStatus(
         });
     shards.stream()
         .filter(shard -> shard.findLeader().isEmpty())
-        .forEach(shard -> problems.add("shard " + shard.shard() + " has no leader"));
+        .forEach(shard -> problems.add(describeMissingLeader(shard)));
     return problems;
+  }
+
+  private static String describeMissingLeader(ShardView shard) {
+    return "shard "
+        + shard.shard()
+        + " has no leader"
+        + shard.replicas().keySet().stream()
+            .filter(shard::isLastCopy)
+            .map(
+                member ->
+                    "; two of its disks are lost: restore a backup, or run: spate store salvage "
+                        + member.getAddress())
+            .findAny()
+            .orElse("");
   }
 }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,19 +87,13 @@ class MembershipTest {
   }
 
   @Test
-  void corruptReplicaStaysFailedUntilItIsReplaced() throws Exception {
-    cluster = new TestCluster(directory, 3, "partition.count=1", "store.shard.count=1");
+  void corruptReplicaStaysFailedUntilItIsReplaced() throws IOException {
+    cluster = new TestCluster(directory, 3, "partition.count=2", "store.shard.count=2");
     cluster.startInProcess(0, 1, 2);
     cluster.waitUntilHealthy();
     byte[] value = new byte[200_000];
     new Random(1).nextBytes(value);
-    try (PartitionLoader loader = cluster.getAdmin().openLoader(0)) {
-      // Ingestion caches the first and the last block, so the test damages the one between them.
-      for (String key : List.of("a", "b", "c")) {
-        loader.addRow(Table.NAMESPACE, BlockingStore.toBytes(key), ByteString.copyFrom(value));
-      }
-      loader.commitHeader(ByteString.EMPTY);
-    }
+    loadTableFile(0, value);
     String address = cluster.getAddress(2);
     var readState = StoreOperation.newBuilder().setReadState(true);
     TestCluster.pollUntil(
@@ -115,8 +108,19 @@ class MembershipTest {
 
     var read = StoreOperation.newBuilder().setRead(BlockingStore.createScan(0, 1, 1));
     assertThat(cluster.executeOnNode(address, read).hasRows()).isFalse();
-    // Twice the delay after which any other failure is retried.
-    Thread.sleep(Duration.ofSeconds(4));
+    // Shard 1 fails later, twice, on a write error. Reopening it recreates its rows.
+    Path otherRows = cluster.getDataDirectory(2).resolve("shard-1/rows");
+    for (int round = 1; round <= 2; round++) {
+      DurableFiles.deleteDirectory(otherRows);
+      loadTableFile(1, value);
+      long epoch = round;
+      var otherRead =
+          StoreOperation.newBuilder()
+              .setPartition(1)
+              .setRead(BlockingStore.createScan(1, epoch, 1));
+      TestCluster.pollUntil(
+          "shard 1 is reopened", () -> cluster.executeOnNode(address, otherRead).hasRows());
+    }
     assertThat(cluster.waitUntil(status -> status.nodes().containsKey(address)).describeProblems())
         .anyMatch(problem -> problem.contains(".sst"));
 
@@ -128,6 +132,16 @@ class MembershipTest {
     assertThat(cluster.executeOnNode(address, read).getRows().getValuesList())
         .hasSize(3)
         .containsOnly(ByteString.copyFrom(value));
+  }
+
+  private void loadTableFile(int partition, byte[] value) {
+    try (PartitionLoader loader = cluster.getAdmin().openLoader(partition)) {
+      // Ingestion caches the first and the last block, so the test damages the one between them.
+      for (String key : List.of("a", "b", "c")) {
+        loader.addRow(Table.NAMESPACE, BlockingStore.toBytes(key), ByteString.copyFrom(value));
+      }
+      loader.commitHeader(ByteString.EMPTY);
+    }
   }
 
   private boolean hasFirstLogSegment(int node) {

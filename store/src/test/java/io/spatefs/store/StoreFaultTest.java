@@ -2,13 +2,12 @@ package io.spatefs.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,7 +90,7 @@ class StoreFaultTest {
     commitWithoutNode2AndWipeNode1();
     assertShardsWaitForNode0();
     // Node 0 has restarted, and the only other copy of its last commits is gone.
-    waitUntilVouchIsRequested(0);
+    cluster.waitUntilVouchIsRequested(0);
     assertThat(cluster.getAdmin().getStatus().isAvailable()).isFalse();
     cluster.getAdmin().vouchForDisk(cluster.getAddress(0));
     load.verifyReplicas();
@@ -112,26 +111,21 @@ class StoreFaultTest {
     cluster.startProcesses(0);
   }
 
-  private void waitUntilVouchIsRequested(int node) {
-    cluster.waitUntil(
-        status ->
-            status
-                .describeProblems()
-                .toString()
-                .contains("spate store vouch " + cluster.getAddress(node)));
-  }
-
-  /** Checks that two running nodes commit nothing for several election timeouts. */
+  /** Checks that two running nodes commit nothing, although node 2 keeps campaigning. */
   private void assertStoreWaits() {
     cluster.waitUntil(
         status ->
             status.nodes().size() == 2
+                && status.nodes().values().stream()
+                    .allMatch(node -> node.getIdentity().hasCluster())
+                && status.nodes().values().stream()
+                    .flatMap(node -> node.getReplicasList().stream())
+                    .filter(replica -> replica.getRole() == ReplicaStatus.Role.RECOVERING)
+                    .allMatch(replica -> replica.getDetail().contains(cluster.getAddress(0)))
                 && status.shards().stream().allMatch(shard -> shard.findLeader().isEmpty()));
     long commitCount = load.getCommitCount();
-    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2500));
+    cluster.assertElectionsFail(2);
     assertThat(load.getCommitCount()).isEqualTo(commitCount);
-    assertThat(cluster.getAdmin().getStatus().shards())
-        .allMatch(shard -> shard.findLeader().isEmpty());
     assertThat(
             cluster
                 .executeOnNode(
@@ -144,7 +138,7 @@ class StoreFaultTest {
   void vouchedDiskServesAndTheDeadNodeIsReplaced() throws IOException {
     cluster.stopNodes(0, 1);
     cluster.startProcesses(1, 3);
-    waitUntilVouchIsRequested(1);
+    cluster.waitUntilVouchIsRequested(1);
     assertStoreWaits();
     cluster.getAdmin().vouchForDisk(cluster.getAddress(1));
     load.awaitCommits(5);

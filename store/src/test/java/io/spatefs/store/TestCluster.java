@@ -1,5 +1,7 @@
 package io.spatefs.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -8,6 +10,7 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreMessage;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreRequest;
@@ -37,6 +40,9 @@ import picocli.CommandLine;
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(45);
   private static final int SPARE_NODE_COUNT = 3;
+
+  /** An idle machine makes this many attempts in about 2.6 s. */
+  private static final int REFUSED_PRE_VOTE_COUNT = 35;
 
   private final Path directory;
   private final List<String> addresses;
@@ -238,6 +244,34 @@ final class TestCluster implements AutoCloseable {
                                 .findLeader()
                                 .orElseThrow()
                                 .equals(shard.getMembers().getFirst())));
+  }
+
+  /**
+   * Checks that {@code node} campaigns for every shard, is refused {@value #REFUSED_PRE_VOTE_COUNT}
+   * more times, and that no shard has a leader meanwhile.
+   */
+  void assertElectionsFail(int node) {
+    StoreMember member = admin.getStatus().findMember(getAddress(node)).orElseThrow();
+    Map<Integer, Long> firstCounts = new HashMap<>();
+    waitUntil(
+        status -> {
+          assertThat(status.shards()).allMatch(shard -> shard.findLeader().isEmpty());
+          int doneCount = 0;
+          for (ShardView shard : status.shards()) {
+            if (shard.replicas().containsKey(member)) {
+              long count = shard.getReplica(member).getRefusedPreVoteCount();
+              long firstCount = firstCounts.computeIfAbsent(shard.shard(), _ -> count);
+              doneCount += count - firstCount >= REFUSED_PRE_VOTE_COUNT ? 1 : 0;
+            }
+          }
+          return doneCount > 0 && doneCount == status.shards().size();
+        });
+  }
+
+  void waitUntilVouchIsRequested(int node) {
+    waitUntil(
+        status ->
+            status.describeProblems().toString().contains("spate store vouch " + getAddress(node)));
   }
 
   StoreNode getInProcessNode(int node) {

@@ -3,6 +3,7 @@ package io.spatefs.store.disk;
 import com.google.common.io.MoreFiles;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.wire.NodeStart;
 import io.spatefs.protocol.wire.StoreCluster;
 import io.spatefs.protocol.wire.StoreIdentity;
 import io.spatefs.protocol.wire.StoreMember;
@@ -29,6 +30,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockChannel;
+  private final long startId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private volatile StoreIdentity identity = StoreIdentity.getDefaultInstance();
 
   private DataDirectory(Path root) throws IOException {
@@ -129,8 +131,29 @@ public final class DataDirectory implements AutoCloseable {
     return identity;
   }
 
+  /** Identifies this use of the directory. */
+  public NodeStart getStart() {
+    return NodeStart.newBuilder().setMember(identity.getMember()).setStartId(startId).build();
+  }
+
+  /** Durably records {@code start} as the latest one at its address. */
+  public synchronized void recordPeerStart(NodeStart start) throws IOException {
+    StoreIdentity.Builder updated = identity.toBuilder().clearPeerStarts();
+    NodeStart.Builder latest = start.toBuilder().clearPreviousStartId();
+    for (NodeStart recorded : identity.getPeerStartsList()) {
+      if (!recorded.getMember().getAddress().equals(start.getMember().getAddress())) {
+        updated.addPeerStarts(recorded);
+      } else if (recorded.getStartId() == start.getStartId()) {
+        return;
+      } else if (recorded.getMember().equals(start.getMember())) {
+        latest.setPreviousStartId(recorded.getStartId());
+      }
+    }
+    saveIdentity(updated.addPeerStarts(latest).build());
+  }
+
   /** Records {@code cluster}, and creates the replicas that it assigns to this disk. */
-  public void joinCluster(StoreCluster cluster) throws IOException {
+  public synchronized void joinCluster(StoreCluster cluster) throws IOException {
     ShardLayout layout = ShardLayout.fromIdentity(identity);
     for (int shard = 0; shard < layout.shardCount(); shard++) {
       if (layout

@@ -1,15 +1,15 @@
 package io.spatefs.store.raft;
 
-import org.jspecify.annotations.Nullable;
-import io.spatefs.protocol.wire.Envelope;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prevents elections, and a leader's resignation, while replication is busy.
@@ -70,8 +70,9 @@ final class HeartbeatSender implements AutoCloseable {
   }
 
   /**
-   * Returns a substitute for the reply to {@code request}, which timed out, if that is one of JRaft's
-   * heartbeats and the follower has answered one of these since {@code sentNanos}. Thread-safe.
+   * Returns a substitute for the reply to {@code request}, which timed out, if that is one of
+   * JRaft's heartbeats and the follower has answered one of these since {@code sentNanos}.
+   * Thread-safe.
    */
   @Nullable Envelope findReply(String address, Message request, long sentNanos) {
     Reply reply = repliesByAddress.get(address);
@@ -107,11 +108,15 @@ final class HeartbeatSender implements AutoCloseable {
             .setCommittedIndex(0)
             .build();
     long sentNanos = transport.getLoop().getMonotonicNanos();
-    transport.sendRequest(address, encoder.apply(heartbeat), timeout, reply -> {
-      if (reply != null) {
-        repliesByAddress.put(address, new Reply(follower.term, sentNanos, reply));
-      }
-    });
+    transport.sendRequest(
+        address,
+        encoder.apply(heartbeat),
+        timeout,
+        reply -> {
+          if (reply != null) {
+            repliesByAddress.put(address, new Reply(follower.term, sentNanos, reply));
+          }
+        });
   }
 
   @Override

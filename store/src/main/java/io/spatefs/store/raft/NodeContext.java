@@ -1,6 +1,7 @@
 package io.spatefs.store.raft;
 
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreTuning;
@@ -33,6 +34,10 @@ public record NodeContext(
     Set<Integer> ledShards) {
   public StoreMember getMember() {
     return directory.getIdentity().getMember();
+  }
+
+  public StoreAdminRequest.Builder createPollRequest() {
+    return StoreAdminRequest.newBuilder().setSenderStart(directory.getStart());
   }
 
   public long getClusterId() {

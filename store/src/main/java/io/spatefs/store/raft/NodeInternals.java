@@ -97,6 +97,11 @@ final class NodeInternals {
     return readLocked(() -> logManager.getLastLogId(false).copy());
   }
 
+  /** Also works after the node has shut down. */
+  long getLastLogIndex() {
+    return logManager.getLastLogIndex();
+  }
+
   long getAppliedIndex() {
     return stateMachineCaller.getLastAppliedIndex();
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class PreVoteArbiter {
   /** Shorter than the interval between one candidate's pre-votes, so it cannot starve others. */
   private static final long CONFLICT_WINDOW_NANOS =
-      Duration.ofMillis(RaftNode.ELECTION_CHECK_MILLIS * 4 / 5).toNanos();
+      Duration.ofMillis(GroupOptions.ELECTION_CHECK_MILLIS * 4 / 5).toNanos();
 
   private static final Comparator<RequestVoteRequest> CANDIDATE_ORDER =
       Comparator.comparingLong(RequestVoteRequest::getLastLogTerm)

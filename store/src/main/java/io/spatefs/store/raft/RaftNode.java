@@ -1,12 +1,10 @@
 package io.spatefs.store.raft;
 
-import io.spatefs.protocol.wire.Envelope;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogId;
@@ -14,7 +12,6 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -22,13 +19,14 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
-import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
@@ -37,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,28 +45,13 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final int SEGMENT_BYTES = 16 << 20;
-  private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
-  private static final int HEARTBEATS_PER_TIMEOUT = 5;
-
-  /** No read relies on the leader's lease, so a leader need not resign over slow followers. */
-  private static final int TIMEOUTS_PER_LEASE = 4;
-
-  /** A follower checks for a silent leader after one to two times this interval. */
-  static final int ELECTION_CHECK_MILLIS = 50;
-
-  static {
-    // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
-    System.setProperty("jraft.byte_buf.size", String.valueOf(SNAPSHOT_CHUNK_BYTES));
-    // Its buffer pools are per thread, and each would retain thousands of such buffers.
-    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
-    // Protobuf warns that JRaft's generated code is slow on crafted input. It only ever parses
-    // this node's files and messages from holders of the cluster secret.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
-  }
 
   private final NodeContext context;
   private final int shard;
   private final RecoveryGate gate;
+  private final LostVoterTracker lostVoterTracker;
+  private final StopMarker stopMarker;
+  private final AtomicLong refusedPreVoteCount = new AtomicLong();
   private final PreVoteArbiter arbiter = new PreVoteArbiter();
   private final SegmentLogStorage logStorage;
   private final NodeImpl node;
@@ -83,84 +67,38 @@ public final class RaftNode implements AutoCloseable {
     this.context = context;
     this.shard = shard;
     this.gate = new RecoveryGate(context.getMember());
+    this.lostVoterTracker = new LostVoterTracker(context.getMember());
+    this.stopMarker = new StopMarker(directory);
     this.logStorage =
         new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
+    NodeOptions options =
+        new GroupOptions(context, shard, logStorage, stateMachine, this::sendRequest);
     this.node = new NodeImpl("shard-" + shard, self);
     Duration electionTimeout = context.tuning().electionTimeout();
     this.heartbeats =
         new HeartbeatSender(
             context.heartbeatTransport(),
-            electionTimeout.dividedBy(HEARTBEATS_PER_TIMEOUT),
-            electionTimeout.multipliedBy(TIMEOUTS_PER_LEASE),
+            electionTimeout.dividedBy(GroupOptions.HEARTBEATS_PER_TIMEOUT),
+            electionTimeout.multipliedBy(GroupOptions.TIMEOUTS_PER_LEASE),
             this::isElected,
             this::encodeRequest);
     GroupExecutor.registerGroup(node.getGroupId());
     NodeManager.getInstance().addAddress(self.getEndpoint());
-    if (!node.init(createOptions(directory, stateMachine))) {
+    if (!node.init(options)) {
       close();
       throw new IOException("cannot load the Raft state in " + directory);
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
+    long stoppedStartId =
+        stopMarker.consumeMarker(internals.getTerm(), internals.getLastLogIndex());
+    if (stoppedStartId != 0) {
+      gate.recordCleanStop(
+          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
+    }
     internals.setVoteTimeout(node.getOptions().getElectionTimeoutMs() / 2);
-    internals.startElectionTimer(ELECTION_CHECK_MILLIS);
+    internals.startElectionTimer(GroupOptions.ELECTION_CHECK_MILLIS);
     heartbeats.scheduleHeartbeats();
-  }
-
-  private NodeOptions createOptions(Path directory, StateMachine stateMachine) {
-    NodeOptions options =
-        new TransportRpcFactory.SenderOptions() {
-          @Override
-          void sendRequest(
-              Endpoint endpoint, Message request, InvokeCallback callback, Duration timeout) {
-            RaftNode.this.sendRequest(endpoint.toString(), request, callback, timeout);
-          }
-
-          @Override
-          public int getLeaderLeaseTimeoutMs() {
-            return TIMEOUTS_PER_LEASE * getElectionTimeoutMs();
-          }
-        };
-    options.setServiceFactory(
-        new DefaultJRaftServiceFactory() {
-          @Override
-          public SegmentLogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-            return logStorage;
-          }
-
-          @Override
-          public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
-            return new ResumableSnapshotStorage(
-                nodeOptions.getSnapshotUri(), nodeOptions.getRaftOptions());
-          }
-        });
-    options.setFsm(stateMachine);
-    options.setInitialConf(
-        new Configuration(RaftCodec.toPeers(context.directory().getInitialVoters(shard))));
-    options.setRaftMetaUri(directory.resolve("vote").toString());
-    options.setSnapshotUri(directory.resolve("snapshot").toString());
-    options.setSnapshotIntervalSecs(0);
-    options.setFilterBeforeCopyRemote(true);
-    options.setCatchupMargin(100);
-    options.setElectionTimeoutMs((int) context.tuning().electionTimeout().toMillis());
-    options.setRpcInstallSnapshotTimeout((int) Duration.ofHours(6).toMillis());
-    options.setRpcProcessorThreadPoolSize(6);
-    // Each private timer would be a thread that wakes every millisecond.
-    options.setSharedElectionTimer(true);
-    options.setSharedVoteTimer(true);
-    options.setSharedStepDownTimer(true);
-    options.setSharedSnapshotTimer(true);
-    options.setTimerPoolSize(1);
-    RaftOptions raftOptions = options.getRaftOptions();
-    raftOptions.setSyncMeta(true);
-    raftOptions.setElectionHeartbeatFactor(HEARTBEATS_PER_TIMEOUT);
-    raftOptions.setMaxElectionDelayMs(ELECTION_CHECK_MILLIS);
-    raftOptions.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
-    // Votes and other shards share the connection, so little may be queued ahead of them.
-    raftOptions.setMaxReplicatorInflightMsgs(6);
-    raftOptions.setDisruptorBufferSize(4096);
-    raftOptions.setMaxLogsInMemoryBytes(64 << 20);
-    return options;
   }
 
   private boolean admitRequest(Message request) {
@@ -199,17 +137,23 @@ public final class RaftNode implements AutoCloseable {
                   directReply != null
                       ? directReply
                       : heartbeats.findReply(address, request, sentNanos);
-              executor.execute(() -> completeRequest(address, callback, reply));
+              executor.execute(() -> completeRequest(address, request, callback, reply));
             });
   }
 
-  private static void completeRequest(
-      String address, InvokeCallback callback, @Nullable Envelope reply) {
+  private void completeRequest(
+      String address, Message request, InvokeCallback callback, @Nullable Envelope reply) {
     if (reply == null) {
       callback.complete(null, new InvokeTimeoutException("no reply from " + address));
-    } else {
-      callback.complete(RaftCodec.decodeMessage(reply.getStore().getRaft()), null);
+      return;
     }
+    Message response = RaftCodec.decodeMessage(reply.getStore().getRaft());
+    if (request instanceof RequestVoteRequest vote
+        && vote.getPreVote()
+        && !(response instanceof RequestVoteResponse answer && answer.getGranted())) {
+      refusedPreVoteCount.incrementAndGet();
+    }
+    callback.complete(response, null);
   }
 
   private RaftMessage encodeRequest(Message request) {
@@ -272,6 +216,10 @@ public final class RaftNode implements AutoCloseable {
 
   /** JRaft grants a pre-vote for the term in which it is a candidate, which splits the vote. */
   private Message handlePreVote(RequestVoteRequest request) {
+    if (internals.getConfiguration().isEmpty() && node.getLeaderId() == null) {
+      // JRaft refuses unknown candidates, and the new replicas of a salvaged shard know none.
+      return RequestVoteResponse.newBuilder().setTerm(internals.getTerm()).setGranted(true).build();
+    }
     Message response = node.handlePreVoteRequest(request);
     return node.getNodeState() == State.STATE_CANDIDATE && request.getTerm() == internals.getTerm()
         ? RaftCodec.createRefusal("this replica is a candidate in term " + request.getTerm())
@@ -294,9 +242,25 @@ public final class RaftNode implements AutoCloseable {
       // leaders' replay over the nodes.
       boolean preferred =
           internals.getConfiguration().getConf().getPeers().indexOf(node.getServerId()) == 0;
-      internals.expireElectionTimeout(preferred ? 0 : 5 * ELECTION_CHECK_MILLIS);
+      internals.expireElectionTimeout(preferred ? 0 : 5 * GroupOptions.ELECTION_CHECK_MILLIS);
     }
     gate.observeShard(view);
+  }
+
+  /** {@code view} must have been requested after the previous one had returned. */
+  public void trackLostVoter(ShardView view) {
+    lostVoterTracker.observeShard(view);
+  }
+
+  /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
+  public void forceVoters(List<StoreMember> voters) {
+    gate.vouchForDisk();
+    Configuration configuration = new Configuration(RaftCodec.toPeers(voters));
+    LOG.warn(
+        "Shard {}: forced the voters to {}: {}",
+        shard,
+        configuration,
+        node.resetPeers(configuration));
   }
 
   public void vouchForDisk() {
@@ -367,7 +331,9 @@ public final class RaftNode implements AutoCloseable {
             .setConfigurationIndex(configuration.getId().getIndex())
             .addAllVoters(RaftCodec.toMembers(configuration.getConf().getPeers()))
             .addAllOldVoters(RaftCodec.toMembers(configuration.getOldConf().getPeers()))
+            .setRefusedPreVoteCount(refusedPreVoteCount.get())
             .setLogBytes(logStorage.getUsedBytes());
+    lostVoterTracker.updateStatus(status);
     if (!isRecovered()) {
       return status.setRole(ReplicaStatus.Role.RECOVERING).setDetail(gate.getWaitReason());
     }
@@ -375,8 +341,26 @@ public final class RaftNode implements AutoCloseable {
         node.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER);
   }
 
+  /** Stops for the rest of this start of the node, and leaves a {@link StopMarker}. */
+  public void stopCleanly() throws IOException {
+    stopNode();
+    if (gate.isRecovered()) {
+      stopMarker.writeMarker(
+          ReplicaStop.newBuilder()
+              .setStartId(context.directory().getStart().getStartId())
+              .setTerm(internals.getTerm())
+              .setLastLogIndex(internals.getLastLogIndex())
+              .build());
+    }
+  }
+
   @Override
   public void close() {
+    stopNode();
+    logStorage.shutdown();
+  }
+
+  private void stopNode() {
     heartbeats.close();
     node.shutdown();
     try {
@@ -384,6 +368,5 @@ public final class RaftNode implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    logStorage.shutdown();
   }
 }

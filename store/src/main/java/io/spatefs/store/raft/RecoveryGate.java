@@ -5,11 +5,15 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
+import io.spatefs.protocol.wire.NodeStart;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.store.ShardView;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +27,30 @@ import org.jspecify.annotations.Nullable;
  * their highest term bounds every term in which its vote counted, and their newest log has every
  * entry that it helped to commit. The replica takes no part in Raft until it has those two floors,
  * and then acts as if it had that log and had voted in that term.
+ *
+ * <p>A voter whose disk is gone need not answer if another covers it (see {@link
+ * LostVoterTracker}), or if this disk is proven current: it stopped cleanly in the last start that
+ * a peer has recorded.
  */
 public final class RecoveryGate {
   private static final LogId EMPTY_LOG = new LogId(0, 0);
 
-  private record Floor(long term, LogId logId, long appliedIndex) {}
+  record Floor(long term, LogId logId, long appliedIndex) {
+    /** Returns the maxima of {@code statuses}, which must not be empty. */
+    static Floor fromStatuses(Collection<ReplicaStatus> statuses) {
+      return new Floor(
+          statuses.stream().mapToLong(ReplicaStatus::getTerm).max().orElseThrow(),
+          Collections.max(
+              statuses.stream()
+                  .map(status -> new LogId(status.getLastLogIndex(), status.getLastLogTerm()))
+                  .toList()),
+          statuses.stream().mapToLong(ReplicaStatus::getAppliedIndex).max().orElseThrow());
+    }
+  }
 
   private final StoreMember self;
   private volatile @Nullable Floor floor;
+  private @Nullable NodeStart expectedStart;
   private volatile boolean recovered;
   private volatile String waitReason = "waiting to hear from the other replicas";
 
@@ -48,25 +68,38 @@ public final class RecoveryGate {
     voters.remove(self);
     Map<StoreMember, ReplicaStatus> heard = new HashMap<>(shard.replicas());
     heard.keySet().retainAll(voters);
-    if (hasMajority(newest.getVotersList(), heard.keySet())
-        && hasMajority(newest.getOldVotersList(), heard.keySet())) {
-      lowerFloor(
-          new Floor(
-              heard.values().stream().mapToLong(ReplicaStatus::getTerm).max().orElseThrow(),
-              Collections.max(
-                  heard.values().stream()
-                      .map(status -> new LogId(status.getLastLogIndex(), status.getLastLogTerm()))
-                      .toList()),
-              heard.values().stream()
-                  .mapToLong(ReplicaStatus::getAppliedIndex)
-                  .max()
-                  .orElseThrow()));
+    // A peer that takes this disk for lost may answer for it, until it has seen it again.
+    heard.values().removeIf(status -> status.getLostVoter().equals(self));
+    Set<StoreMember> accountedFor = new HashSet<>(heard.keySet());
+    heard.values().stream()
+        .filter(ReplicaStatus::getCoversLostVoter)
+        .forEach(status -> accountedFor.add(status.getLostVoter()));
+    if (isDiskCurrent(shard, heard.keySet())) {
+      voters.stream().filter(shard::hasOtherDisk).forEach(accountedFor::add);
+    }
+    if (hasMajority(newest.getVotersList(), accountedFor)
+        && hasMajority(newest.getOldVotersList(), accountedFor)) {
+      lowerFloor(Floor.fromStatuses(heard.values()));
     } else if (floor == null) {
-      voters.removeAll(heard.keySet());
+      voters.removeAll(accountedFor);
       waitReason =
           "waiting to hear from the replicas on %s; if they are lost and this disk is not an old copy, run: spate store vouch %s"
               .formatted(voters.stream().map(StoreMember::getAddress).toList(), self.getAddress());
     }
+  }
+
+  /** No start takes part in Raft before the voters that it hears from have recorded it. */
+  private boolean isDiskCurrent(ShardView shard, Set<StoreMember> heard) {
+    return expectedStart != null
+        && shard.nodes().values().stream()
+            .map(StoreNodeStatus::getIdentity)
+            .filter(peer -> heard.contains(peer.getMember()))
+            .anyMatch(peer -> peer.getPeerStartsList().contains(expectedStart));
+  }
+
+  /** {@code start} is this one, and its previous start id is that of the disk's clean stop. */
+  synchronized void recordCleanStop(NodeStart start) {
+    expectedStart = start;
   }
 
   private static boolean hasMajority(List<StoreMember> voters, Set<StoreMember> heard) {

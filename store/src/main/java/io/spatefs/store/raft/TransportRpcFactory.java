@@ -1,7 +1,6 @@
 package io.spatefs.store.raft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
@@ -15,15 +14,12 @@ import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The JRaft service provider that hands each outbound request to its {@link RaftNode}. */
+/**
+ * The JRaft service provider that hands each outbound request to its {@link RaftNode}. It is global
+ * to the JVM, so a node passes its sender in its {@link GroupOptions}.
+ */
 @SPI(priority = 1)
 public final class TransportRpcFactory implements RaftRpcFactory {
-  /** The factory is global to the JVM, so a node passes its sender in its options. */
-  abstract static class SenderOptions extends NodeOptions {
-    abstract void sendRequest(
-        Endpoint endpoint, Message request, InvokeCallback callback, Duration timeout);
-  }
-
   @Override
   public void registerProtobufSerializer(String className, Object... arguments) {}
 
@@ -39,11 +35,11 @@ public final class TransportRpcFactory implements RaftRpcFactory {
 
   /** Connections open on demand, so every endpoint counts as connected. */
   private static final class Client implements RpcClient {
-    private @Nullable SenderOptions options;
+    private @Nullable GroupOptions options;
 
     @Override
     public boolean init(RpcOptions nodeOptions) {
-      options = (SenderOptions) nodeOptions;
+      options = (GroupOptions) nodeOptions;
       return true;
     }
 
@@ -55,7 +51,9 @@ public final class TransportRpcFactory implements RaftRpcFactory {
         InvokeCallback callback,
         long timeoutMillis) {
       Objects.requireNonNull(options)
-          .sendRequest(endpoint, (Message) request, callback, Duration.ofMillis(timeoutMillis));
+          .getSender()
+          .sendRequest(
+              endpoint.toString(), (Message) request, callback, Duration.ofMillis(timeoutMillis));
     }
 
     @Override

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,7 @@ public final class NodeSupervisor implements AutoCloseable {
   private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
   private final Map<Integer, ShardRoute> polledRoutes = new ConcurrentHashMap<>();
   private final Map<Integer, String> loggedDetails = new HashMap<>();
+  private final AtomicBoolean salvageRequested = new AtomicBoolean();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread =
       Thread.ofPlatform().name("store-supervisor").daemon().unstarted(this::runLoop);
@@ -100,10 +102,10 @@ public final class NodeSupervisor implements AutoCloseable {
         .toList();
   }
 
-  /** Blocks. Returns an empty status if the node at {@code address} does not answer. */
-  StoreNodeStatus fetchStatus(String address) {
+  /** Blocks. Returns an empty status if the request's relay target does not answer. */
+  StoreNodeStatus relayRequest(StoreAdminRequest request) {
     return poller
-        .sendRequest(address, StoreAdminRequest.getDefaultInstance())
+        .sendRequest(request.getRelayTarget(), request.toBuilder().clearRelayTarget().build())
         .join()
         .orElse(StoreNodeStatus.getDefaultInstance());
   }
@@ -114,6 +116,8 @@ public final class NodeSupervisor implements AutoCloseable {
     }
     if (request.hasVouch()) {
       replicas.vouchForDisk();
+    } else if (request.hasSalvage()) {
+      salvageRequested.set(true);
     } else if (request.hasMoveReplica()) {
       announcedAddresses.add(request.getMoveReplica().getTargetAddress());
       requestedMoves.put(request.getMoveReplica().getShard(), request.getMoveReplica());
@@ -124,7 +128,12 @@ public final class NodeSupervisor implements AutoCloseable {
     boolean settled = false;
     do {
       try {
-        settled = reconcileNode(pollCluster());
+        boolean salvage = salvageRequested.getAndSet(false);
+        StoreStatus status = pollCluster();
+        if (salvage) {
+          status.shards().forEach(this::salvageShard);
+        }
+        settled = reconcileNode(status);
       } catch (IOException | RuntimeException e) {
         LOG.error("Store maintenance failed and will be retried", e);
       }
@@ -140,8 +149,7 @@ public final class NodeSupervisor implements AutoCloseable {
     addresses.addAll(configuredAddresses);
     addresses.addAll(getPeerAddresses());
     StoreStatus status =
-        poller.pollNodes(
-            addresses, StoreAdminRequest.newBuilder().setSenderAddress(address).build());
+        poller.pollNodes(addresses, context.createPollRequest().setSenderAddress(address).build());
     return StoreStatus.fromNodes(
         Map.copyOf(
             Maps.filterEntries(
@@ -221,8 +229,7 @@ public final class NodeSupervisor implements AutoCloseable {
       return;
     }
     for (StoreMember voter : view.getNewestReplica().getVotersList()) {
-      Optional<StoreMember> successor =
-          status.findMember(voter.getAddress()).filter(member -> !member.equals(voter));
+      Optional<StoreMember> successor = view.findSuccessor(voter);
       if (successor.isPresent()) {
         replica.advanceMove(voter.getAddress(), successor.get(), view);
         return;
@@ -232,6 +239,18 @@ public final class NodeSupervisor implements AutoCloseable {
       status
           .findMember(move.getTargetAddress())
           .ifPresent(target -> replica.advanceMove(move.getSourceAddress(), target, view));
+    }
+  }
+
+  private void salvageShard(ShardView view) {
+    ShardReplica replica = replicas.findReplica(view.shard());
+    if (replica != null && view.isLastCopy(context.getMember())) {
+      replica
+          .getRaftNode()
+          .forceVoters(
+              view.listCommittedVoters(context.getMember()).stream()
+                  .map(voter -> view.findSuccessor(voter).orElse(voter))
+                  .toList());
     }
   }
 

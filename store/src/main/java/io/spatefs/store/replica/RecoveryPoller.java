@@ -1,7 +1,6 @@
 package io.spatefs.store.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.store.ShardView;
@@ -47,7 +46,7 @@ final class RecoveryPoller {
   private void pollPeer(String address) {
     while (replicas.values().stream().anyMatch(ShardReplica::isRecovering)) {
       poller
-          .sendRequest(address, StoreAdminRequest.getDefaultInstance())
+          .sendRequest(address, context.createPollRequest().build())
           .join()
           .or(() -> pollThroughRelay(address))
           .filter(
@@ -70,7 +69,7 @@ final class RecoveryPoller {
         : poller
             .sendRequest(
                 relays.get(ThreadLocalRandom.current().nextInt(relays.size())),
-                StoreAdminRequest.newBuilder().setRelayTarget(address).build())
+                context.createPollRequest().setRelayTarget(address).build())
             .join();
   }
 

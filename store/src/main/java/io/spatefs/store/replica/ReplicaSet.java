@@ -131,6 +131,13 @@ public final class ReplicaSet implements AutoCloseable {
 
   @Override
   public void close() {
-    replicas.values().forEach(ShardReplica::close);
+    replicas.forEach(
+        (shard, replica) -> {
+          try {
+            replica.stopCleanly();
+          } catch (IOException e) {
+            LOG.warn("Shard {}: cannot record the clean stop", shard, e);
+          }
+        });
   }
 }

@@ -11,6 +11,7 @@ import io.spatefs.store.ShardLayout;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.RaftCodec;
 import io.spatefs.store.server.StoreBackend;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +66,12 @@ public final class ReplicatedBackend implements StoreBackend {
         .execute(
             () -> {
               if (request.hasRelayTarget()) {
-                responder.accept(supervisor.fetchStatus(request.getRelayTarget()).toBuilder());
+                responder.accept(supervisor.relayRequest(request).toBuilder());
                 return;
               }
               supervisor.handleAdminRequest(request);
-              List<ReplicaStatus> statuses = replicas.getStatuses();
+              List<ReplicaStatus> statuses =
+                  recordSender(request) ? replicas.getStatuses() : List.of();
               responder.accept(
                   StoreNodeStatus.newBuilder()
                       .setIdentity(context.directory().getIdentity())
@@ -81,6 +83,18 @@ public final class ReplicatedBackend implements StoreBackend {
                               .sum())
                       .setFreeDiskBytes(context.directory().getFreeBytes()));
             });
+  }
+
+  /** Returns false after a write error, because a start that is not recorded must not recover. */
+  private boolean recordSender(StoreAdminRequest request) {
+    try {
+      if (request.hasSenderStart()) {
+        context.directory().recordPeerStart(request.getSenderStart());
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   @Override

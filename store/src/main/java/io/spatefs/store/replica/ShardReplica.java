@@ -155,6 +155,7 @@ public final class ShardReplica implements AutoCloseable {
   /** Does the periodic work. {@code view} was requested after this replica was opened. */
   public void runMaintenance(ShardView view) {
     raft.observeShard(view);
+    raft.trackLostVoter(view);
     stateMachine.getState().releaseExpiredCuts();
     if (isSnapshotDue(view)) {
       raft.requestSnapshot();
@@ -263,6 +264,18 @@ public final class ShardReplica implements AutoCloseable {
         .setRole(ReplicaStatus.Role.FAILED)
         .setDetail(reason)
         .build();
+  }
+
+  /** Closes the replica because its node stops. */
+  void stopCleanly() throws IOException {
+    try {
+      if (getFailure() == null) {
+        stateMachine.recordFailure("the node is stopping");
+        raft.stopCleanly();
+      }
+    } finally {
+      close();
+    }
   }
 
   @Override

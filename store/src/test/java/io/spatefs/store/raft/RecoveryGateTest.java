@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.Maps;
+import io.spatefs.protocol.wire.NodeStart;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.store.ShardView;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,10 +40,24 @@ class RecoveryGateTest {
         .build();
   }
 
+  private static ShardView createView(Map<StoreMember, ReplicaStatus> replicas) {
+    return new ShardView(0, replicas, Map.of());
+  }
+
+  /** Member 2 has been replaced by an empty disk, and member 1 has recorded {@code start}. */
+  private static ShardView createViewWithEmptyDisk(
+      Map<StoreMember, ReplicaStatus> replicas, NodeStart start) {
+    StoreNodeStatus.Builder peer = StoreNodeStatus.newBuilder();
+    peer.getIdentityBuilder().setMember(MEMBERS.get(1)).addPeerStarts(start);
+    StoreNodeStatus.Builder wiped = StoreNodeStatus.newBuilder();
+    wiped.getIdentityBuilder().setMember(MEMBERS.get(2).toBuilder().setDiskId(2));
+    return new ShardView(
+        0, replicas, Map.of("replica-1:1", peer.build(), "replica-2:1", wiped.build()));
+  }
+
   private void observeBothOthers(long lastLogIndex) {
     gate.observeShard(
-        new ShardView(
-            0,
+        createView(
             Map.of(
                 MEMBERS.get(1),
                 createStatus(7, 10),
@@ -65,8 +83,7 @@ class RecoveryGateTest {
     StoreMember wiped = MEMBERS.get(2).toBuilder().setDiskId(2).build();
     ReplicaStatus status = createStatus(5, 10);
     gate.observeShard(
-        new ShardView(
-            0,
+        createView(
             Map.of(
                 MEMBERS.get(0),
                 status,
@@ -87,7 +104,7 @@ class RecoveryGateTest {
         createStatus(5, 10).toBuilder()
             .addAllOldVoters(List.of(MEMBERS.get(0), MEMBERS.get(1), MEMBERS.get(3)))
             .build();
-    gate.observeShard(new ShardView(0, Map.of(MEMBERS.get(1), joint, MEMBERS.get(2), joint)));
+    gate.observeShard(createView(Map.of(MEMBERS.get(1), joint, MEMBERS.get(2), joint)));
     assertThat(allowsAppend(99)).isFalse();
   }
 
@@ -109,5 +126,67 @@ class RecoveryGateTest {
     gate.observeProgress(new LogId(18, 5), 17);
     assertThat(gate.isRecovered()).isTrue();
     assertThat(allowsVote(7, 30)).isFalse();
+  }
+
+  @Test
+  void cleanStopCountsOnlyIfItWasTheLastStartAndTheThirdDiskIsGone() {
+    NodeStart start =
+        NodeStart.newBuilder()
+            .setMember(MEMBERS.get(0))
+            .setStartId(3)
+            .setPreviousStartId(1)
+            .build();
+    var replicas = Map.of(MEMBERS.get(1), createStatus(5, 10));
+    gate.recordCleanStop(start);
+    gate.observeShard(
+        createViewWithEmptyDisk(replicas, start.toBuilder().setPreviousStartId(2).build()));
+    ShardView view = createViewWithEmptyDisk(replicas, start);
+    gate.observeShard(
+        new ShardView(0, replicas, Maps.filterKeys(view.nodes(), "replica-1:1"::equals)));
+    assertThat(allowsAppend(99)).isFalse();
+    gate.observeShard(view);
+    assertThat(allowsAppend(5)).isTrue();
+  }
+
+  @Test
+  void peerCoversALostVoterOnlyOnceItHasTheLogThatWasPolledAfterTheLoss() {
+    LostVoterTracker peer = new LostVoterTracker(MEMBERS.get(1));
+    LongFunction<ReplicaStatus> peerStatus =
+        lastLogIndex -> {
+          var status =
+              createStatus(5, lastLogIndex).toBuilder().setRole(ReplicaStatus.Role.FOLLOWER);
+          peer.updateStatus(status);
+          return status.build();
+        };
+    for (long leaderIndex : new long[] {10, 20}) {
+      ReplicaStatus leader =
+          createStatus(5, leaderIndex).toBuilder().setRole(ReplicaStatus.Role.LEADER).build();
+      peer.observeShard(
+          createViewWithEmptyDisk(
+              Map.of(MEMBERS.get(0), leader, MEMBERS.get(1), peerStatus.apply(10)),
+              NodeStart.getDefaultInstance()));
+      gate.observeShard(createView(Map.of(MEMBERS.get(1), peerStatus.apply(19))));
+      assertThat(allowsAppend(99)).isFalse();
+    }
+    gate.observeShard(createView(Map.of(MEMBERS.get(1), peerStatus.apply(20))));
+    assertThat(allowsVote(6, 19)).isFalse();
+    assertThat(allowsVote(6, 20)).isTrue();
+
+    // The lost disk returns, as after a missing mount. It waits until the peer has seen it.
+    RecoveryGate returned = new RecoveryGate(MEMBERS.get(2));
+    ReplicaStatus other = createStatus(5, 20);
+    ShardView view =
+        createView(
+            Map.of(
+                MEMBERS.get(0),
+                other,
+                MEMBERS.get(1),
+                peerStatus.apply(20),
+                MEMBERS.get(2),
+                other));
+    returned.observeShard(view);
+    assertThat(returned.hasFloor()).isFalse();
+    peer.observeShard(view);
+    assertThat(peerStatus.apply(20).hasLostVoter()).isFalse();
   }
 }
