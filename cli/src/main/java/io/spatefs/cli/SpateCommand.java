@@ -4,6 +4,7 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.time.RepairTimeCommand;
 import io.spatefs.bench.command.BenchCommand;
 import io.spatefs.chaos.ChaosCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
@@ -62,6 +63,7 @@ public final class SpateCommand {
     subcommands.put("import", ImportCommand.class);
     subcommands.put("backup", BackupCommand.class);
     subcommands.put("restore", RestoreCommand.class);
+    subcommands.put("repair-time", RepairTimeCommand.class);
 
     // Security.
     subcommands.put("token", TokenCommand.class);

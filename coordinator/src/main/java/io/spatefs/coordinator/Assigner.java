@@ -6,11 +6,11 @@ import io.spatefs.coordinator.autoscaler.Autoscaler;
 import io.spatefs.coordinator.autoscaler.FleetController;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.time.TimeQuorum;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.runtime.FleetClock;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceState;
@@ -38,7 +38,7 @@ final class Assigner {
   private static final Duration PUSH_INTERVAL_PER_INSTANCE = Duration.ofNanos(250_000);
 
   private final RunningClock clock;
-  private final FleetClock fleetClock;
+  private final TimeQuorum time;
   private final Fleet fleet;
   private final TablePublisher publisher;
   private final FunctionPlatform platform;
@@ -54,17 +54,17 @@ final class Assigner {
   Assigner(
       EventLoop loop,
       RunningClock clock,
-      FleetClock fleetClock,
+      TimeQuorum time,
       Settings settings,
       Fleet fleet,
       TablePublisher publisher,
       FunctionPlatform platform) {
     this.clock = clock;
-    this.fleetClock = fleetClock;
+    this.time = time;
     this.fleet = fleet;
     this.publisher = publisher;
     this.platform = platform;
-    autoscaler = new Autoscaler(fleetClock::getMicros, settings);
+    autoscaler = new Autoscaler(time::getFleetTimeMicros, settings);
     controller = new FleetController(loop, clock, settings, fleet, platform);
     partitions = new PartitionAssigner(clock, settings, fleet, publisher);
   }
@@ -180,7 +180,7 @@ final class Assigner {
             members.size() + fleet.listInstances(InstanceState.PROBATION).size()
                     >= autoscaler.getLimits().getMinInstances()
                 && ownedCount >= publisher.getPartitionCount())
-        .setTimestampMicros(fleetClock.getMicros());
+        .setTimestampMicros(time.getFleetTimeMicros());
   }
 
   /** An exit closes the connection, and a freeze does not. */

@@ -4,13 +4,14 @@ import io.spatefs.coordinator.assignment.TablePublisher;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.lease.LeaseTable;
+import io.spatefs.coordinator.time.ClockMonitor;
+import io.spatefs.coordinator.time.TimeQuorum;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.runtime.FleetClock;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.CoordinatorHeartbeat;
@@ -43,6 +44,7 @@ public final class Coordinator {
   /** Each eviction makes quorum queries repeat a round, so evictions are batched. */
   private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
 
+  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_LEASE_DURATION = Duration.ofMillis(50);
   private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(2);
 
@@ -53,7 +55,8 @@ public final class Coordinator {
   private final FunctionPlatform platform;
   private final Duration leaseDuration;
   private final RunningClock clock;
-  private final FleetClock fleetClock;
+  private final TimeQuorum time;
+  private final ClockMonitor clockMonitor;
   private final RpcClient peers;
   private final LeaseTable leases;
   private final Fleet fleet;
@@ -81,13 +84,14 @@ public final class Coordinator {
               + "ms; expected 50ms to 2s");
     }
     clock = new RunningClock(loop, TICK_INTERVAL);
-    fleetClock = new FleetClock(loop);
+    time = new TimeQuorum(loop, clock, addresses.size());
+    clockMonitor = new ClockMonitor(loop, time);
     peers = new RpcClient(loop, network);
     leases = new LeaseTable(loop, leaseDuration);
     fleet = new Fleet(clock, leaseDuration);
-    publisher = new TablePublisher(loop, clock, fleetClock, settings, index, fleet);
+    publisher = new TablePublisher(loop, clock, time, settings, index, fleet);
     election = new AssignerElection(loop, addresses, index, leaseDuration);
-    assigner = new Assigner(loop, clock, fleetClock, settings, fleet, publisher, platform);
+    assigner = new Assigner(loop, clock, time, settings, fleet, publisher, platform);
   }
 
   /** Must be called on the event loop. */
@@ -98,6 +102,7 @@ public final class Coordinator {
     loop.schedule(leaseDuration, () -> answering = true);
     loop.scheduleRepeating(TICK_INTERVAL, this::runTick);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeats);
+    loop.scheduleRepeating(CLOCK_CHECK_INTERVAL, this::checkClocks);
     loop.scheduleRepeating(EVICTION_INTERVAL, () -> fleet.evictSilentInstances(leases));
     clock.advance();
   }
@@ -117,6 +122,12 @@ public final class Coordinator {
       }
       assigner.runTick(election::isSuspectedByPeers);
     }
+  }
+
+  private void checkClocks() {
+    time.updateTime();
+    clockMonitor.recordCoordinator(addresses.get(index), loop.getWallClockMicros());
+    clockMonitor.runCheck();
   }
 
   private void handleExit(long instanceId) {
@@ -164,6 +175,8 @@ public final class Coordinator {
       } else if (!late) {
         CoordinatorHeartbeat heartbeat = reply.getCoordinator().getHeartbeat();
         election.recordHeartbeat(heartbeat);
+        time.recordHeartbeat(heartbeat);
+        clockMonitor.recordCoordinator(address, heartbeat.getWallClockMicros());
         publisher.adoptTable(heartbeat.getTable());
         if (heartbeat.hasSummary() && !election.isAssigner()) {
           assigner.adoptSummary(heartbeat.getSummary());
@@ -174,7 +187,8 @@ public final class Coordinator {
 
   private CoordinatorHeartbeat answerHeartbeat(CoordinatorHeartbeat request) {
     CoordinatorHeartbeat.Builder reply =
-        election.createHeartbeat().addAllSuspectedInstanceIds(fleet.listSuspectedIds());
+        time.addClocks(election.createHeartbeat())
+            .addAllSuspectedInstanceIds(fleet.listSuspectedIds());
     if (publisher.getView().getVersion() > request.getTableVersion()) {
       reply.setTable(publisher.getView().getTable());
     }
@@ -186,11 +200,13 @@ public final class Coordinator {
 
   private void handleRenewal(
       Connection connection, Renewal renewal, Consumer<CoordinatorMessage.Builder> respond) {
-    Grant.Builder grant = leases.renew(renewal);
+    time.recordRenewal(renewal);
+    // An instance has no other source of timestamps than its grants.
+    Grant.Builder grant = time.getFleetTimeMicros() == 0 ? null : leases.renew(renewal);
     if (grant == null) {
       return;
     }
-    fleetClock.advanceTo(renewal.getFleetTimeMicros());
+    clockMonitor.recordRenewal(renewal);
     Instance instance = fleet.findInstance(renewal.getHolder().getInstanceId());
     if (instance != null
         && !fleet.isLive(instance)
@@ -202,7 +218,8 @@ public final class Coordinator {
     publisher.updateInstance(connection, renewal.getTableVersion(), election.isAssigner());
     boolean needsTable = election.isAssigner() || publisher.getView().getVersion() == 0;
     grant
-        .setFleetTimeMicros(fleetClock.getMicros())
+        .setFleetTimeMicros(time.getFleetTimeMicros())
+        .setWallClockMicros(time.getWallClockMicros())
         .setFromAssigner(election.isAssigner())
         .setTableRequested(needsTable && publisher.tryRequestTable(renewal.getTableVersion()));
     respond.accept(CoordinatorMessage.newBuilder().setGrant(grant));
@@ -236,7 +253,10 @@ public final class Coordinator {
       case GET_STATUS ->
           respond.accept(
               reply.setStatus(
-                  assigner.createStatus().addAllCoordinators(election.listCoordinators())));
+                  assigner
+                      .createStatus()
+                      .addAllCoordinators(election.listCoordinators())
+                      .addAllOutlyingClocks(clockMonitor.listOutliers())));
       case OVERRIDE_LIMITS ->
           respond.accept(reply.setSucceeded(assigner.overrideLimits(message.getOverrideLimits())));
       case EXPIRE -> {

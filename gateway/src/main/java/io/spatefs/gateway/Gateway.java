@@ -88,6 +88,9 @@ public final class Gateway implements AutoCloseable {
       client.verifyToken();
     }
     FileContents contents = client.getContents();
+    if (key != null) {
+      key.requireNotInFuture(contents.getClient());
+    }
     try {
       new WebHdfsCall(
               request,

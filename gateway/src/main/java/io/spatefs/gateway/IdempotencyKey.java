@@ -3,7 +3,10 @@ package io.spatefs.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import java.time.Instant;
+import io.spatefs.client.Requests;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.SpatePath;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record IdempotencyKey(long sessionId, long timestampMicros) {
   private static final String HEADER = "Idempotency-Key";
   private static final Pattern FORMAT = Pattern.compile("\"?(\\d{1,11})-([\\w.:+/=-]{1,128})\"?");
-  private static final long MAX_CLOCK_LEAD_SECONDS = 60;
+  private static final long MAX_CLOCK_LEAD_MICROS = 60_000_000;
 
   /** Returns null if the request has no key. */
   static @Nullable IdempotencyKey parseHeader(WebHdfsRequest request, String token) {
@@ -25,9 +28,7 @@ record IdempotencyKey(long sessionId, long timestampMicros) {
       return null;
     }
     Matcher matcher = FORMAT.matcher(header);
-    if (!matcher.matches()
-        || Long.parseLong(matcher.group(1))
-            > Instant.now().getEpochSecond() + MAX_CLOCK_LEAD_SECONDS) {
+    if (!matcher.matches()) {
       throw new IllegalArgumentException(
           HEADER
               + " is '"
@@ -45,5 +46,22 @@ record IdempotencyKey(long sessionId, long timestampMicros) {
     return new IdempotencyKey(
         Hashing.hmacSha256(token.getBytes(UTF_8)).hashString(scope, UTF_8).asLong(),
         TimeUnit.SECONDS.toMicros(Long.parseLong(matcher.group(1))));
+  }
+
+  /** Refuses a time in the future. The gateway's own clock may be wrong, so it refuses nothing. */
+  void requireNotInFuture(SpateClient client) throws SpateException {
+    if (timestampMicros
+        <= TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + MAX_CLOCK_LEAD_MICROS) {
+      return;
+    }
+    long serviceMicros = client.execute(Requests.stat(SpatePath.ROOT)).getTimestampMicros();
+    if (timestampMicros > serviceMicros + MAX_CLOCK_LEAD_MICROS) {
+      throw new IllegalArgumentException(
+          "%s has the Unix time %d, but the service's time is %d; check the client's clock"
+              .formatted(
+                  HEADER,
+                  TimeUnit.MICROSECONDS.toSeconds(timestampMicros),
+                  TimeUnit.MICROSECONDS.toSeconds(serviceMicros)));
+    }
   }
 }

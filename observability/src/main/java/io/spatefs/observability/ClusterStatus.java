@@ -3,6 +3,7 @@ package io.spatefs.observability;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.InstanceState;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,7 @@ public record ClusterStatus(
     List<Instance> instances,
     List<Directory> hotDirectories,
     List<Coordinator> coordinators,
+    List<Clock> outlyingClocks,
     List<Node> storeNodes,
     List<Shard> shards) {
 
@@ -55,6 +57,9 @@ public record ClusterStatus(
 
   public record Coordinator(String address, long pid, boolean reachable, boolean assigner) {}
 
+  /** A clock that is {@code offsetSeconds} ahead of the coordinators' median. */
+  public record Clock(ClockOffset.Source source, String address, long offsetSeconds) {}
+
   public record Node(String address, long pid, long diskBytes, long freeDiskBytes) {}
 
   public record Shard(
@@ -80,6 +85,7 @@ public record ClusterStatus(
         instances,
         List.of(),
         coordinators,
+        outlyingClocks,
         storeNodes,
         shards);
   }

@@ -1,9 +1,11 @@
 package io.spatefs.observability;
 
+import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.InstanceStatus;
 import io.spatefs.protocol.wire.LoadReport;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 
@@ -68,6 +70,16 @@ final class FleetMetrics {
         "cache_entries",
         "Entries in all caches.",
         sumReports(fleet, LoadReport::getCacheEntryCount));
+    for (ClockOffset.Source source :
+        EnumSet.complementOf(EnumSet.of(ClockOffset.Source.UNRECOGNIZED))) {
+      metrics.addGauge(
+          "outlying_clocks",
+          "Clocks that are over 5 s from the coordinators' median.",
+          status.outlyingClocks().stream().filter(clock -> clock.source() == source).count(),
+          "source",
+          source.name().toLowerCase(Locale.ROOT));
+    }
+
     // Instances are short-lived, so a label for each would create series without bound.
     for (ClusterStatus.Deployment deployment : status.deployments()) {
       String[] labels = {"deployment", Integer.toString(deployment.index())};

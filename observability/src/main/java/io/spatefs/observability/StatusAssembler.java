@@ -1,5 +1,7 @@
 package io.spatefs.observability;
 
+import io.spatefs.protocol.control.ClockOffsets;
+import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.HotDirectory;
 import io.spatefs.protocol.wire.InstanceState;
@@ -30,7 +32,9 @@ final class StatusAssembler {
     List<InstanceStatus> instances = fleet.getInstancesList();
     ClusterStatus status =
         new ClusterStatus(
-            System.currentTimeMillis(),
+            fleet.getTimestampMicros() != 0
+                ? fleet.getTimestampMicros() / 1000
+                : System.currentTimeMillis(),
             store.isAvailable()
                 && instances.stream()
                     .anyMatch(instance -> instance.getState() == InstanceState.ACTIVE),
@@ -54,6 +58,12 @@ final class StatusAssembler {
                             coordinator.getPid(),
                             coordinator.getReachable(),
                             coordinator.getAssigner()))
+                .toList(),
+            fleet.getOutlyingClocksList().stream()
+                .map(
+                    clock ->
+                        new ClusterStatus.Clock(
+                            clock.getSource(), clock.getAddress(), clock.getSeconds()))
                 .toList(),
             store.nodes().values().stream()
                 .map(
@@ -100,6 +110,11 @@ final class StatusAssembler {
     fleet
         .getUnavailableInvokerAddressesList()
         .forEach(address -> problems.add("invoker " + address + " is unavailable"));
+    // A client's clock is not the cluster's problem, and would make "status --wait" fail.
+    fleet.getOutlyingClocksList().stream()
+        .filter(clock -> clock.getSource() != ClockOffset.Source.CLIENT)
+        .map(ClockOffsets::describeOffset)
+        .forEach(problems::add);
     problems.addAll(store.describeProblems());
     if (problems.isEmpty() && !store.isHealthy()) {
       problems.add("a shard does not have all of its replicas in service");

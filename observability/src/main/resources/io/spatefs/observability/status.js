@@ -53,6 +53,11 @@ const TABLE_COLUMNS = {
     "CPU %": (row) => toPercent(row.utilization),
     ...LOAD_COLUMNS,
   },
+  outlying_clocks: {
+    Source: (row) => row.source,
+    Address: (row) => row.address,
+    "Seconds ahead": (row) => row.offset_seconds,
+  },
   hot_directories: { Path: (row) => row.path, "Ops/s": (row) => row.operations_per_second },
 };
 

@@ -38,7 +38,11 @@ final class FaultInjector {
   private @Nullable RandomReader reader;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, Workload workload, ClockFaults clockFaults) {
+  FaultInjector(
+      SimulatedCluster cluster,
+      Workload workload,
+      ClockFaults clockFaults,
+      WallClockFaults wallClocks) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
@@ -61,6 +65,12 @@ final class FaultInjector {
     enableFault(routing::publishRandomTable);
     enableFault(workload::crashClient);
     enableFault(this::stepWallClock);
+    if (cluster.getOptions().maxSkewMicros() != 0) {
+      enableFault(
+          scheduler.drawBoolean(0.7)
+              ? wallClocks::stepOutlyingClock
+              : wallClocks::stepMajorityThenRepair);
+    }
     enableFault(() -> selectNamenode(this::replaceDuringCoordinatorRestart));
     enableFault(() -> selectNamenode(this::delayGrants));
     enableFault(this::partitionNetwork);

@@ -62,7 +62,8 @@ public final class Simulation {
     boolean staleAnswersAllowed = clockFaults == ClockFaults.ALL_PROCESSES && !strictLease;
     Workload workload =
         new Workload(cluster, scheduler.getRandom().nextInt(3, 11), staleAnswersAllowed);
-    FaultInjector faults = new FaultInjector(cluster, workload, clockFaults);
+    WallClockFaults wallClocks = new WallClockFaults(cluster);
+    FaultInjector faults = new FaultInjector(cluster, workload, clockFaults, wallClocks);
     faults.startFaults();
     // An event, because runFor cannot return while nested freezes keep overlapping.
     scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
@@ -78,8 +79,9 @@ public final class Simulation {
     if (staleAnswersAllowed) {
       ClusterChecker.checkDurability(cluster);
     } else {
-      ClusterChecker.checkCluster(cluster);
+      ClusterChecker.checkCluster(cluster, wallClocks::maskRepairedTimes);
     }
+    wallClocks.checkTimestamps();
     return new Totals(
         cluster.getHistory().size(),
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),

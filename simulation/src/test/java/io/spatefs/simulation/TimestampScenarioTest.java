@@ -47,8 +47,8 @@ class TimestampScenarioTest {
   }
 
   @Test
-  void writesSucceedAfterRestartWithoutAClockThatWasHoursAhead() {
-    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+  void writesSucceedAfterRestartWithoutClocksThatWereHoursAhead() {
+    stepCoordinatorClocks(8 * HOUR_MICROS);
     scenario.scheduler.runFor(Scheduler.SECOND);
     runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
     Attributes before = runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
@@ -67,7 +67,7 @@ class TimestampScenarioTest {
   @ParameterizedTest
   @EnumSource
   void clientsThatStartDuringARestartWriteUnderTheStoredTime(ClientMode mode) {
-    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+    stepCoordinatorClocks(8 * HOUR_MICROS);
     scenario.scheduler.runFor(Scheduler.SECOND);
     runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
     runSuccessfully(scenario.first, createFile(SpatePath.parse("/before")));
@@ -88,10 +88,15 @@ class TimestampScenarioTest {
 
   @Test
   void firstWriteAfterAClockJumpSucceeds() {
-    scenario.getOwner(SpatePath.ROOT).stepWallClock(8 * HOUR_MICROS);
+    stepCoordinatorClocks(8 * HOUR_MICROS);
+    scenario.scheduler.runFor(Scheduler.SECOND);
     // The first create moves the outcome horizon past the second client's estimate.
     runSuccessfully(scenario.first, createFile(SpatePath.parse("/first")));
     runSuccessfully(scenario.second, createFile(SpatePath.parse("/second")));
+  }
+
+  private void stepCoordinatorClocks(long deltaMicros) {
+    scenario.cluster.getCoordinators().forEach(process -> process.stepWallClock(deltaMicros));
   }
 
   private void crashServers() {

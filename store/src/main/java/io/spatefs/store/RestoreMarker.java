@@ -6,12 +6,16 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.wire.PartitionHeader;
 
 /**
- * The header flag that keeps a partially restored namespace from being used. A restore sets it in
- * the root's partition before any other write, and clears it there after all others.
+ * The header fields that keep a partially restored or repaired namespace from being used. A restore
+ * or a time repair sets its field in the root's partition before any other write, and clears it
+ * there after all others.
  */
 public final class RestoreMarker {
   public static final String ERROR_MESSAGE =
       "the store holds an incomplete restore; repeat 'spate restore' while only the store nodes are running";
+
+  private static final String TIME_REPAIR_MESSAGE =
+      "the store holds an incomplete time repair; repeat 'spate repair-time --apply' while only the store nodes are running";
 
   private RestoreMarker() {}
 
@@ -25,7 +29,10 @@ public final class RestoreMarker {
   /** Throws {@link StoreException} if {@code header} has the marker. */
   public static void requireAbsent(ByteString header) {
     if (hasMarker(header)) {
-      throw new StoreException(ERROR_MESSAGE);
+      throw new StoreException(
+          Messages.parse(PartitionHeader.parser(), header).getRestoreIncomplete()
+              ? ERROR_MESSAGE
+              : TIME_REPAIR_MESSAGE);
     }
   }
 
@@ -43,6 +50,7 @@ public final class RestoreMarker {
   }
 
   private static boolean hasMarker(ByteString header) {
-    return Messages.parse(PartitionHeader.parser(), header).getRestoreIncomplete();
+    PartitionHeader parsed = Messages.parse(PartitionHeader.parser(), header);
+    return parsed.getRestoreIncomplete() || parsed.hasTimeRepair();
   }
 }

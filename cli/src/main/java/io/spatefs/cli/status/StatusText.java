@@ -1,6 +1,7 @@
 package io.spatefs.cli.status;
 
 import io.spatefs.observability.ClusterStatus;
+import io.spatefs.observability.ClusterStatus.Clock;
 import io.spatefs.observability.ClusterStatus.Deployment;
 import io.spatefs.observability.ClusterStatus.Directory;
 import io.spatefs.observability.ClusterStatus.Instance;
@@ -46,6 +47,12 @@ final class StatusText {
           .addColumn("OPS/S", directory -> Math.round(directory.operationsPerSecond()))
           .addColumn("HOT DIRECTORY", Directory::path);
 
+  private static final TextTable<Clock> CLOCKS =
+      new TextTable<Clock>()
+          .addColumn("OUTLYING CLOCK", Clock::source)
+          .addColumn("ADDRESS", Clock::address)
+          .addColumn("SECONDS AHEAD", Clock::offsetSeconds);
+
   private StatusText() {}
 
   static String formatStatus(ClusterStatus status, int maxRowCount) {
@@ -55,7 +62,8 @@ final class StatusText {
         + SHARDS.formatRows(
             status.shards().stream().sorted(Comparator.comparing(Shard::healthy)).toList(),
             maxRowCount)
-        + DIRECTORIES.formatRows(status.hotDirectories(), maxRowCount);
+        + DIRECTORIES.formatRows(status.hotDirectories(), maxRowCount)
+        + CLOCKS.formatRows(status.outlyingClocks(), maxRowCount);
   }
 
   private static String formatSummary(ClusterStatus status) {

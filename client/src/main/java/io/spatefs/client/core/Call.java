@@ -134,11 +134,13 @@ public final class Call {
       request.setPartition(request.getContent().getLocator().getPartition());
     }
     if (mutation && origin == Origin.NEW) {
-      if (!core.clock.hasRecentSample()) {
+      if (!core.clock.hasRecentSample(nowNanos)) {
         queryTime();
         return false;
       }
-      request.setTimestampMicros(core.clock.estimateMicros(nowNanos));
+      request
+          .setTimestampMicros(core.clock.estimateMicros(nowNanos))
+          .setTimeEpoch(core.clock.getTimeEpoch());
     }
     prepared = true;
     return true;
@@ -163,7 +165,7 @@ public final class Call {
     timeQuery = null;
     if (reply.getTimestampMicros() != 0) {
       long nowNanos = core.loop.getMonotonicNanos();
-      core.clock.addFreshSample(reply.getTimestampMicros(), nowNanos);
+      core.clock.addFreshSample(reply, nowNanos);
       checkProgress(nowNanos);
     }
   }
@@ -191,7 +193,8 @@ public final class Call {
     // If no attempt has executed or still can, this one needs no outcome lookup (E3).
     request
         .setAttempt(overloaded && !inDoubt ? 1 : request.getAttempt() + 1)
-        .setObservedMicros(core.clock.getObservedMicros());
+        .setObservedMicros(core.clock.getObservedMicros())
+        .setClockOffsetSeconds(core.clock.getOutlyingOffsetSeconds());
     link.startCall(
         Envelope.newBuilder()
             .setCallId(callId)
@@ -215,7 +218,8 @@ public final class Call {
     } else if (status == Status.REDIRECT && origin != Origin.TIME_QUERY) {
       followRedirect(reply.getRedirectPartition(), nowNanos);
     } else if (status == Status.OUTCOME_UNKNOWN && !inDoubt) {
-      // Server time has jumped. No attempt has executed or still can, so a new id is safe.
+      // The time estimate was wrong. No attempt has executed or still can, so a new id is safe.
+      core.clock.resetEstimate(reply, nowNanos);
       lastFailure = reply.getMessage();
       prepared = false;
       request.setAttempt(0);

@@ -116,7 +116,7 @@ public final class ClientCore {
     if (envelope.hasClientReply()) {
       // A refusal may come from a new instance that has not learned the stored time.
       if (!Statuses.isRetryable(envelope.getClientReply().getStatus())) {
-        clock.addSample(envelope.getClientReply().getTimestampMicros(), nowNanos);
+        clock.addSample(envelope.getClientReply(), nowNanos);
       }
       Call call = calls.get(envelope.getReplyTo());
       if (call != null) {

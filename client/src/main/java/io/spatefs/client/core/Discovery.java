@@ -25,6 +25,7 @@ final class Discovery {
   private static final long CONNECT_TIMEOUT_NANOS = 250_000_000;
   private static final long MAX_QUERY_AGE_NANOS = 5_000_000_000L;
   private static final long MAX_SAMPLE_AGE_NANOS = 1_000_000_000;
+  private static final long MAX_TIME_LAG_MICROS = 1_000_000;
   private static final int FAILURES_PER_COORDINATOR_QUERY = 3;
   private static final int SAMPLE_SIZE = 16;
 
@@ -39,6 +40,10 @@ final class Discovery {
   private final Map<Long, Query> queries = new LinkedHashMap<>();
 
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
+
+  /** The server time of the reply that had the table. */
+  private long viewMicros;
+
   private @Nullable Router requester;
   private boolean tableRequired;
   private int sessionCount;
@@ -174,8 +179,17 @@ final class Discovery {
     }
     partitionCount = Math.max(partitionCount, reply.getPartitionCount());
 
+    if (reply.getTimestampMicros() != 0
+        && !reply.getLeaseLapsed()
+        && reply.getTimestampMicros() < viewMicros - MAX_TIME_LAG_MICROS) {
+      // Versions follow server time. After a repair has moved that back, none would replace this
+      // table.
+      view = new RoutingView(RoutingTable.getDefaultInstance());
+      viewMicros = 0;
+    }
     if (reply.getTable().getVersion() > view.getVersion()) {
       view = new RoutingView(reply.getTable());
+      viewMicros = reply.getTimestampMicros();
     }
     addresses.clear();
     addresses.addAll(reply.getAddressesList());

@@ -3,6 +3,7 @@ package io.spatefs.coordinator.assignment;
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.time.TimeQuorum;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.RoutingView;
@@ -10,7 +11,6 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.runtime.FleetClock;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RoutingDelta;
@@ -36,7 +36,7 @@ public final class TablePublisher {
 
   private final EventLoop loop;
   private final RunningClock clock;
-  private final FleetClock fleetClock;
+  private final TimeQuorum time;
   private final Fleet fleet;
   private final int partitionCount;
 
@@ -58,19 +58,19 @@ public final class TablePublisher {
   public TablePublisher(
       EventLoop loop,
       RunningClock clock,
-      FleetClock fleetClock,
+      TimeQuorum time,
       Settings settings,
       int coordinatorIndex,
       Fleet fleet) {
     this.loop = loop;
     this.clock = clock;
-    this.fleetClock = fleetClock;
+    this.time = time;
     this.fleet = fleet;
     versionStride =
         OFFSETS_PER_COORDINATOR * settings.getAddresses(Setting.COORDINATOR_ADDRESSES).size();
     versionOffset =
         OFFSETS_PER_COORDINATOR * coordinatorIndex
-            + loop.getWallClockMicros() % OFFSETS_PER_COORDINATOR;
+            + Math.floorMod(loop.getWallClockMicros(), OFFSETS_PER_COORDINATOR);
     partitionCount = settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
   }
 
@@ -100,7 +100,8 @@ public final class TablePublisher {
 
   void publishDelta(RoutingDelta.Builder delta) {
     // The clock orders versions across restarts.
-    long sequence = Math.max(view.getVersion() / versionStride + 1, fleetClock.getMicros() / 1_000);
+    long sequence =
+        Math.max(view.getVersion() / versionStride + 1, time.getFleetTimeMicros() / 1_000);
     delta.setVersion(sequence * versionStride + versionOffset);
     adoptTable(RoutingTables.applyDelta(view.getTable(), delta.build()));
     Envelope envelope =
@@ -160,6 +161,6 @@ public final class TablePublisher {
 
   public RoutingReply answerRequest(RoutingRequest request) {
     clientAhead |= request.getKnownVersion() > view.getVersion();
-    return view.answerRequest(request, partitionCount, fleetClock.getMicros(), loop.getRandom());
+    return view.answerRequest(request, partitionCount, time.getFleetTimeMicros(), loop.getRandom());
   }
 }

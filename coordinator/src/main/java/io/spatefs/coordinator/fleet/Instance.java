@@ -27,7 +27,10 @@ public final class Instance {
   private long preparationNanos;
   private long warmUpDelayNanos;
   private InstanceState state = InstanceState.SILENT;
-  private long stateChangeNanos;
+
+  /** Long ago at first, so that a new instance is not taken for one that has just returned. */
+  private long stateChangeNanos = Long.MIN_VALUE / 2;
+
   private int recentLapseCount;
   private long lastLapseNanos;
   private OptionalLong rejoinNanos = OptionalLong.empty();

@@ -2,13 +2,14 @@ package io.spatefs.namenode.commit;
 
 import java.util.function.LongSupplier;
 
-/** A hybrid logical clock in microseconds, over the fastest wall clock of the fleet. */
+/** A hybrid logical clock in microseconds, over fleet time. */
 public final class HybridClock {
   /** Covers the delay with which fleet time spreads, and is all that a client can add. */
   private static final long MAX_CLIENT_LEAD_MICROS = 50_000;
 
   private final LongSupplier fleetTimeMicros;
   private long lastMicros;
+  private int timeEpoch;
 
   public HybridClock(LongSupplier fleetTimeMicros) {
     this.fleetTimeMicros = fleetTimeMicros;
@@ -29,6 +30,15 @@ public final class HybridClock {
   public long issueMicros() {
     lastMicros++;
     return readMicros();
+  }
+
+  /** Returns how often a repair has moved fleet time back, or 0 if that is not known yet. */
+  public int getTimeEpoch() {
+    return timeEpoch;
+  }
+
+  public void observeTimeEpoch(int epoch) {
+    timeEpoch = Math.max(timeEpoch, epoch);
   }
 
   public void observePeer(long micros) {

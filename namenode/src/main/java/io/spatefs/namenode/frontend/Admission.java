@@ -67,6 +67,9 @@ public final class Admission {
       ClientRequest request,
       Principal principal,
       Consumer<ClientReply.Builder> sender) {
+    if (request.getClockOffsetSeconds() != 0 && request.getHopCount() == 0) {
+      instance.meter.recordClientClock(connection.getRemoteHost(), request.getClockOffsetSeconds());
+    }
     boolean timed = instance.meter.shouldTimeRequest();
     long startNanos = instance.loop.getMonotonicNanos();
     Consumer<ClientReply.Builder> responder =
@@ -134,7 +137,10 @@ public final class Admission {
       case NOT_OWNER, UNAVAILABLE -> reply.setRoutingVersion(instance.getRouting().getVersion());
       default -> {}
     }
-    return reply.setTimestampMicros(instance.clock.readMicros());
+    instance.clock.observeTimeEpoch(reply.getTimeEpoch());
+    return reply
+        .setTimestampMicros(instance.clock.readMicros())
+        .setTimeEpoch(instance.clock.getTimeEpoch());
   }
 
   private void endIteration() {

@@ -104,7 +104,7 @@ public final class CoordinatorLease implements Lease {
 
   @Override
   public void advanceFleetTime(long micros) {
-    fleetClock.advanceTo(micros);
+    fleetClock.addSample(micros);
   }
 
   @Override
@@ -201,7 +201,8 @@ public final class CoordinatorLease implements Lease {
     }
     common
         .setHolder(sender.getHolder())
-        .setFleetTimeMicros(fleetClock.getMicros())
+        .setFleetTimeMicros(fleetClock.getMaxSampleMicros())
+        .setWallClockMicros(sent.wallClockMicros())
         .setTableVersion(table.getVersion());
     for (int index = 0; index < links.size(); index++) {
       if (!links.get(index).acceptsRenewal()) {
@@ -229,7 +230,10 @@ public final class CoordinatorLease implements Lease {
       lastAnsweredSequence = renewal.sequence();
       renewalDelayNanos.accept(loop.getMonotonicNanos() - renewal.monotonicNanos());
     }
-    fleetClock.advanceTo(grant.getFleetTimeMicros());
+    fleetClock.addSample(grant.getFleetTimeMicros());
+    if (grant.getWallClockMicros() != 0) {
+      loop.setMedianWallClock(grant.getWallClockMicros());
+    }
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
     verifier.recordGrant(coordinatorIndex, renewal, grant);
     localMajority =

@@ -28,8 +28,7 @@ public interface Lease {
   boolean isValid();
 
   /**
-   * Returns the fastest wall clock in the fleet, this one's included: the largest value that
-   * renewals have carried, advanced by the monotonic time since.
+   * Returns the time that grants carry (T1), advanced by the monotonic clock. 0 before the first.
    */
   long getFleetTimeMicros();
 

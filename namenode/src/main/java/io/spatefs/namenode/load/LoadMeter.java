@@ -1,6 +1,7 @@
 package io.spatefs.namenode.load;
 
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.HotDirectory;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionLoad;
@@ -15,6 +16,7 @@ public final class LoadMeter {
   private static final int FULL_SAMPLE_COUNT = 100;
   private static final int MAX_SAMPLED_DIRECTORY_COUNT = 256;
   private static final int HOT_DIRECTORY_COUNT = 3;
+  private static final int MAX_CLIENT_CLOCK_COUNT = 4;
 
   private final LoadReport.Builder totals = LoadReport.newBuilder();
   private final int[] readCounts;
@@ -98,6 +100,19 @@ public final class LoadMeter {
     totals.setCommitMicros(totals.getCommitMicros() + nanos / 1000);
   }
 
+  /** Records that the wall clock of a client on {@code host} is far from fleet time. */
+  public void recordClientClock(String host, long offsetSeconds) {
+    if (totals.getClientClocksCount() < MAX_CLIENT_CLOCK_COUNT
+        && totals.getClientClocksList().stream()
+            .noneMatch(clock -> clock.getAddress().equals(host))) {
+      totals.addClientClocks(
+          ClockOffset.newBuilder()
+              .setSource(ClockOffset.Source.CLIENT)
+              .setAddress(host)
+              .setSeconds(offsetSeconds));
+    }
+  }
+
   /** Returns the counters and starts the next interval. The caller adds the gauges. */
   public LoadReport.Builder collectReport() {
     LoadReport.Builder report = totals.build().toBuilder();
@@ -128,7 +143,7 @@ public final class LoadMeter {
     writeLatencyMicros.reset();
     commitLatencyMicros.reset();
     sampledDirectories.clear();
-    totals.clearMaxSharerCount();
+    totals.clearMaxSharerCount().clearClientClocks();
     requestCount = 0;
     return report;
   }

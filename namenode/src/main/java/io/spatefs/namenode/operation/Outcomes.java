@@ -51,13 +51,19 @@ final class Outcomes {
     /** Any earlier outcome is in this commit or an earlier one. */
     private final long sequence;
 
+    /**
+     * If false, the id's timestamp is not of the present fleet time, and the task never runs (T2).
+     */
+    private final boolean current;
+
     private boolean sent;
     private @Nullable ReadResult result;
 
     /** The lookup of the key without a user, under which release 0.1 stored outcomes. */
     private @Nullable ReadResult unattributedResult;
 
-    private Lookup(RequestId id, long sequence) {
+    private Lookup(RequestId id, long sequence, boolean current) {
+      this.current = current;
       this.id = id;
       this.sequence = sequence;
     }
@@ -89,9 +95,17 @@ final class Outcomes {
       return revealUnattributed(
           Messages.parse(ClientReply.parser(), unattributed.getValues(0)), task.request);
     }
-    if (lookup.id.timestampMicros < log.getHeader().getOutcomeHorizonMicros()) {
+    if (!lookup.current) {
       throw new OperationException(
-          Status.OUTCOME_UNKNOWN, "the request is older than the retry history");
+          Status.OUTCOME_UNKNOWN,
+          "the request's time is in the future, or from before a time repair");
+    }
+    long horizonMicros = log.getHeader().getOutcomeHorizonMicros();
+    if (lookup.id.timestampMicros < horizonMicros) {
+      throw new OperationException(
+          Status.OUTCOME_UNKNOWN,
+          "the request is older than the retry history: its Unix time is %d, and the history starts at %d"
+              .formatted(lookup.id.timestampMicros / 1_000_000, horizonMicros / 1_000_000));
     }
     return null;
   }
@@ -136,12 +150,12 @@ final class Outcomes {
   private Lookup register(MutationTask task, CommitLog log) {
     ClientRequest request = task.request;
     long timestampMicros = request.getTimestampMicros();
-    if (timestampMicros > instance.clock.getLastMicros() + retentionMicros
-        && timestampMicros > instance.clock.readMicros() + retentionMicros) {
-      throw new OperationException(Status.UNAVAILABLE, "timestamp_micros is in the future");
-    }
     PartitionHeader.Builder header = log.getHeader();
-    if (request.getAttempt() != 1) {
+    boolean current =
+        (!request.hasTimeEpoch() || request.getTimeEpoch() >= header.getTimeEpoch())
+            && (timestampMicros <= instance.clock.getLastMicros() + retentionMicros
+                || timestampMicros <= instance.clock.readMicros() + retentionMicros);
+    if (request.getAttempt() != 1 && current) {
       header.setRetryWatermarkMicros(Math.max(header.getRetryWatermarkMicros(), timestampMicros));
     }
     RequestId id =
@@ -158,8 +172,8 @@ final class Outcomes {
       }
       throw new OperationException(Status.UNAVAILABLE, "superseded by a later attempt");
     }
-    Lookup lookup = new Lookup(id, log.getLastSequence());
-    if (timestampMicros > header.getRetryWatermarkMicros()) {
+    Lookup lookup = new Lookup(id, log.getLastSequence(), current);
+    if (timestampMicros > header.getRetryWatermarkMicros() && current) {
       lookup.result = ReadResult.getDefaultInstance();
       lookup.unattributedResult = lookup.result;
     }

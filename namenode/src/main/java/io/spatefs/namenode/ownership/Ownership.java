@@ -224,6 +224,7 @@ public final class Ownership {
             () -> abandon(index));
     // Timestamps and outcome horizons that were stored under a fast clock outlive that clock.
     instance.lease.advanceFleetTime(log.getHeader().getFleetTimeMicros());
+    instance.clock.observeTimeEpoch(log.getHeader().getTimeEpoch());
     PartitionCache cache = instance.cache.resetPartition(index, log::getDurableSequence);
     cache.restoreSnapshot(handoff, log.getHeader().getBirthWatermarkMicros());
     OwnedPartition partition =

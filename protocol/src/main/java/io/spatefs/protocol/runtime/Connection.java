@@ -24,6 +24,11 @@ public interface Connection {
     return false;
   }
 
+  /** Returns the remote host for reports, or an empty string if there is no socket. */
+  default String getRemoteHost() {
+    return "";
+  }
+
   /** Returns why the handshake failed, if that closed the connection. Retrying will not help. */
   default @Nullable String getRefusal() {
     return null;

@@ -19,6 +19,9 @@ public interface EventLoop {
 
   long getWallClockMicros();
 
+  /** Sets the time by which this process expires tokens. {@link #getWallClockMicros} stays. */
+  default void setMedianWallClock(long micros) {}
+
   RandomGenerator getRandom();
 
   /** Returns zeros on a loop that has no process of its own, such as a simulated one. */

@@ -139,7 +139,7 @@ public final class Handshake {
     if (claims != null && secret.isRevoked(claims.getId())) {
       throw new AuthenticationException("token " + claims.getId() + " has been revoked");
     }
-    if (claims != null && claims.getExpiryMillis() <= System.currentTimeMillis()) {
+    if (claims != null && claims.getExpiryMillis() <= ExpiryClock.getMillis()) {
       throw new AuthenticationException(
           "the token expired at " + Instant.ofEpochMilli(claims.getExpiryMillis()));
     }

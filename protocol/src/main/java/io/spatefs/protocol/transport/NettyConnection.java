@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
@@ -221,6 +222,12 @@ final class NettyConnection implements Connection {
     if (principal != null || !reader.isInbound()) {
       runtime.execute(() -> handler.onClose(this));
     }
+  }
+
+  @Override
+  public String getRemoteHost() {
+    // An accepted socket's address has the form NAME/IP:PORT.
+    return RoutingView.getHost(remoteAddress.substring(remoteAddress.indexOf('/') + 1));
   }
 
   @Override

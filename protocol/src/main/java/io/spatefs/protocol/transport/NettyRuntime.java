@@ -16,6 +16,7 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.ProcessUsage;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Credentials;
+import io.spatefs.protocol.security.ExpiryClock;
 import io.spatefs.protocol.security.ReloadingCredentials;
 import io.spatefs.protocol.security.Token;
 import java.io.IOException;
@@ -141,6 +142,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public long getWallClockMicros() {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+
+  @Override
+  public void setMedianWallClock(long micros) {
+    ExpiryClock.synchronize(micros);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spatefs.simulation.check;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.fsck.Fsck;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
@@ -7,15 +8,19 @@ import io.spatefs.chaos.history.HistoryChecker;
 import io.spatefs.chaos.history.Operation;
 import io.spatefs.chaos.history.Verdict;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.store.InMemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The checks that end a simulation. Each throws an {@link AssertionError}. */
 public final class ClusterChecker {
@@ -33,6 +38,14 @@ public final class ClusterChecker {
    * ends in what the store holds. Faults and operations must have ended.
    */
   public static void checkCluster(SimulatedCluster cluster) {
+    checkCluster(cluster, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #checkCluster(SimulatedCluster)}, with {@code mask} applied to all attributes in
+   * replies.
+   */
+  public static void checkCluster(SimulatedCluster cluster, UnaryOperator<Attributes> mask) {
     StoredNamespace stored = awaitCleanup(cluster);
     List<Operation> history = new ArrayList<>(cluster.getHistory());
     long nowNanos = cluster.getScheduler().getNanos();
@@ -43,6 +56,7 @@ public final class ClusterChecker {
       nowNanos++;
       history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
     }
+    history.replaceAll(operation -> maskReply(operation, mask));
     requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
     checkStructure(cluster, stored);
   }
@@ -76,13 +90,48 @@ public final class ClusterChecker {
     runFsck(cluster.getStore().getContents(), cluster.getPartitionCount());
   }
 
-  private static void runFsck(InMemoryStore store, int partitionCount) {
+  private static Operation maskReply(Operation operation, UnaryOperator<Attributes> mask) {
+    ClientReply reply = operation.reply();
+    if (reply == null) {
+      return operation;
+    }
+    UnaryOperator<ByteString> maskEncoded =
+        encoded ->
+            encoded.isEmpty()
+                ? encoded
+                : mask.apply(Messages.parse(Attributes.parser(), encoded)).toByteString();
+    ListingPage page = Messages.parse(ListingPage.parser(), reply.getPage());
+    ListingPage maskedPage =
+        page.toBuilder()
+            .clearAttributes()
+            .addAllAttributes(page.getAttributesList().stream().map(maskEncoded).toList())
+            .build();
+    ClientReply masked =
+        reply.toBuilder()
+            .setAttributes(maskEncoded.apply(reply.getAttributes()))
+            .setPage(maskedPage.toByteString())
+            .build();
+    return new Operation(
+        operation.client(),
+        operation.caller(),
+        operation.request(),
+        masked,
+        operation.startNanos(),
+        operation.endNanos());
+  }
+
+  /** Returns the headers and the NAMESPACE table of {@code store}. */
+  public static InMemoryRows copyRows(InMemoryStore store, int partitionCount) {
     InMemoryRows rows = new InMemoryRows(partitionCount);
     for (int partition = 0; partition < partitionCount; partition++) {
       rows.getRows(partition).putAll(store.copyRows(partition, Table.NAMESPACE));
       rows.setHeader(partition, store.getState(partition).getHeader());
     }
-    FsckReport report = Fsck.checkRows(rows, 1);
+    return rows;
+  }
+
+  private static void runFsck(InMemoryStore store, int partitionCount) {
+    FsckReport report = Fsck.checkRows(copyRows(store, partitionCount), 1);
     if (!report.isClean()) {
       throw new AssertionError(report.toString());
     }

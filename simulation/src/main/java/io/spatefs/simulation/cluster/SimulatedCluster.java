@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Production coordinators, namenodes and clients on a simulated network and store. */
@@ -30,6 +31,7 @@ public final class SimulatedCluster {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<Operation> history = new ArrayList<>();
   private final Map<String, Attributes> initialEntries = new HashMap<>();
+  private Consumer<SimulatedProcess> processListener = _ -> {};
   private int clientCount;
 
   /** Starts the coordinators, which start the namenodes. */
@@ -101,6 +103,11 @@ public final class SimulatedCluster {
     return new SimulatedClient(this, index, createProcess("client" + index, principal), mode);
   }
 
+  /** {@code listener} receives each later process before that runs. */
+  public void setProcessListener(Consumer<SimulatedProcess> listener) {
+    processListener = listener;
+  }
+
   /** Creates a process with clocks of a random skew and drift. */
   public SimulatedProcess createProcess(String name, Principal principal) {
     RandomGenerator random = scheduler.getRandom();
@@ -108,6 +115,7 @@ public final class SimulatedCluster {
     var process =
         new SimulatedProcess(scheduler, name, principal, options.iterationNanos(), clockRate);
     process.stepWallClock(random.nextLong(-options.maxSkewMicros(), options.maxSkewMicros() + 1));
+    processListener.accept(process);
     processes.add(process);
     process.addCrashListener(() -> processes.remove(process));
     return process;

@@ -24,7 +24,7 @@ public final class SimulatedProcess implements EventLoop {
   private final String name;
   private final Principal principal;
   private final long iterationNanos;
-  private final double clockRate;
+
   private final long monotonicOriginNanos;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<ScheduledTask> dueTimers = new ArrayDeque<>();
@@ -33,6 +33,7 @@ public final class SimulatedProcess implements EventLoop {
   private List<Runnable> inputs = new ArrayList<>();
   private String machine;
   private long wallOriginMicros = START_MICROS;
+  private double clockRate;
   private long stoppedClockNanos;
   private long wakeNanos;
   private long clockReadNanos;
@@ -80,6 +81,11 @@ public final class SimulatedProcess implements EventLoop {
     this.iterationNanos = iterationNanos;
     this.clockRate = clockRate;
     monotonicOriginNanos = scheduler.getRandom().nextLong(-1L << 50, 1L << 50);
+  }
+
+  /** Returns what a wall clock without error reads. */
+  public static long getTrueMicros(Scheduler scheduler) {
+    return START_MICROS + scheduler.getNanos() / 1_000;
   }
 
   public Principal getPrincipal() {
@@ -171,6 +177,11 @@ public final class SimulatedProcess implements EventLoop {
   /** Models CPU time: each read of a clock takes {@code durationNanos}. For one process only. */
   public void setClockReadNanos(long durationNanos) {
     clockReadNanos = durationNanos;
+  }
+
+  /** Changes the speed of both clocks, which also steps them by a fraction of the elapsed time. */
+  public void setClockRate(double rate) {
+    clockRate = rate;
   }
 
   public void stepWallClock(long deltaMicros) {

@@ -1,0 +1,72 @@
+package io.spatefs.admin.time;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.PendingRecord;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Locates the values of fleet time in the rows of the NAMESPACE table. A writer's expiry is not
+ * among them: its client derives the key of a forwarding record from it.
+ */
+final class StoredTimes {
+  private StoredTimes() {}
+
+  /**
+   * Returns {@code value} with {@code timestampMapper} applied to each time that users see, and
+   * {@code delayStartMapper} to each from which a retention period counts.
+   */
+  static ByteString mapRow(
+      ByteString key,
+      ByteString value,
+      LongUnaryOperator timestampMapper,
+      LongUnaryOperator delayStartMapper) {
+    return switch (key.byteAt(0)) {
+      case RecordKeys.ENTRY_TAG -> {
+        Attributes entry = Messages.parse(Attributes.parser(), value);
+        Attributes mapped = mapAttributes(entry, timestampMapper);
+        yield mapped.equals(entry) ? value : mapped.toByteString();
+      }
+      case RecordKeys.CHILD_CHANGE_TAG ->
+          ByteString.copyFrom(
+              Longs.toByteArray(
+                  timestampMapper.applyAsLong(Longs.fromByteArray(value.toByteArray()))));
+      case RecordKeys.GARBAGE_TAG -> {
+        Garbage garbage = Messages.parse(Garbage.parser(), value);
+        yield garbage.toBuilder()
+            .setTimestampMicros(delayStartMapper.applyAsLong(garbage.getTimestampMicros()))
+            .build()
+            .toByteString();
+      }
+      case RecordKeys.PENDING_TAG -> {
+        PendingRecord.Builder record = Messages.parse(PendingRecord.parser(), value).toBuilder();
+        if (record.hasIntent()) {
+          Attributes moved = record.getIntent().getAttributes();
+          record.getIntentBuilder().setAttributes(mapAttributes(moved, timestampMapper));
+        }
+        yield record.build().toByteString();
+      }
+      default -> value;
+    };
+  }
+
+  private static Attributes mapAttributes(Attributes entry, LongUnaryOperator mapper) {
+    Attributes.Builder mapped =
+        entry.toBuilder()
+            .setCtimeMicros(mapper.applyAsLong(entry.getCtimeMicros()))
+            .setBirthMicros(mapper.applyAsLong(entry.getBirthMicros()))
+            .setMtimeSetMicros(mapper.applyAsLong(entry.getMtimeSetMicros()));
+    // An mtime or atime after the ctime was chosen by a user.
+    if (entry.getMtimeMicros() <= entry.getCtimeMicros()) {
+      mapped.setMtimeMicros(mapper.applyAsLong(entry.getMtimeMicros()));
+    }
+    if (entry.hasAtimeMicros() && entry.getAtimeMicros() <= entry.getCtimeMicros()) {
+      mapped.setAtimeMicros(mapper.applyAsLong(entry.getAtimeMicros()));
+    }
+    return mapped.build();
+  }
+}

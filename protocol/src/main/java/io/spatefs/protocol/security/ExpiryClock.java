@@ -1,0 +1,23 @@
+package io.spatefs.protocol.security;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The wall clock by which this process expires tokens. A server that has learned the coordinators'
+ * median uses that, so its own clock can neither extend a token nor refuse a valid one.
+ */
+public final class ExpiryClock {
+  private static volatile LongSupplier millis = System::currentTimeMillis;
+
+  private ExpiryClock() {}
+
+  /** Continues from {@code wallClockMicros} by the monotonic clock. */
+  public static void synchronize(long wallClockMicros) {
+    long baseNanos = System.nanoTime();
+    millis = () -> wallClockMicros / 1_000 + (System.nanoTime() - baseNanos) / 1_000_000;
+  }
+
+  static long getMillis() {
+    return millis.getAsLong();
+  }
+}
