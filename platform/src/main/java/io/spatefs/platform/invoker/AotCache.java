@@ -14,8 +14,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,45 +36,78 @@ final class AotCache {
   private final Path invokerDirectory;
   private final String tlsMode;
   private final Path cacheDirectory;
-  private final long newestJarMillis;
-  private final Path cacheFile;
+  private final Path libraryDirectory;
+
+  /** The cache whose creation was started last. A failed training is not repeated. */
+  private final AtomicReference<@Nullable Path> attemptedFile = new AtomicReference<>();
 
   /** {@code jvmCommand} is a namenode's command line up to its main class; it runs {@code jar}. */
   AotCache(List<String> jvmCommand, Path jar, Path invokerDirectory, boolean usesTls) {
     tlsMode = usesTls ? "always" : "off";
     this.jvmCommand = jvmCommand;
     this.invokerDirectory = invokerDirectory;
-    Path libraryDirectory = jar.toAbsolutePath().resolveSibling("");
+    libraryDirectory = jar.toAbsolutePath().resolveSibling("");
     // Beside the installation, one cache serves every invoker and every later cluster.
     boolean writable = Files.isWritable(libraryDirectory.resolveSibling(""));
     cacheDirectory =
         writable ? libraryDirectory.resolveSibling("aot") : invokerDirectory.resolve("aot");
-    newestJarMillis =
-        listFiles(libraryDirectory, ".jar").mapToLong(File::lastModified).max().orElse(0);
-    String key = Runtime.version() + " " + jvmCommand + " " + newestJarMillis + " " + tlsMode;
-    cacheFile =
-        cacheDirectory.resolve(
-            UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".aot");
   }
 
-  /** Returns no option until the cache exists. */
-  List<String> getJvmOptions() {
-    return Files.exists(cacheFile) ? List.of("-XX:AOTCache=" + cacheFile) : List.of();
+  /** Returns nothing until the present jars have a cache. */
+  Optional<String> findJvmOption() {
+    return Optional.of(locateCache()).filter(Files::exists).map(file -> "-XX:AOTCache=" + file);
+  }
+
+  /** Creates the cache of the present jars in the background, unless that has been tried. */
+  void startTraining() {
+    Path cacheFile = locateCache();
+    if (!cacheFile.equals(attemptedFile.getAndSet(cacheFile))) {
+      Thread.ofPlatform().name("spate-training").daemon().start(() -> createIfMissing(cacheFile));
+    }
+  }
+
+  /** The JVM does not notice a replaced jar that only a manifest names, so each start checks. */
+  Path locateCache() {
+    return cacheDirectory.resolve(
+        computeJarsPrefix()
+            + hashText(Runtime.version() + " " + jvmCommand + " " + tlsMode)
+            + ".aot");
+  }
+
+  /** A copy can keep a jar's size and mtime, but not its inode's ctime. */
+  private String computeJarsPrefix() {
+    StringBuilder identity = new StringBuilder();
+    for (File jar : listFiles(libraryDirectory, ".jar").sorted().toList()) {
+      try {
+        identity
+            .append(jar)
+            .append(new TreeMap<>(Files.readAttributes(jar.toPath(), "unix:size,ino,ctime")));
+      } catch (IOException e) {
+        // The jar is being replaced.
+        identity.append(e);
+      }
+    }
+    return "namenode-" + hashText(identity.toString()) + "-";
+  }
+
+  private static String hashText(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   /** Blocks for about 20 s. A failure only makes instances start more slowly. */
-  void createIfMissing() {
+  private synchronized void createIfMissing(Path cacheFile) {
     try (FileChannel lockFile =
             FileChannel.open(
                 Files.createDirectories(cacheDirectory).resolve("lock"),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE);
         FileLock _ = lockFile.lock()) {
-      if (Files.exists(cacheFile)) {
+      if (Files.exists(cacheFile) || !cacheFile.equals(locateCache())) {
         return;
       }
+      String jarsPrefix = computeJarsPrefix();
       for (File cache : listFiles(cacheDirectory, ".aot").toList()) {
-        if (cache.lastModified() < newestJarMillis) {
+        if (!cache.getName().startsWith(jarsPrefix) && !cache.getName().startsWith("store-")) {
           Files.delete(cache.toPath());
         }
       }
@@ -84,8 +121,11 @@ final class AotCache {
       runJvm(
           List.of(
               "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + output));
-      Files.move(output, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       Files.delete(recording);
+      if (!cacheFile.equals(locateCache())) {
+        throw new IOException("the jars were replaced during the training");
+      }
+      Files.move(output, cacheFile, StandardCopyOption.ATOMIC_MOVE);
       LOGGER.info("Created the AOT cache {}", cacheFile);
     } catch (IOException | InterruptedException e) {
       LOGGER.warn("Instances start without an AOT cache: {}", e.toString());

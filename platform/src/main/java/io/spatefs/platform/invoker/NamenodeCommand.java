@@ -122,14 +122,14 @@ final class NamenodeCommand implements InstanceCommand {
 
   /** Creates the AOT cache in the background. Instances start without it until it exists. */
   void startTraining() {
-    aotCache.ifPresent(
-        cache -> Thread.ofPlatform().name("spate-training").daemon().start(cache::createIfMissing));
+    aotCache.ifPresent(AotCache::startTraining);
   }
 
   @Override
   public List<String> buildArguments(long instanceId, String address) {
     List<String> arguments = new ArrayList<>(jvmCommand);
-    aotCache.ifPresent(cache -> arguments.addAll(cache.getJvmOptions()));
+    aotCache.ifPresent(
+        cache -> cache.findJvmOption().ifPresentOrElse(arguments::add, cache::startTraining));
     Collections.addAll(
         arguments, MAIN_CLASS, configFile.toString(), Long.toString(instanceId), address);
     return arguments;
