@@ -99,7 +99,7 @@ final class Assigner {
       lastServedNanos = clock.getNanos();
       autoscaler.evaluateLoad(fleet, platform.getCoreCount());
     }
-    controller.resizeFleet(autoscaler.getDesiredCount(), ownerIds);
+    resizeFleet(ownerIds);
     boolean due =
         ownerIds.isEmpty()
             ? controller.countStartingInstances() == 0
@@ -129,7 +129,12 @@ final class Assigner {
 
   private void replaceLostInstances() {
     partitions.reassignFailedPartitions();
-    controller.resizeFleet(autoscaler.getDesiredCount(), partitions.computePlacements().keySet());
+    resizeFleet(partitions.computePlacements().keySet());
+  }
+
+  private void resizeFleet(Set<Long> ownerIds) {
+    controller.resizeFleet(
+        autoscaler.getDesiredCount(), autoscaler.getLimits().getMaxInstances(), ownerIds);
   }
 
   void expireInstances(List<Long> instanceIds) {

@@ -37,6 +37,11 @@ public interface FunctionPlatform {
   /** Returns the instances that had not exited when the platform last reported. */
   List<InstanceProcess> listInstances();
 
+  /** Returns those of {@link #listInstances} that {@link #stopInstance} can reach now. */
+  default List<InstanceProcess> listReachableInstances() {
+    return listInstances();
+  }
+
   /**
    * Passes {@code listener}, on any thread, the id of an instance that will certainly never run
    * again. Its lease is then not awaited, so a false report can cause a stale read (L2). An omitted

@@ -115,6 +115,14 @@ public final class InvokerPool implements FunctionPlatform {
   }
 
   @Override
+  public List<InstanceProcess> listReachableInstances() {
+    return invokers.stream()
+        .filter(invoker -> invoker.available)
+        .flatMap(invoker -> invoker.state.getInstancesList().stream())
+        .toList();
+  }
+
+  @Override
   public void addExitListener(LongConsumer listener) {
     exitListeners.add(listener);
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Moves the fleet towards a size, and replaces instances at the end of their lifetime.
@@ -207,8 +208,9 @@ public final class FleetController {
 
   /**
    * Starts, drains and stops instances. {@code ownerIds} are those that are assigned a partition.
+   * No process starts while {@code maxCount} of them exist, plus the allowance for replacements.
    */
-  public void resizeFleet(int desiredCount, Set<Long> ownerIds) {
+  public void resizeFleet(int desiredCount, int maxCount, Set<Long> ownerIds) {
     processes.checkProcesses();
     endProbations(desiredCount);
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
@@ -230,7 +232,8 @@ public final class FleetController {
             - active.size()
             - countUnreplacedInstances()
             - countStartingInstances();
-    boolean satisfied = addInstances(missingCount);
+    boolean satisfied =
+        addInstances(missingCount, maxCount + (int) Math.ceil(MAX_REPLACED_FRACTION * maxCount));
     if (!satisfied
         && replacedCount > 0
         && active.size() > 1
@@ -242,7 +245,11 @@ public final class FleetController {
   }
 
   /** Returns false if the platform lacks the capacity for {@code missingCount} more instances. */
-  private boolean addInstances(long missingCount) {
+  private boolean addInstances(long missingCount, int maxProcessCount) {
+    if (missingCount <= 0) {
+      return true;
+    }
+    int roomCount = maxProcessCount - processes.countProcesses();
     Iterator<Instance> reusable =
         fleet.listInstances(InstanceState.DRAINING, InstanceState.DRAINED).stream()
             .filter(instance -> !isExpired(instance))
@@ -253,11 +260,25 @@ public final class FleetController {
     for (long addedCount = 0; addedCount < missingCount; addedCount++) {
       if (reusable.hasNext()) {
         fleet.changeState(reusable.next(), InstanceState.ACTIVE);
-      } else if (!processes.startInstance()) {
+      } else if (roomCount-- <= 0 || !processes.startInstance()) {
+        stopImpairedInstances(missingCount - addedCount);
         return false;
       }
     }
     return true;
+  }
+
+  /** Makes room for {@code count} replacements. Repeated calls select the same instances. */
+  private void stopImpairedInstances(long count) {
+    Stream<Long> isolatedIds =
+        fleet.listInstances(InstanceState.PROBATION).stream()
+            .filter(this::hasCompletedProbation)
+            .filter(instance -> instance.getReport().getOwnedPartitionCount() == 0)
+            .map(Instance::getId);
+    Stream.concat(processes.listExpendableIds().stream(), isolatedIds)
+        .limit(count)
+        .toList()
+        .forEach(platform::stopInstance);
   }
 
   private boolean isExpired(Instance instance) {

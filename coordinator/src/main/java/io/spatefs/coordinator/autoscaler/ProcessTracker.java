@@ -7,10 +7,14 @@ import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.InstanceProcess;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Starts instances, and ends those that do not renew a lease: frozen ones and failed starts. */
 final class ProcessTracker {
@@ -22,6 +26,9 @@ final class ProcessTracker {
 
   /** Until then a silent instance may wake and be reused, with its compiled code. */
   private static final Duration KILL_DELAY = Duration.ofMinutes(1);
+
+  /** Applies while a replacement waits for room. A shorter pause ends before one could serve. */
+  private static final Duration EARLY_KILL_DELAY = Duration.ofSeconds(3);
 
   private record Silence(long sinceNanos, boolean starting) {}
 
@@ -49,12 +56,47 @@ final class ProcessTracker {
   }
 
   int countStartingInstances() {
+    return (int) streamStartingIds().count();
+  }
+
+  private Stream<Long> streamStartingIds() {
+    return silences.entrySet().stream()
+        .filter(entry -> entry.getValue().starting && fleet.findInstance(entry.getKey()) == null)
+        .filter(entry -> !clock.hasElapsed(entry.getValue().sinceNanos, START_TIMEOUT))
+        .map(Map.Entry::getKey);
+  }
+
+  /**
+   * Counts starting, frozen and stopping processes too, but not the silent ones of a lost machine.
+   */
+  int countProcesses() {
     return (int)
-        silences.entrySet().stream()
-            .filter(
-                entry -> entry.getValue().starting && fleet.findInstance(entry.getKey()) == null)
-            .filter(entry -> !clock.hasElapsed(entry.getValue().sinceNanos, START_TIMEOUT))
+        Stream.of(
+                streamStartingIds(),
+                streamReachableIds(),
+                fleet.getInstances().stream().filter(fleet::isLive).map(Instance::getId))
+            .flatMap(ids -> ids)
+            .distinct()
             .count();
+  }
+
+  /** Returns the instances that may be ended to make room, the longest silent first. */
+  List<Long> listExpendableIds() {
+    Set<Long> reachableIds = streamReachableIds().collect(Collectors.toSet());
+    return silences.entrySet().stream()
+        .filter(entry -> reachableIds.contains(entry.getKey()))
+        .filter(
+            entry ->
+                clock.hasElapsed(
+                    entry.getValue().sinceNanos,
+                    fleet.findInstance(entry.getKey()) == null ? START_TIMEOUT : EARLY_KILL_DELAY))
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().sinceNanos))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Stream<Long> streamReachableIds() {
+    return platform.listReachableInstances().stream().map(InstanceProcess::getInstanceId);
   }
 
   /** Forgets the observations of an earlier term as the assigner. */

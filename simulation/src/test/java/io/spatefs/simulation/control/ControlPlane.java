@@ -49,6 +49,10 @@ final class ControlPlane implements FunctionPlatform {
 
   LeaseHolder.Load load = new LeaseHolder.Load(_ -> 0, _ -> 0);
   int capacity = 100;
+
+  /** The instances of a machine whose invoker does not answer. */
+  List<Long> unreachableIds = List.of();
+
   private final Settings settings;
 
   /** Returns when the minimum fleet has its partitions. */
@@ -154,7 +158,7 @@ final class ControlPlane implements FunctionPlatform {
   @Override
   public void stopInstance(long instanceId) {
     holders.stream()
-        .filter(holder -> holder.id == instanceId)
+        .filter(holder -> holder.id == instanceId && !unreachableIds.contains(instanceId))
         .findAny()
         .ifPresent(holder -> holder.process.crash());
   }
@@ -162,6 +166,13 @@ final class ControlPlane implements FunctionPlatform {
   @Override
   public void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
     throw new UnsupportedOperationException("tests signal processes directly");
+  }
+
+  @Override
+  public List<InstanceProcess> listReachableInstances() {
+    return listInstances().stream()
+        .filter(process -> !unreachableIds.contains(process.getInstanceId()))
+        .toList();
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FleetTest {
   private static final Settings SETTINGS = ControlPlane.createSettings(5);
@@ -30,6 +32,41 @@ class FleetTest {
     plane.runForMillis(50_000);
     assertThat(frozen.process.isAlive()).isTrue();
     plane.assertWithinMillis(12_000, () -> !frozen.process.isAlive());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2_000, 1_000_000})
+  void repeatedFreezesOfAllInstancesStayWithinTheLimitAndItsAllowance(int freezeMillis) {
+    for (int round = 0; round < 3; round++) {
+      plane.holders.forEach(
+          holder -> holder.process.freeze(freezeMillis * MILLISECOND, StoppedClocks.NONE));
+      for (int step = 0; step < 600; step++) {
+        plane.runForMillis(10);
+        assertThat(plane.holders).hasSizeLessThanOrEqualTo(6);
+      }
+    }
+    plane.assertWithinMillis(60_000, () -> Set.copyOf(plane.listOwnerIds()).size() == 5);
+  }
+
+  @Test
+  void frozenInstancesAreKilledEarlyWhenTheirReplacementsHaveNoRoom() {
+    List<LeaseHolder> frozen = List.copyOf(plane.holders.subList(0, 3));
+    frozen.forEach(holder -> holder.process.freeze(1_000 * SECOND, StoppedClocks.NONE));
+
+    plane.runForMillis(7_000);
+
+    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(5);
+    assertThat(frozen).filteredOn(holder -> holder.process.isAlive()).hasSize(1);
+  }
+
+  @Test
+  void instancesOfALostMachineLeaveRoomForTheirReplacements() {
+    List<LeaseHolder> lost = List.copyOf(plane.holders.subList(0, 3));
+    lost.forEach(holder -> holder.process.freeze(1_000 * SECOND, StoppedClocks.NONE));
+    plane.unreachableIds = lost.stream().map(holder -> holder.id).toList();
+
+    plane.assertWithinMillis(2_000, () -> plane.holders.size() == 8);
+    plane.assertWithinMillis(10_000, () -> Set.copyOf(plane.listOwnerIds()).size() == 5);
   }
 
   @Test
