@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,18 @@ class AuthenticationTest extends TransportFixture {
     client.assertEchoes(REQUEST);
     client.assertCloses();
     connect(token).assertRefused("the token expired");
+  }
+
+  @Test
+  void tokensExpireByTheCoordinatorsMedianClock() throws InterruptedException {
+    Token token = issueToken();
+    try {
+      server.setMedianWallClock(server.getWallClockMicros() + TimeUnit.DAYS.toMicros(1));
+      connect(token).assertRefused("the token expired");
+    } finally {
+      server.setMedianWallClock(server.getWallClockMicros());
+    }
+    connect(token).assertEchoes(REQUEST);
   }
 
   @Test
