@@ -81,7 +81,7 @@ class BenchIT {
             trace.toString(),
             "--history=" + historyFile,
             "--report=" + reportFile);
-    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.exitStatus()).as(result.errors()).isEqualTo(3);
     assertThat(ReportFiles.read(reportFile).wrongAnswerExamples())
         .containsExactly("line 2508: stat \"" + root + "/0\": expected NOT_FOUND, got OK");
     assertThat(Files.readAllLines(historyFile))

@@ -23,7 +23,7 @@ public final class StatusSampler implements AutoCloseable {
   record Sample(long endNanos, FleetStatus fleet, ClusterStatus status) {}
 
   public StatusSampler(Settings settings) {
-    control = new ControlClient(settings);
+    control = new ControlClient(settings, ControlClient.SHORT_TIMEOUT);
     store = new StoreAdmin(settings);
   }
 

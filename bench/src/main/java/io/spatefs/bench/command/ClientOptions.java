@@ -17,6 +17,9 @@ import picocli.CommandLine.Option;
 
 /** The options that built-in workloads and trace replay share. */
 public final class ClientOptions {
+  /** Differs from the status of an error, after which there is no report. */
+  private static final int WRONG_ANSWER_EXIT_STATUS = 3;
+
   enum ClientKind {
     SHARED,
     SEPARATE
@@ -95,6 +98,9 @@ public final class ClientOptions {
     System.out.println(report.formatSummary());
     if (reportFile != null) {
       ReportFiles.write(reportFile, report);
+    }
+    if (report.wrongAnswerCount() > 0) {
+      return WRONG_ANSWER_EXIT_STATUS;
     }
     return report.hasPassed() ? 0 : 1;
   }

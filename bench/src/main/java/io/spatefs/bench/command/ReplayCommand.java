@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "replay",
     sortOptions = false,
     description =
-        "Replays a trace and checks its expectations. Exits with 1 if an answer is wrong or missing.",
+        "Replays a trace and checks its expectations. Exits with 3 if an answer is wrong, and with 1 if one is missing.",
     footer = {
       "%nA trace has one JSON object per line, setup lines first:",
       "  {\"phase\": \"setup\", \"op\": \"mkdirs\", \"path\": \"/r\"}",

@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "run",
     sortOptions = false,
     description =
-        "Runs a built-in workload and checks every answer. Exits with 1 if one is wrong or missing.")
+        "Runs a built-in workload and checks every answer. Exits with 3 if one is wrong, and with 1 if one is missing.")
 final class RunCommand implements Callable<Integer> {
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
 

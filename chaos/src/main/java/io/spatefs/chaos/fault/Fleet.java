@@ -40,7 +40,7 @@ public final class Fleet implements AutoCloseable {
 
   public Fleet(Settings settings) {
     coordinatorAddresses = settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
-    control = new ControlClient(settings);
+    control = new ControlClient(settings, ControlClient.SHORT_TIMEOUT);
     runtime = NettyRuntime.createOperator(settings);
     rpc = new RpcClient(runtime, runtime);
   }

@@ -199,10 +199,13 @@ class FaultIT extends NamespaceFixture {
     Processes.sendSignal(frozen, InstanceSignal.STOP);
     first.rename(root + "/a", root + "/elsewhere");
     CompletableFuture<ClientReply> reply = raw.sendAttempt(address, stat);
+    // A later round trip on the same event loop shows that the attempt has been written.
+    raw.findOwner(stat.getPartition());
     Thread.sleep(TestSize.select(Duration.ZERO, Duration.ofSeconds(20)));
     Processes.sendSignal(frozen, InstanceSignal.CONT);
 
     assertThat(reply.join())
+        .matches(RawClient::isFromServer)
         .matches(answer -> answer.getStatus() == Status.NOT_FOUND || RawClient.isRefusal(answer));
     assertThat(raw.sendUntilFinal(stat).getStatus()).isEqualTo(Status.NOT_FOUND);
   }
@@ -256,20 +259,54 @@ class FaultIT extends NamespaceFixture {
     List<String> names = createFiles(root + "/d", 10);
     ProcessHandle owner = findOwner(root + "/d");
     AsyncSpateClient client = second.getAsyncClient();
+    ClientRequest rawStat =
+        raw.assignId(Requests.stat(SpatePath.parse(root + "/d/" + names.getFirst())));
+    ClientRequest rawList =
+        Requests.list(SpatePath.parse(root + "/d"), 100)
+            .setPartition(rawStat.getPartition())
+            .build();
     signalStoreNodes(InstanceSignal.STOP);
     // No surviving namenode has the directory in its cache.
     killNamenode(owner);
     CompletableFuture<ListingPage> page = client.listPage(root + "/d", 100, null);
     CompletableFuture<Attributes> stat = client.stat(root + "/d/" + names.getFirst());
     CompletableFuture<Attributes> create = client.create(root + "/new", 0644, false);
-    Thread.sleep(Duration.ofSeconds(TestSize.select(3, 30)));
-    List<Future.State> statesInOutage = List.of(page.state(), stat.state(), create.state());
-    signalStoreNodes(InstanceSignal.CONT);
+    try {
+      long endNanos = System.nanoTime() + Duration.ofSeconds(TestSize.select(3, 30)).toNanos();
+      do {
+        assertOwnerRefuses(List.of(rawStat, rawList));
+      } while (System.nanoTime() - endNanos < 0);
+      assertThat(List.of(page.state(), stat.state(), create.state()))
+          .containsOnly(Future.State.RUNNING);
+    } finally {
+      signalStoreNodes(InstanceSignal.CONT);
+    }
 
-    assertThat(statesInOutage).containsOnly(Future.State.RUNNING);
     assertThat(page.join().getNamesList()).extracting(ByteString::toStringUtf8).isEqualTo(names);
     assertThat(stat.join()).isEqualTo(DirectoryEntry.decode(page.join(), 0).attributes());
     assertThat(create.join()).isEqualTo(first.stat(root + "/new"));
+  }
+
+  /**
+   * Resends {@code reads} until a running instance that is assigned their partition has answered.
+   */
+  private void assertOwnerRefuses(List<ClientRequest> reads) {
+    List<ClientReply> replies =
+        await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .until(
+                () -> {
+                  String address = raw.findOwner(reads.getFirst().getPartition()).getAddress();
+                  return reads.stream()
+                      .map(read -> raw.sendAttempt(address, read))
+                      .toList()
+                      .stream()
+                      .map(CompletableFuture::join)
+                      .toList();
+                },
+                answers -> answers.stream().allMatch(RawClient::isFromServer));
+    assertThat(replies).allMatch(RawClient::isRefusal);
   }
 
   /** Returns the ids of the files. */

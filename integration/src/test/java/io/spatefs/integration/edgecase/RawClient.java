@@ -42,6 +42,11 @@ final class RawClient implements AutoCloseable {
     return REFUSALS.contains(reply.getStatus());
   }
 
+  /** Returns false for the reply that stands for a closed connection. */
+  static boolean isFromServer(ClientReply reply) {
+    return reply.getTimestampMicros() != 0;
+  }
+
   /** Returns the first attempt of {@code request}, whose parent has never been renamed. */
   ClientRequest assignId(ClientRequest.Builder request) {
     RoutingReply routing = fetchRouting();

@@ -13,28 +13,40 @@ import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.SignalRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Blocking operator calls to the assigning coordinator. Thread-safe. */
 public final class ControlClient implements AutoCloseable {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  /** Longer than an election on an idle machine. Also applies while no majority is running. */
+  public static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Longer than the election of a new assigner. */
-  private static final Duration TOTAL_TIMEOUT = Duration.ofSeconds(5);
+  /** Coordinators that pause on a loaded machine may have no assigner for many seconds. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final Duration SLOW_REPLY_DELAY = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private final List<String> addresses;
+  private final Duration timeout;
   private final NettyRuntime runtime;
   private final RpcClient rpc;
   private int assignerIndex;
 
   /** Needs {@code coordinator.addresses} and {@code secret.file}. */
   public ControlClient(Settings settings) {
+    this(settings, DEFAULT_TIMEOUT);
+  }
+
+  /** Like {@link #ControlClient(Settings)}, with a {@code timeout} for each call. */
+  public ControlClient(Settings settings, Duration timeout) {
+    this.timeout = timeout;
     addresses = settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
     runtime = NettyRuntime.createOperator(settings);
     rpc = new RpcClient(runtime, runtime);
@@ -86,41 +98,80 @@ public final class ControlClient implements AutoCloseable {
   }
 
   private CoordinatorMessage callAssigner(CoordinatorMessage.Builder request) throws IOException {
-    CompletableFuture<Optional<CoordinatorMessage>> result = new CompletableFuture<>();
-    runtime.execute(() -> sendRequest(request.build(), assignerIndex, result));
-    return result
-        .completeOnTimeout(Optional.empty(), TOTAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+    Search search = new Search(request.build());
+    runtime.execute(() -> search.sendRequest(assignerIndex));
+    return search
+        .result
+        .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
         .join()
         .orElseThrow(
             () ->
                 new IOException(
                     "no assigning coordinator answered within "
-                        + TOTAL_TIMEOUT.toSeconds()
+                        + search.getElapsed().toSeconds()
                         + " s; a majority of "
                         + addresses
                         + " must be running"));
   }
 
-  private void sendRequest(
-      CoordinatorMessage request,
-      int index,
-      CompletableFuture<Optional<CoordinatorMessage>> result) {
-    if (result.isDone()) {
-      return;
+  /**
+   * Asks the coordinators in turn. A slow one's call stays open, so its late reply still counts.
+   */
+  private final class Search {
+    private final CoordinatorMessage request;
+    private final CompletableFuture<Optional<CoordinatorMessage>> result =
+        new CompletableFuture<>();
+    private final long startNanos = System.nanoTime();
+    private final BitSet pendingIndexes = new BitSet();
+
+    /** The coordinators whose last connection was refused or closed. */
+    private final BitSet failedIndexes = new BitSet();
+
+    Search(CoordinatorMessage request) {
+      this.request = request;
     }
-    rpc.call(
-        addresses.get(index),
-        Envelope.newBuilder().setCoordinator(request),
-        CALL_TIMEOUT,
-        reply -> {
-          if (reply == null || reply.getCoordinator().getNotAssigner()) {
-            runtime.schedule(
-                RETRY_DELAY, () -> sendRequest(request, (index + 1) % addresses.size(), result));
-          } else {
-            assignerIndex = index;
-            result.complete(Optional.of(reply.getCoordinator()));
-          }
-        });
+
+    Duration getElapsed() {
+      return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
+    void sendRequest(int index) {
+      if (2 * failedIndexes.cardinality() >= addresses.size()
+          && getElapsed().compareTo(SHORT_TIMEOUT) >= 0) {
+        result.complete(Optional.empty());
+      }
+      if (result.isDone()) {
+        return;
+      }
+      Runnable next = () -> sendRequest((index + 1) % addresses.size());
+      if (pendingIndexes.get(index)) {
+        runtime.schedule(RETRY_DELAY, next);
+        return;
+      }
+      pendingIndexes.set(index);
+      AtomicBoolean continued = new AtomicBoolean();
+      Runnable nextOnce =
+          () -> {
+            if (!continued.getAndSet(true)) {
+              next.run();
+            }
+          };
+      runtime.schedule(SLOW_REPLY_DELAY, nextOnce);
+      rpc.call(
+          addresses.get(index),
+          Envelope.newBuilder().setCoordinator(request),
+          timeout,
+          reply -> {
+            pendingIndexes.clear(index);
+            failedIndexes.set(index, reply == null);
+            if (reply == null || reply.getCoordinator().getNotAssigner()) {
+              runtime.schedule(RETRY_DELAY, nextOnce);
+            } else {
+              assignerIndex = index;
+              result.complete(Optional.of(reply.getCoordinator()));
+            }
+          });
+    }
   }
 
   @Override

@@ -75,9 +75,13 @@ abstract class TransportFixture {
 
               @Override
               public void onMessage(Connection connection, Envelope envelope) {
-                connection.send(envelope);
+                handleMessage(connection, envelope);
               }
             });
+  }
+
+  void handleMessage(Connection connection, Envelope envelope) {
+    connection.send(envelope);
   }
 
   Network createNetwork(Settings settings) {

@@ -1,0 +1,39 @@
+package io.spatefs.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
+import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.FleetStatus;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ControlClientTest extends TransportFixture {
+  private static final Duration REPLY_DELAY = ControlClient.SHORT_TIMEOUT.plusMillis(100);
+
+  @Test
+  void waitsForAnAssignerThatIsSlow() throws IOException {
+    startServer(Settings.DEFAULTS);
+    Settings settings =
+        Settings.DEFAULTS
+            .with(Setting.SECRET_FILE, getSecretFile())
+            .with(Setting.COORDINATOR_ADDRESSES, "127.0.0.1:" + port);
+
+    try (ControlClient control = new ControlClient(settings)) {
+      assertThat(control.getStatus().getReady()).isTrue();
+    }
+  }
+
+  @Override
+  void handleMessage(Connection connection, Envelope request) {
+    var status = CoordinatorMessage.newBuilder().setStatus(FleetStatus.newBuilder().setReady(true));
+    server.schedule(
+        REPLY_DELAY,
+        () -> connection.reply(request.getCallId(), Envelope.newBuilder().setCoordinator(status)));
+  }
+}
