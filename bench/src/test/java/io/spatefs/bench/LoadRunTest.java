@@ -17,19 +17,25 @@ import io.spatefs.bench.workload.WorkloadType;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class LoadRunTest {
   private static Report runLoad(
       FakeTarget target, LoadProfile profile, ClientPlan clientPlan, Runnable afterSetup) {
+    LoadRun run = createRun(target, profile, clientPlan);
+    afterSetup.run();
+    return run.runLoad(_ -> {});
+  }
+
+  private static LoadRun createRun(FakeTarget target, LoadProfile profile, ClientPlan clientPlan) {
     Workload workload =
         new BuiltInWorkload(WorkloadType.PIPELINE, new Layout(SpatePath.parse("/b"), 5, 3, 3, 1));
     LoadRun run =
         new LoadRun(target, new LoadPlan(workload, profile, 100, Duration.ZERO, 5, 1), clientPlan);
     run.runSetup();
-    afterSetup.run();
-    return run.runLoad(_ -> {});
+    return run;
   }
 
   private static ClientPlan createClientPlan(boolean dedicatedSessions, Duration timeout) {
@@ -48,7 +54,23 @@ class LoadRunTest {
               () -> target.stallNextOperation(Duration.ofSeconds(1)));
       assertThat(report.operationCount()).isBetween(1850L, 2150L);
       assertThat(report.reads().p50Ms()).isGreaterThan(500);
+      assertThat(report.fromActualStart().reads().p50Ms()).isLessThan(report.reads().p50Ms());
       assertThat(report.hasPassed()).isTrue();
+    }
+  }
+
+  @Test
+  void interruptedRunReportsTheOperationsThatWereDue() {
+    try (FakeTarget target = new FakeTarget()) {
+      LoadRun run =
+          createRun(
+              target,
+              LoadProfile.parse("1000:60m"),
+              createClientPlan(false, Duration.ofMinutes(1)));
+      CompletableFuture<Void> interruption = new CompletableFuture<>();
+      Report report = run.runLoad(_ -> interruption.complete(null), interruption);
+      assertThat(report.operationCount()).isPositive();
+      assertThat(report.wrongAnswerCount()).isZero();
     }
   }
 

@@ -2,6 +2,7 @@ package io.spatefs.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -59,8 +61,14 @@ class ReplayTest {
 
   private static Report replayTrace(Target target, ReplayPlan plan, Shard shard)
       throws IOException {
+    return replayTrace(target, plan, shard, new CompletableFuture<>());
+  }
+
+  private static Report replayTrace(
+      Target target, ReplayPlan plan, Shard shard, CompletableFuture<?> interruption)
+      throws IOException {
     return new Replay(plan, new ClientPlan(2, false, shard, null, Duration.ofMinutes(1)))
-        .run(target, _ -> {});
+        .run(target, _ -> {}, interruption);
   }
 
   @ParameterizedTest
@@ -104,6 +112,11 @@ class ReplayTest {
       assertThat(report.wrongAnswerExamples()).isEmpty();
       assertThat(report.operationCount()).isEqualTo(1001);
       assertThat(target.getNamespace().listPaths()).containsOnly("/", "/r");
+      for (var shard : shards) {
+        Report own = shard.get();
+        double cpuMicros = 1e6 * own.serverCpuSecondsByRole().getOrDefault("namenode", 0.0);
+        assertThat(own.serverCpuUsPerOperation()).isCloseTo(cpuMicros / 1001, withinPercentage(1));
+      }
     }
   }
 
@@ -147,5 +160,62 @@ class ReplayTest {
       assertThat(report.unfinishedCount()).isEqualTo(5);
       assertThat(report.wrongAnswerCount()).isZero();
     }
+  }
+
+  @Test
+  void onlyMismatchesThatAnUnfinishedOperationCanExplainAreInconclusive() throws IOException {
+    Path trace =
+        writeTrace(
+            List.of(
+                "{'phase':'setup','op':'mkdir','path':'/d'}",
+                "{'time_us':0,'worker':1,'op':'stat','path':'/d/lost','expect':'OK'}",
+                "{'time_us':0,'worker':0,'op':'mkdir','path':'/d/lost','expect':'OK'}",
+                "{'time_us':0,'worker':0,'op':'rename','path':'/d/lost','destination':'/moved','expect':'OK'}",
+                "{'time_us':0,'worker':0,'op':'stat','path':'/sameWorker','expect':'OK'}",
+                "{'time_us':0,'worker':2,'op':'stat','path':'/moved/below','expect':'OK'}",
+                "{'time_us':0,'worker':3,'op':'list','path':'/d','expect_count':1}",
+                "{'time_us':0,'worker':4,'op':'stat','path':'/d/unrelated','expect':'OK'}"));
+    try (FakeTarget target =
+        new FakeTarget(
+            (namespace, operation) ->
+                operation.toString().equals("mkdir \"/d/lost\"")
+                    ? Result.of(Status.UNAVAILABLE)
+                    : namespace.applyOperation(operation))) {
+      Report report = replayTrace(target, new ReplayPlan(trace, false, null), Shard.WHOLE);
+      assertThat(report.wrongAnswerExamples())
+          .extracting(example -> example.substring(0, example.indexOf(':')))
+          .containsExactlyInAnyOrder("line 2", "line 8");
+      assertThat(report.inconclusiveCount()).isEqualTo(4);
+      assertThat(report.hasPassed()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedReplayReportsTheLinesThatWereDue(boolean inSetup) throws IOException {
+    Path trace =
+        writeTrace(
+            List.of(
+                "{'phase':'setup','op':'mkdir','path':'/setup'}",
+                "{'time_us':0,'worker':0,'op':'stat','path':'/'}",
+                "{'time_us':0,'worker':0,'op':'create','path':'/timed'}",
+                "{'time_us':3600000000,'worker':1,'op':'stat','path':'/'}"));
+    Path historyFile = directory.resolve("history.jsonl");
+    CompletableFuture<Void> interruption = new CompletableFuture<>();
+    try (FakeTarget target =
+        new FakeTarget(
+            (namespace, operation) ->
+                operation.path().toString().equals(inSetup ? "/setup" : "/timed")
+                        && interruption.complete(null)
+                    ? null
+                    : namespace.applyOperation(operation))) {
+      Report report =
+          replayTrace(target, new ReplayPlan(trace, false, historyFile), Shard.WHOLE, interruption);
+      assertThat(report.operationCount()).isEqualTo(inSetup ? 0 : 2);
+      assertThat(report.unfinishedCount()).isEqualTo(inSetup ? 0 : 1);
+    }
+    assertThat(Files.readAllLines(historyFile))
+        .filteredOn(line -> line.contains("OUTCOME_UNKNOWN"))
+        .hasSize(inSetup ? 0 : 1);
   }
 }

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spatefs.bench.report.Report;
+import io.spatefs.bench.report.ReportFiles;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +37,41 @@ class ChaosIT {
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void replayInjectsFaultsAndReportsWhenInterrupted() throws Exception {
+    cluster.start();
+    Path traceFile =
+        Files.writeString(
+            cluster.getDirectory().resolve("trace.jsonl"),
+            """
+            {"time_us":0,"worker":0,"op":"stat","path":"/","expect":"OK"}
+            {"time_us":3600000000,"worker":0,"op":"stat","path":"/","expect":"OK"}
+            """);
+    Path reportFile = cluster.getDirectory().resolve("replay.json");
+    Process replay =
+        Cli.buildCommand(
+                cluster,
+                "bench",
+                "replay",
+                traceFile.toString(),
+                "--fault-interval=2s",
+                "--report=" + reportFile)
+            .redirectErrorStream(true)
+            .start();
+    try {
+      // The progress line of the third second follows the first fault.
+      assertThat(replay.inputReader().lines().anyMatch(line -> line.matches(" +3 s .*"))).isTrue();
+    } finally {
+      replay.toHandle().destroy();
+      replay.waitFor();
+    }
+
+    Report report = ReportFiles.read(reportFile);
+    assertThat(report.operationCount()).isEqualTo(1);
+    assertThat(report.conditions()).containsEntry("interrupted", true);
+    assertThat(report.conditions().get("faults")).asString().contains("KILL");
   }
 
   @ParameterizedTest

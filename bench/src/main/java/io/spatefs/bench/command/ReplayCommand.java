@@ -41,17 +41,30 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Writes each operation's arguments, start, end and full result as JSON Lines.")
   private @Nullable Path historyFile;
 
+  @Mixin private FaultOptions faultOptions = new FaultOptions();
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects the instances that get faults. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
   @Mixin private ClientOptions clientOptions = new ClientOptions();
   @Mixin private TargetOptions targetOptions = new TargetOptions();
 
   @Override
   public Integer call() throws IOException {
+    faultOptions.validateInterval();
     checkDiffersFromTrace("--history", historyFile);
     checkDiffersFromTrace("--report", clientOptions.getReportFile());
     ClientPlan clientPlan = clientOptions.createPlan();
     try (Target target = targetOptions.openTarget(clientPlan)) {
       Replay replay = new Replay(new ReplayPlan(traceFile, closedLoop, historyFile), clientPlan);
-      return clientOptions.publishReport(replay.run(target, clientOptions::printProgress));
+      return faultOptions.runLoad(
+          (listener, interruption) -> replay.run(target, listener, interruption),
+          clientOptions,
+          targetOptions,
+          seed);
     }
   }
 

@@ -3,20 +3,15 @@ package io.spatefs.bench.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.spatefs.bench.load.ClientPlan;
-import io.spatefs.bench.load.FaultInjector;
 import io.spatefs.bench.load.LoadPlan;
 import io.spatefs.bench.load.LoadRun;
-import io.spatefs.bench.load.Progress;
-import io.spatefs.bench.report.Report;
 import io.spatefs.bench.target.Target;
 import io.spatefs.bench.workload.BuiltInWorkload;
 import io.spatefs.bench.workload.ImportedNamespace;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.SyntheticNamespace;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,12 +25,7 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
   @Mixin private WorkloadOptions workloadOptions = new WorkloadOptions();
 
-  @Option(
-      names = "--fault-interval",
-      paramLabel = "DURATION",
-      description =
-          "Kills one instance, or freezes one for 20 s, in turn at this interval. Only shard 0 does.")
-  private @Nullable Duration faultInterval;
+  @Mixin private FaultOptions faultOptions = new FaultOptions();
 
   @Option(
       names = "--cold-fraction",
@@ -61,6 +51,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    faultOptions.validateInterval();
     ClientPlan clientPlan = clientOptions.createPlan();
     BuiltInWorkload workload = workloadOptions.createWorkload(clientPlan);
     checkArgument(
@@ -74,16 +65,8 @@ final class RunCommand implements Callable<Integer> {
     LoadPlan plan = workloadOptions.createPlan(workload, clientPlan);
     try (Target target = targetOptions.openTarget(clientPlan)) {
       LoadRun run = new LoadRun(target, plan, clientPlan);
-      Consumer<Progress> listener = clientOptions::printProgress;
-      if (faultInterval == null || clientPlan.shard().index() != 0) {
-        return clientOptions.publishReport(workloadOptions.runWorkload(run, listener));
-      }
-      try (FaultInjector faults =
-          new FaultInjector(targetOptions.loadSettings(), faultInterval, plan.seed())) {
-        Report report = workloadOptions.runWorkload(run, listener.andThen(faults::handleProgress));
-        report.conditions().put("faults", faults.getFaults());
-        return clientOptions.publishReport(report);
-      }
+      workloadOptions.runSetup(run);
+      return faultOptions.runLoad(run::runLoad, clientOptions, targetOptions, plan.seed());
     }
   }
 }

@@ -154,10 +154,14 @@ public final class WorkloadOptions {
 
   /** Runs the setup, unless it is to be skipped, and then the load. */
   public Report runWorkload(LoadRun run, Consumer<Progress> listener) {
+    runSetup(run);
+    return run.runLoad(listener);
+  }
+
+  void runSetup(LoadRun run) {
     if (!skipSetup) {
       run.runSetup();
     }
-    return run.runLoad(listener);
   }
 
   private LoadProfile createProfile() {

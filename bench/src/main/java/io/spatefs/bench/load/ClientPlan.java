@@ -20,6 +20,9 @@ public record ClientPlan(
     Shard shard,
     @Nullable Instant startTime,
     Duration timeout) {
+  /** How long an interrupted run waits for the operations that are already due. */
+  public static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(1);
+
   public static final ClientPlan DEFAULT =
       new ClientPlan(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6),

@@ -1,7 +1,5 @@
 package io.spatefs.bench.load;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.InstanceSignal;
@@ -33,15 +31,15 @@ public final class FaultInjector implements AutoCloseable {
   private final ScheduledThreadPoolExecutor scheduler = new ScheduledThreadPoolExecutor(1);
   private final Set<Long> frozenInstanceIds = ConcurrentHashMap.newKeySet();
   private final List<Fault> faults = new CopyOnWriteArrayList<>();
-  private final Thread shutdownHook = new Thread(this::resumeAllInstances);
 
+  /**
+   * {@code interval} is at least a second. Only {@link #close} resumes the last frozen instances.
+   */
   public FaultInjector(Settings settings, Duration interval, long seed) {
-    checkArgument(interval.toSeconds() >= 1, "--fault-interval must be at least 1s");
     control = new ControlClient(settings);
     intervalSeconds = interval.toSeconds();
     random = new SplittableRandom(seed);
     scheduler.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   /** Starts a fault in the background if one is due at this second of the run. */
@@ -57,8 +55,8 @@ public final class FaultInjector implements AutoCloseable {
 
   @Override
   public void close() {
-    resumeAllInstances();
-    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    scheduler.close();
+    frozenInstanceIds.forEach(this::resumeInstance);
     control.close();
   }
 
@@ -89,11 +87,6 @@ public final class FaultInjector implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("cannot inject a fault: {}", e.getMessage());
     }
-  }
-
-  private void resumeAllInstances() {
-    scheduler.close();
-    frozenInstanceIds.forEach(this::resumeInstance);
   }
 
   private void resumeInstance(long instanceId) {

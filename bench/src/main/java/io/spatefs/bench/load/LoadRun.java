@@ -82,6 +82,11 @@ public final class LoadRun {
 
   /** Runs the warm-up and the load. Calls {@code listener} each second, from another thread. */
   public Report runLoad(Consumer<Progress> listener) {
+    return runLoad(listener, new CompletableFuture<>());
+  }
+
+  /** Like {@link #runLoad(Consumer)}, but ends early when {@code interruption} completes. */
+  public Report runLoad(Consumer<Progress> listener, CompletableFuture<?> interruption) {
     List<WorkerPool> pools = IntStream.range(0, loops.size()).mapToObj(this::createPool).toList();
     WorkerPool probePool =
         plan.probeRate() > 0 && clientPlan.shard().index() == 0 ? createProbePool() : null;
@@ -89,15 +94,15 @@ public final class LoadRun {
     LatencyRecorder probeRecorder = new LatencyRecorder(recorder.getStartNanos());
     try (RunMonitor monitor = new RunMonitor(target, recorder, listener)) {
       List<CompletableFuture<Latencies>> results =
-          pools.stream().map(pool -> pool.start(recorder)).toList();
+          pools.stream().map(pool -> pool.start(recorder, interruption)).toList();
       if (probePool != null) {
-        probePool.start(probeRecorder).join();
+        probePool.start(probeRecorder, interruption).join();
         addProbeResult(probeRecorder, recorder);
       }
       Latencies dispatchDelays = new Latencies();
       results.forEach(result -> dispatchDelays.add(result.join()));
       conditions.put("generator_delay_p99_ms", dispatchDelays.getPercentileMillis(99));
-      return monitor.createReport(conditions);
+      return monitor.createReport(conditions, 1.0 / clientPlan.shard().count());
     }
   }
 

@@ -51,6 +51,11 @@ public final class RunMonitor implements AutoCloseable {
 
   /** Ends the run now and returns its report. Recording must have ended. */
   public Report createReport(Map<String, Object> conditions) {
+    return createReport(conditions, 1);
+  }
+
+  /** For one shard of a run, which sent the fraction {@code loadShare} of all operations. */
+  public Report createReport(Map<String, Object> conditions, double loadShare) {
     double durationSeconds = Math.max(0, System.nanoTime() - recorder.getStartNanos()) / 1e9;
     close();
     long generatorCpuMicros = readGeneratorCpuMicros() - startCpuMicros;
@@ -74,7 +79,7 @@ public final class RunMonitor implements AutoCloseable {
     return Report.create(
         recorder.getTimeline(),
         durationSeconds,
-        new ServerUsage(cpuSeconds, instanceCounts, storeReadCounts),
+        new ServerUsage(cpuSeconds, instanceCounts, storeReadCounts, loadShare),
         allConditions);
   }
 

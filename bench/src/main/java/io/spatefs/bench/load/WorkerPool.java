@@ -57,9 +57,18 @@ final class WorkerPool {
   }
 
   /** Starts the load. The result has the dispatch delays, once every operation is recorded. */
-  CompletableFuture<Latencies> start(LatencyRecorder recorder) {
+  CompletableFuture<Latencies> start(LatencyRecorder recorder, CompletableFuture<?> interruption) {
     this.recorder = recorder;
     clientLoop.loop().execute(() -> scheduleAt(-plan.warmup().toNanos(), this::startArrivals));
+    var _ =
+        interruption.thenRunAsync(
+            () ->
+                runUnlessFinished(
+                    () ->
+                        endArrivals(
+                            System.nanoTime() - recorder.getStartNanos(),
+                            ClientPlan.INTERRUPT_TIMEOUT)),
+            clientLoop.loop()::execute);
     return finished;
   }
 
@@ -75,6 +84,9 @@ final class WorkerPool {
   }
 
   private void dispatchArrivals(ArrivalProcess arrivals) {
+    if (arrivalsEnded) {
+      return;
+    }
     long elapsedNanos = System.nanoTime() - recorder.getStartNanos();
     while (!arrivals.hasEnded() && arrivals.getElapsedNanos() <= elapsedNanos) {
       setActiveCount(
@@ -107,8 +119,12 @@ final class WorkerPool {
   }
 
   private void endArrivals() {
+    endArrivals(durationNanos, clientPlan.timeout());
+  }
+
+  private void endArrivals(long elapsedNanos, Duration timeout) {
     arrivalsEnded = true;
-    scheduleAt(durationNanos + clientPlan.timeout().toNanos(), this::abandonOperations);
+    scheduleAt(elapsedNanos + timeout.toNanos(), this::abandonOperations);
     finishIfIdle();
   }
 
@@ -148,6 +164,7 @@ final class WorkerPool {
     private final LongArrayFIFOQueue scheduledNanos = new LongArrayFIFOQueue();
 
     private OperationKind kindInFlight = OperationKind.STAT;
+    private long sentNanos;
     private @Nullable Session dedicatedSession;
 
     WorkerState(int index, Worker worker) {
@@ -169,6 +186,7 @@ final class WorkerPool {
       }
       Step step = worker.createNextStep();
       kindInFlight = step.operation().kind();
+      sentNanos = System.nanoTime();
       Objects.requireNonNullElse(dedicatedSession, clientLoop.sharedSession())
           .execute(step.operation(), result -> runUnlessFinished(() -> handleResult(step, result)));
     }
@@ -176,7 +194,7 @@ final class WorkerPool {
     private void handleResult(Step step, Result result) {
       long nowNanos = System.nanoTime();
       if (result.isFinal()) {
-        recorder.recordCompletion(kindInFlight, scheduledNanos.dequeueLong(), nowNanos);
+        recorder.recordCompletion(kindInFlight, scheduledNanos.dequeueLong(), sentNanos, nowNanos);
         String error = step.check().findError(result);
         if (error != null) {
           recorder.recordWrongAnswer(step.operation() + ": " + error);
@@ -186,7 +204,9 @@ final class WorkerPool {
         recorder.recordUnfinished(kindInFlight, scheduledNanos.dequeueLong());
         worker.reset();
       }
-      if (plan.profile().isSaturating() && nowNanos - recorder.getStartNanos() < durationNanos) {
+      if (plan.profile().isSaturating()
+          && !arrivalsEnded
+          && nowNanos - recorder.getStartNanos() < durationNanos) {
         scheduledNanos.enqueue(nowNanos);
       }
       if (scheduledNanos.isEmpty()) {

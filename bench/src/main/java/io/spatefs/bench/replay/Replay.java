@@ -2,6 +2,7 @@ package io.spatefs.bench.replay;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.bench.load.ClientPlan;
@@ -22,9 +23,15 @@ import java.nio.file.Files;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -49,12 +56,15 @@ public final class Replay {
   private final ReplayPlan plan;
   private final ClientPlan clientPlan;
   private final long traceChecksum;
-  private final Map<String, Object> conditions = new HashMap<>();
+  private final Map<String, Object> conditions = new ConcurrentHashMap<>();
 
   private long warmupCount = MAX_WARMUP_COUNT;
 
   /** The first line that has not been run. */
   private @Nullable TraceLine nextLine;
+
+  /** This shard's fraction of the timed lines up to its last one. */
+  private volatile double loadShare = 1;
 
   /**
    * Validates the whole trace, so that an invalid line changes nothing. A pipe can be read only
@@ -70,9 +80,11 @@ public final class Replay {
   }
 
   /**
-   * Runs the setup and the timed lines. Calls {@code listener} each second, from another thread.
+   * Runs the setup and the timed lines, or those that are due before {@code interruption}
+   * completes. Calls {@code listener} each second, from another thread.
    */
-  public Report run(Target target, Consumer<Progress> listener) throws IOException {
+  public Report run(Target target, Consumer<Progress> listener, CompletableFuture<?> interruption)
+      throws IOException {
     List<ClientLoop> loops = target.openLoops(clientPlan.threadCount());
     conditions.putAll(target.measureConditions());
     conditions.putAll(clientPlan.getConditions());
@@ -82,30 +94,48 @@ public final class Replay {
         HistoryWriter history =
             plan.historyFile() == null ? null : new HistoryWriter(plan.historyFile())) {
       ResultChecker checker = new ResultChecker(history, clientPlan.shard().count() > 1);
-      nextLine = reader.readLine();
-      warmUpClients(loops);
-      LatencyRecorder recorder = new LatencyRecorder(runSetup(reader, loops, checker));
+      Optional<Long> startNanos =
+          callUntilInterrupted(
+              () -> {
+                nextLine = reader.readLine();
+                warmUpClients(loops);
+                return runSetup(reader, loops, checker);
+              },
+              interruption);
+      LatencyRecorder recorder = new LatencyRecorder(startNanos.orElseGet(System::nanoTime));
       try (RunMonitor monitor = new RunMonitor(target, recorder, listener)) {
-        runTimedLines(
-            reader,
-            loops,
-            new ReplayLoop.Context(
-                plan.closedLoop(),
-                clientPlan,
-                recorder,
-                checker,
-                new ReadAheadBuffer(),
-                new AtomicLong(System.nanoTime()),
-                new AtomicBoolean()));
-        checker.reportWrongAnswers(recorder);
-        Report report = monitor.createReport(conditions);
-        if (!reader.getUnknownFields().isEmpty()) {
-          LOGGER.warn(
-              "ignored fields that the trace format does not define: {}",
-              reader.getUnknownFields());
+        if (startNanos.isPresent()) {
+          runTimedPhase(reader, loops, recorder, checker, interruption);
         }
-        return report;
+        checker.reportMismatches(recorder);
+        return monitor.createReport(conditions, loadShare);
       }
+    }
+  }
+
+  /** {@code task} gets its own thread, because a read of a pipe cannot be interrupted. */
+  private static <T> Optional<T> callUntilInterrupted(
+      Callable<T> task, CompletableFuture<?> interruption) throws IOException {
+    CompletableFuture<Optional<T>> result = new CompletableFuture<>();
+    var _ = interruption.thenRun(() -> result.complete(Optional.empty()));
+    Thread.ofPlatform()
+        .name("bench-reader")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                result.complete(Optional.of(task.call()));
+              } catch (Throwable e) {
+                result.completeExceptionally(e);
+              }
+            });
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw e;
     }
   }
 
@@ -196,18 +226,53 @@ public final class Replay {
             (System.nanoTime() - setupStartNanos) / 1e9));
   }
 
-  private void runTimedLines(TraceReader reader, List<ClientLoop> loops, ReplayLoop.Context context)
+  private void runTimedPhase(
+      TraceReader reader,
+      List<ClientLoop> loops,
+      LatencyRecorder recorder,
+      ResultChecker checker,
+      CompletableFuture<?> interruption)
       throws IOException {
+    var context =
+        new ReplayLoop.Context(
+            plan.closedLoop(),
+            clientPlan,
+            recorder,
+            checker,
+            new ReadAheadBuffer(),
+            new AtomicLong(System.nanoTime()),
+            new AtomicBoolean());
     List<ReplayLoop> replayLoops =
         loops.stream().map(loop -> new ReplayLoop(loop, context)).toList();
+    Optional<List<String>> unknownFields =
+        callUntilInterrupted(
+            () -> {
+              runTimedLines(reader, replayLoops, context);
+              return reader.getUnknownFields();
+            },
+            interruption);
+    if (unknownFields.isEmpty()) {
+      context.buffer().abort(new CancellationException());
+      replayLoops.stream().map(ReplayLoop::interrupt).toList().forEach(CompletableFuture::join);
+    } else if (!unknownFields.get().isEmpty()) {
+      LOGGER.warn("ignored fields that the trace format does not define: {}", unknownFields.get());
+    }
+  }
+
+  private void runTimedLines(TraceReader reader, List<ReplayLoop> loops, ReplayLoop.Context context)
+      throws IOException {
+    long lineCount = 0;
+    long ownLineCount = 0;
     for (; nextLine != null; nextLine = reader.readLine()) {
       TraceLine line = nextLine;
+      lineCount++;
       if (clientPlan.shard().contains(line.worker())) {
+        loadShare = (double) ++ownLineCount / lineCount;
         if (!plan.closedLoop()) {
           limitReadAhead(context.recorder().getStartNanos() + line.timeMicros() * 1000);
         }
         context.buffer().reserveLine(line);
-        replayLoops.get(Math.floorMod(HashCommon.mix(line.worker()), loops.size())).addLine(line);
+        loops.get(Math.floorMod(HashCommon.mix(line.worker()), loops.size())).addLine(line);
       }
     }
     context.buffer().awaitEmpty();

@@ -5,12 +5,14 @@ import io.spatefs.bench.report.LatencyRecorder;
 import io.spatefs.bench.target.ClientLoop;
 import io.spatefs.bench.target.Result;
 import io.spatefs.bench.target.Session;
+import io.spatefs.protocol.wire.Status;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,11 +44,20 @@ final class ReplayLoop {
   private final Queue<TraceLine> futureLines = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
 
-  /** For each busy worker, the line in flight and then the lines that are due. */
-  private final Long2ObjectOpenHashMap<Queue<TraceLine>> linesByWorker =
-      new Long2ObjectOpenHashMap<>();
-
+  private final Long2ObjectOpenHashMap<BusyWorker> busyWorkers = new Long2ObjectOpenHashMap<>();
   private final Map<Long, Session> dedicatedSessions = new HashMap<>();
+
+  /** Completes once an interrupted loop has recorded every line that was due. */
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  private boolean interrupted;
+
+  private static final class BusyWorker {
+    /** The line in flight, and then the lines that are due. */
+    final Queue<TraceLine> lines = new ArrayDeque<>(2);
+
+    long sentNanos;
+  }
 
   ReplayLoop(ClientLoop clientLoop, Context context) {
     this.clientLoop = clientLoop;
@@ -59,6 +70,34 @@ final class ReplayLoop {
     scheduleDispatch();
   }
 
+  /** Starts no line that is not due yet. Due lines that do not end soon count as unfinished. */
+  CompletableFuture<Void> interrupt() {
+    clientLoop
+        .loop()
+        .execute(
+            () -> {
+              interrupted = true;
+              clientLoop
+                  .loop()
+                  .schedule(
+                      busyWorkers.isEmpty() ? Duration.ZERO : ClientPlan.INTERRUPT_TIMEOUT,
+                      this::abandonDueLines);
+            });
+    return stopped;
+  }
+
+  private void abandonDueLines() {
+    try {
+      for (BusyWorker worker : busyWorkers.values()) {
+        recordResult(worker.lines.remove(), Result.of(Status.OUTCOME_UNKNOWN), worker.sentNanos);
+        worker.lines.forEach(this::skipLine);
+      }
+      stopped.complete(null);
+    } catch (RuntimeException e) {
+      stopped.completeExceptionally(e);
+    }
+  }
+
   private void scheduleDispatch() {
     if (!dispatchScheduled.get()
         && !futureLines.isEmpty()
@@ -68,6 +107,9 @@ final class ReplayLoop {
   }
 
   private void dispatchDueLines() {
+    if (interrupted) {
+      return;
+    }
     long nowNanos = System.nanoTime();
     int dispatchCount = 0;
     for (TraceLine line = futureLines.peek(); line != null; line = futureLines.peek()) {
@@ -80,51 +122,56 @@ final class ReplayLoop {
                 this::dispatchDueLines);
         return;
       }
-      Queue<TraceLine> lines =
-          linesByWorker.computeIfAbsent(line.worker(), _ -> new ArrayDeque<>(2));
-      lines.add(futureLines.remove());
-      if (lines.size() == 1) {
-        runNextLine(line.worker(), lines);
+      BusyWorker worker = busyWorkers.computeIfAbsent(line.worker(), _ -> new BusyWorker());
+      worker.lines.add(futureLines.remove());
+      if (worker.lines.size() == 1) {
+        runNextLine(line.worker(), worker);
       }
     }
     dispatchScheduled.set(false);
     scheduleDispatch();
   }
 
-  private void runNextLine(long worker, Queue<TraceLine> lines) {
-    while (context.abandoned.get() && !lines.isEmpty()) {
-      TraceLine skipped = lines.remove();
-      context.recorder.recordUnfinished(
-          skipped.operation().kind(), getScheduledNanos(skipped, System.nanoTime()));
-      context.buffer.releaseLine(skipped);
+  private void runNextLine(long workerId, BusyWorker worker) {
+    while (context.abandoned.get() && !worker.lines.isEmpty()) {
+      skipLine(worker.lines.remove());
     }
-    TraceLine line = lines.peek();
+    TraceLine line = worker.lines.peek();
     if (line == null) {
-      linesByWorker.remove(worker);
+      busyWorkers.remove(workerId);
       return;
     }
-    long startNanos = System.nanoTime();
+    worker.sentNanos = System.nanoTime();
     Session session =
         context.clientPlan.dedicatedSessions()
-            ? dedicatedSessions.computeIfAbsent(worker, _ -> clientLoop.dedicatedSessions().get())
+            ? dedicatedSessions.computeIfAbsent(workerId, _ -> clientLoop.dedicatedSessions().get())
             : clientLoop.sharedSession();
     session.execute(
         context.checker.prepareOperation(line),
         result -> {
           try {
-            recordResult(lines.remove(), result, startNanos);
-            runNextLine(worker, lines);
+            if (!stopped.isDone()) {
+              recordResult(worker.lines.remove(), result, worker.sentNanos);
+              runNextLine(workerId, worker);
+            }
           } catch (RuntimeException e) {
             context.buffer.abort(e);
           }
         });
   }
 
+  private void skipLine(TraceLine line) {
+    context.recorder.recordUnfinished(
+        line.operation().kind(), getScheduledNanos(line, System.nanoTime()));
+    context.checker.skipLine(line);
+    context.buffer.releaseLine(line);
+  }
+
   private void recordResult(TraceLine line, Result result, long startNanos) {
     long endNanos = System.nanoTime();
     if (result.isFinal()) {
       context.recorder.recordCompletion(
-          line.operation().kind(), getScheduledNanos(line, startNanos), endNanos);
+          line.operation().kind(), getScheduledNanos(line, startNanos), startNanos, endNanos);
       context.lastAnswerNanos.lazySet(endNanos);
     } else {
       context.recorder.recordUnfinished(

@@ -12,10 +12,24 @@ import org.jspecify.annotations.Nullable;
 final class ResultChecker {
   private static final int MAX_EXAMPLE_COUNT = 20;
 
+  /** Later mismatches are judged at once, by the operations known to be unfinished by then. */
+  private static final int MAX_DEFERRED_COUNT = 100_000;
+
+  private record Mismatch(TraceLine line, String error) {}
+
   private final @Nullable HistoryWriter history;
   private final boolean sharded;
   private final List<String> wrongAnswerExamples = new ArrayList<>();
+  private final UncertainLines uncertainLines = new UncertainLines();
+
+  /**
+   * Judged at the end, because an earlier line is known to be unfinished only after its timeout.
+   */
+  private final List<Mismatch> deferredMismatches = new ArrayList<>();
+
+  private volatile boolean anyUnfinished;
   private long wrongAnswerCount;
+  private long inconclusiveCount;
 
   ResultChecker(@Nullable HistoryWriter history, boolean sharded) {
     this.history = history;
@@ -35,19 +49,45 @@ final class ResultChecker {
     if (history != null) {
       history.writeOperation(line, result, startNanos, endNanos);
     }
+    if (!result.isFinal() || anyUnfinished) {
+      recordLine(line, result.isFinal());
+    }
     String error = result.isFinal() ? line.findError(result) : null;
     if (error != null) {
-      addWrongAnswer(error);
+      addMismatch(new Mismatch(line, error));
     }
   }
 
-  synchronized void reportWrongAnswers(LatencyRecorder recorder) {
-    recorder.recordWrongAnswers(wrongAnswerCount, wrongAnswerExamples);
+  /** Records a line that was never sent. */
+  void skipLine(TraceLine line) {
+    recordLine(line, false);
   }
 
-  private synchronized void addWrongAnswer(String error) {
-    if (wrongAnswerCount++ < MAX_EXAMPLE_COUNT) {
-      wrongAnswerExamples.add(error);
+  synchronized void reportMismatches(LatencyRecorder recorder) {
+    deferredMismatches.forEach(this::judgeMismatch);
+    deferredMismatches.clear();
+    recorder.recordWrongAnswers(wrongAnswerCount, wrongAnswerExamples);
+    recorder.recordInconclusiveAnswers(inconclusiveCount);
+  }
+
+  private synchronized void recordLine(TraceLine line, boolean finished) {
+    anyUnfinished = true;
+    uncertainLines.recordLine(line, finished);
+  }
+
+  private synchronized void addMismatch(Mismatch mismatch) {
+    if (deferredMismatches.size() < MAX_DEFERRED_COUNT) {
+      deferredMismatches.add(mismatch);
+    } else {
+      judgeMismatch(mismatch);
+    }
+  }
+
+  private void judgeMismatch(Mismatch mismatch) {
+    if (uncertainLines.contains(mismatch.line)) {
+      inconclusiveCount++;
+    } else if (wrongAnswerCount++ < MAX_EXAMPLE_COUNT) {
+      wrongAnswerExamples.add(mismatch.error);
     }
   }
 

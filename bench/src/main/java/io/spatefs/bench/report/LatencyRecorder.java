@@ -12,7 +12,12 @@ public final class LatencyRecorder {
   private static final int STRIPE_COUNT = 64;
   private static final int STRIPE_CAPACITY = 256;
 
-  private record Sample(OperationKind kind, int startSecond, int endSecond, long latencyMicros) {}
+  private record Sample(
+      OperationKind kind,
+      int startSecond,
+      int endSecond,
+      long latencyMicros,
+      long sentLatencyMicros) {}
 
   /** The operations that completed between two calls of {@link #takeRecent}. */
   public record Recent(Latencies reads, Latencies writes) {}
@@ -47,20 +52,33 @@ public final class LatencyRecorder {
     return startNanos;
   }
 
-  /** Records an operation that got a final answer, right or wrong. */
+  /** Records an operation that was sent on schedule and got a final answer, right or wrong. */
   public void recordCompletion(OperationKind kind, long scheduledNanos, long endNanos) {
+    recordCompletion(kind, scheduledNanos, scheduledNanos, endNanos);
+  }
+
+  /** Records an operation that got a final answer, right or wrong. */
+  public void recordCompletion(
+      OperationKind kind, long scheduledNanos, long sentNanos, long endNanos) {
     add(
         new Sample(
             kind,
             toSecond(scheduledNanos),
             toSecond(endNanos),
-            Math.ceilDiv(endNanos - scheduledNanos, 1000)));
+            Math.ceilDiv(endNanos - scheduledNanos, 1000),
+            Math.ceilDiv(endNanos - sentNanos, 1000)));
   }
 
   /** Records an operation that never got a final answer. Its latency is infinite. */
   public void recordUnfinished(OperationKind kind, long scheduledNanos) {
     // A failure in the warm-up is still a failure, so it counts in the first second.
-    add(new Sample(kind, Math.max(0, toSecond(scheduledNanos)), -1, Latencies.INFINITE_MICROS));
+    add(
+        new Sample(
+            kind,
+            Math.max(0, toSecond(scheduledNanos)),
+            -1,
+            Latencies.INFINITE_MICROS,
+            Latencies.INFINITE_MICROS));
   }
 
   /** Counts a wrong answer. The report keeps the first few descriptions. */
@@ -70,6 +88,11 @@ public final class LatencyRecorder {
 
   public synchronized void recordWrongAnswers(long count, List<String> examples) {
     timeline.addWrongAnswers(count, examples);
+  }
+
+  /** Counts unexpected answers that an unfinished operation can explain. */
+  public synchronized void recordInconclusiveAnswers(long count) {
+    timeline.inconclusiveCount += count;
   }
 
   /** Returns the operations that completed since the previous call, for a live display. */
@@ -100,10 +123,9 @@ public final class LatencyRecorder {
     for (Sample sample : samples) {
       boolean write = sample.kind.isWrite();
       if (sample.startSecond >= 0) {
-        timeline
-            .getInterval(sample.startSecond)
-            .getLatencies(write)
-            .recordMicros(sample.latencyMicros);
+        Timeline.Interval interval = timeline.getInterval(sample.startSecond);
+        interval.getLatencies(write).recordMicros(sample.latencyMicros);
+        interval.getSentLatencies(write).recordMicros(sample.sentLatencyMicros);
         timeline.getLatencies(sample.kind).recordMicros(sample.latencyMicros);
       }
       if (sample.endSecond >= 0) {

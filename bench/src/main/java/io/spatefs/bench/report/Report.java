@@ -20,6 +20,7 @@ public record Report(
     double operationsPerSecond,
     long wrongAnswerCount,
     long unfinishedCount,
+    long inconclusiveCount,
     double worstWindowReadP99Ms,
     double worstWindowWriteP99Ms,
     double maxWriteLatencyMs,
@@ -30,6 +31,7 @@ public record Report(
     double durationSeconds,
     Summary reads,
     Summary writes,
+    ActualStart fromActualStart,
     Map<String, Summary> operations,
     @Nullable FleetCost fleet,
     Map<String, Object> conditions,
@@ -57,6 +59,23 @@ public record Report(
     }
   }
 
+  /**
+   * Latencies from when each operation was sent, without the wait for its worker's earlier ones.
+   */
+  public record ActualStart(
+      double worstWindowReadP99Ms, double worstWindowWriteP99Ms, Summary reads, Summary writes) {
+    static ActualStart create(Timeline timeline, long totalCount) {
+      return new ActualStart(
+          timeline.findWorstWindowP99Millis(interval -> interval.sentReads),
+          timeline.findWorstWindowP99Millis(interval -> interval.sentWrites),
+          Summary.create(
+              timeline.sumRange(interval -> interval.sentReads, 0, Integer.MAX_VALUE), totalCount),
+          Summary.create(
+              timeline.sumRange(interval -> interval.sentWrites, 0, Integer.MAX_VALUE),
+              totalCount));
+    }
+  }
+
   /** One second of a run. Latencies are those of the operations scheduled in it. */
   public record Second(
       int second,
@@ -67,7 +86,9 @@ public record Report(
       double readP99Ms,
       double writeP99Ms,
       String readHistogram,
-      String writeHistogram) {}
+      String writeHistogram,
+      String actualStartReadHistogram,
+      String actualStartWriteHistogram) {}
 
   /**
    * Computes the report of a run.
@@ -94,7 +115,9 @@ public record Report(
         .cpuSecondsByRole()
         .forEach(
             (role, seconds) ->
-                cpuMicros.put(role, finishedCount == 0 ? 0 : seconds * 1e6 / finishedCount));
+                cpuMicros.put(
+                    role,
+                    finishedCount == 0 ? 0 : seconds * 1e6 * usage.loadShare() / finishedCount));
     List<Second> series =
         IntStream.range(0, timeline.intervals.size())
             .mapToObj(second -> createSecond(timeline, usage, second))
@@ -104,8 +127,9 @@ public record Report(
         finishedCount == 0 ? 0 : finishedCount / durationSeconds,
         timeline.wrongAnswerCount,
         unfinishedCount,
-        timeline.findWorstWindowP99Millis(false),
-        timeline.findWorstWindowP99Millis(true),
+        timeline.inconclusiveCount,
+        timeline.findWorstWindowP99Millis(interval -> interval.reads),
+        timeline.findWorstWindowP99Millis(interval -> interval.writes),
         writes.getPercentileMillis(100),
         Math.max(reads.getPercentileMillis(100), writes.getPercentileMillis(100)),
         cpuMicros.values().stream().reduce(Double::sum).orElse(null),
@@ -114,6 +138,7 @@ public record Report(
         durationSeconds,
         Summary.create(reads, operationCount),
         Summary.create(writes, operationCount),
+        ActualStart.create(timeline, operationCount),
         operations,
         FleetCost.compute(series),
         conditions,
@@ -132,7 +157,9 @@ public record Report(
         interval.reads.getPercentileMillis(99),
         interval.writes.getPercentileMillis(99),
         interval.reads.encode(),
-        interval.writes.encode());
+        interval.writes.encode(),
+        interval.sentReads.encode(),
+        interval.sentWrites.encode());
   }
 
   /** Returns whether every operation finished with a right answer. */
@@ -154,6 +181,18 @@ public record Report(
             unfinishedCount));
     lines.add(formatLatency("reads: ", reads, worstWindowReadP99Ms));
     lines.add(formatLatency("writes:", writes, worstWindowWriteP99Ms));
+    if (!fromActualStart.reads.equals(reads) || !fromActualStart.writes.equals(writes)) {
+      lines.add(
+          formatLatency(
+              "reads from their actual start: ",
+              fromActualStart.reads,
+              fromActualStart.worstWindowReadP99Ms));
+      lines.add(
+          formatLatency(
+              "writes from their actual start:",
+              fromActualStart.writes,
+              fromActualStart.worstWindowWriteP99Ms));
+    }
     lines.add("mix (%): " + formatValues(Maps.transformValues(operations, Summary::percent)));
     if (serverCpuUsPerOperation != null) {
       lines.add(
@@ -172,6 +211,13 @@ public record Report(
               fleet.maxInstanceCount(),
               fleet.instanceSeconds(),
               fleet.ratioToIdeal()));
+    }
+    if (inconclusiveCount > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "%,d unexpected answers follow an unfinished operation, and do not count as wrong",
+              inconclusiveCount));
     }
     wrongAnswerExamples.forEach(example -> lines.add("wrong answer: " + example));
     return String.join("\n", lines);

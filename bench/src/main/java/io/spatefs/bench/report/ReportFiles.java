@@ -3,6 +3,7 @@ package io.spatefs.bench.report;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -58,9 +59,29 @@ public final class ReportFiles {
 
   public static Report read(Path file) throws IOException {
     try {
-      return MAPPER.readValue(file.toFile(), Report.class);
+      ObjectNode root = MAPPER.readValue(file.toFile(), ObjectNode.class);
+      addLaterFields(root);
+      return MAPPER.treeToValue(root, Report.class);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(file + " is not a report: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Gives a report of version 0.1 no latencies from the actual start, which it did not measure. */
+  private static void addLaterFields(ObjectNode root) {
+    if (!root.has("from_actual_start")) {
+      root.put("inconclusive_count", 0)
+          .set(
+              "from_actual_start",
+              MAPPER.valueToTree(Report.ActualStart.create(new Timeline(), 0)));
+      String emptyHistogram = new Latencies().encode();
+      for (JsonNode second : root.path("series")) {
+        if (second instanceof ObjectNode fields) {
+          fields
+              .put("actual_start_read_histogram", emptyHistogram)
+              .put("actual_start_write_histogram", emptyHistogram);
+        }
+      }
     }
   }
 }

@@ -17,6 +17,8 @@ public final class ReportMerger {
         Timeline.Interval interval = timeline.getInterval(second.second());
         interval.reads.add(Latencies.decode(second.readHistogram()));
         interval.writes.add(Latencies.decode(second.writeHistogram()));
+        interval.sentReads.add(Latencies.decode(second.actualStartReadHistogram()));
+        interval.sentWrites.add(Latencies.decode(second.actualStartWriteHistogram()));
         interval.completedCount += second.completedCount();
       }
       for (OperationKind kind : OperationKind.values()) {
@@ -26,6 +28,7 @@ public final class ReportMerger {
         }
       }
       timeline.addWrongAnswers(report.wrongAnswerCount(), report.wrongAnswerExamples());
+      timeline.inconclusiveCount += report.inconclusiveCount();
     }
     // Each generator observes the same servers, so their usage is taken once, not added.
     Report observer =
@@ -34,7 +37,8 @@ public final class ReportMerger {
         new ServerUsage(
             observer.serverCpuSecondsByRole(),
             observer.series().stream().map(Report.Second::instanceCount).toList(),
-            observer.series().stream().map(Report.Second::storeReadCount).toList());
+            observer.series().stream().map(Report.Second::storeReadCount).toList(),
+            1);
     return Report.create(
         timeline,
         reports.stream().mapToDouble(Report::durationSeconds).max().orElseThrow(),

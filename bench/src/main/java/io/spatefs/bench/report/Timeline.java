@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The latencies of one run by second of scheduled start and by operation. Not thread-safe. */
@@ -16,10 +17,19 @@ public final class Timeline {
   static final class Interval {
     final Latencies reads = new Latencies();
     final Latencies writes = new Latencies();
+
+    // The same operations, timed from when they were sent.
+    final Latencies sentReads = new Latencies();
+    final Latencies sentWrites = new Latencies();
+
     long completedCount;
 
     Latencies getLatencies(boolean write) {
       return write ? writes : reads;
+    }
+
+    Latencies getSentLatencies(boolean write) {
+      return write ? sentWrites : sentReads;
     }
   }
 
@@ -27,14 +37,14 @@ public final class Timeline {
   final Map<OperationKind, Latencies> latenciesByKind = new EnumMap<>(OperationKind.class);
   final List<String> wrongAnswerExamples = new ArrayList<>();
   long wrongAnswerCount;
+  long inconclusiveCount;
 
   Interval getInterval(int second) {
     while (intervals.size() <= second) {
       intervals.add(new Interval());
       if (intervals.size() > UNCOMPACTED_SECONDS) {
         Interval old = intervals.get(intervals.size() - UNCOMPACTED_SECONDS - 1);
-        old.reads.compact();
-        old.writes.compact();
+        List.of(old.reads, old.writes, old.sentReads, old.sentWrites).forEach(Latencies::compact);
       }
     }
     return intervals.get(second);
@@ -53,15 +63,19 @@ public final class Timeline {
 
   /** Returns the writes, or the reads, scheduled in the seconds [startSecond, endSecond). */
   public Latencies sumRange(boolean write, int startSecond, int endSecond) {
+    return sumRange(interval -> interval.getLatencies(write), startSecond, endSecond);
+  }
+
+  Latencies sumRange(Function<Interval, Latencies> selector, int startSecond, int endSecond) {
     Latencies sum = new Latencies();
     for (int second = startSecond; second < Math.min(endSecond, intervals.size()); second++) {
-      sum.add(intervals.get(second).getLatencies(write));
+      sum.add(selector.apply(intervals.get(second)));
     }
     return sum;
   }
 
   /** Returns the highest p99 of any 10 consecutive seconds, or the p99 of a shorter run. */
-  double findWorstWindowP99Millis(boolean write) {
+  double findWorstWindowP99Millis(Function<Interval, Latencies> selector) {
     // Trailing seconds have only completions; a window that reached into them would be short.
     int endSecond = intervals.size();
     while (endSecond > 0 && getScheduledCount(endSecond - 1) == 0) {
@@ -69,7 +83,7 @@ public final class Timeline {
     }
     return IntStream.rangeClosed(0, Math.max(0, endSecond - WINDOW_SECONDS))
         .mapToDouble(
-            start -> sumRange(write, start, start + WINDOW_SECONDS).getPercentileMillis(99))
+            start -> sumRange(selector, start, start + WINDOW_SECONDS).getPercentileMillis(99))
         .max()
         .orElseThrow();
   }

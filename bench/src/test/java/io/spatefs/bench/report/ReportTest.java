@@ -3,7 +3,10 @@ package io.spatefs.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -69,8 +72,9 @@ class ReportTest {
       OperationKind kind = OperationKind.values()[random.nextInt(OperationKind.values().length)];
       long start = random.nextLong(150 * SECOND);
       long end = start + (long) (random.nextExponential() * (1 + 20 * (index % 2)) * MILLISECOND);
-      whole.recordCompletion(kind, start, end);
-      shards.get(index % 2).recordCompletion(kind, start, end);
+      long sent = random.nextLong(start, end + 1);
+      whole.recordCompletion(kind, start, sent, end);
+      shards.get(index % 2).recordCompletion(kind, start, sent, end);
     }
     Report merged =
         ReportMerger.merge(
@@ -84,6 +88,34 @@ class ReportTest {
   }
 
   @Test
+  void latencyFromTheActualStartOmitsTheWaitForTheWorker() {
+    LatencyRecorder recorder = new LatencyRecorder(0);
+    recorder.recordCompletion(OperationKind.STAT, 0, 498 * MILLISECOND, 500 * MILLISECOND);
+    Report report = createReport(recorder);
+    assertThat(report.worstWindowReadP99Ms()).isCloseTo(500, withinPercentage(1));
+    assertThat(report.fromActualStart().worstWindowReadP99Ms()).isCloseTo(2, withinPercentage(1));
+    assertThat(report.formatSummary()).contains("reads from their actual start:  p50 2.0");
+  }
+
+  @Test
+  void reportOfTheFirstVersionCanBeMerged() throws IOException {
+    LatencyRecorder recorder = new LatencyRecorder(0);
+    recorder.recordCompletion(OperationKind.STAT, 0, MILLISECOND);
+    Path file = directory.resolve("report.json");
+    ReportFiles.write(file, createReport(recorder));
+    ObjectNode root = new ObjectMapper().readValue(file.toFile(), ObjectNode.class);
+    root.remove(List.of("inconclusive_count", "from_actual_start"));
+    root.withObject("/series/0")
+        .remove(List.of("actual_start_read_histogram", "actual_start_write_histogram"));
+    Files.writeString(file, root.toString());
+
+    Report merged = ReportMerger.merge(List.of(ReportFiles.read(file)));
+
+    assertThat(merged.reads().count()).isEqualTo(1);
+    assertThat(merged.fromActualStart().reads().count()).isZero();
+  }
+
+  @Test
   void fleetCostCountsLateScaleIn() {
     LatencyRecorder recorder = new LatencyRecorder(0);
     int[] loads = {10, 1000, 1000, 10};
@@ -92,7 +124,8 @@ class ReportTest {
         recorder.recordCompletion(OperationKind.STAT, second * SECOND, second * SECOND + 1);
       }
     }
-    ServerUsage usage = new ServerUsage(Map.of("store", 0.0202), List.of(2, 10, 10, 8), List.of());
+    ServerUsage usage =
+        new ServerUsage(Map.of("store", 0.0202), List.of(2, 10, 10, 8), List.of(), 1);
     Report report = Report.create(recorder.getTimeline(), 4, usage, Map.of());
     assertThat(report.fleet()).isEqualTo(new FleetCost(2, 10, 30, 24, 40, 1.25, 100));
     assertThat(report.serverCpuUsPerOperation()).isCloseTo(10, withinPercentage(0.01));

@@ -63,7 +63,7 @@ public final class Results {
     if (operation.reply() == null) {
       recorder.recordUnfinished(kind, scheduledNanos);
     } else {
-      recorder.recordCompletion(kind, scheduledNanos, operation.endNanos());
+      recorder.recordCompletion(kind, scheduledNanos, operation.startNanos(), operation.endNanos());
     }
     stalls.recordOperation(operation.startNanos(), operation.endNanos());
   }
