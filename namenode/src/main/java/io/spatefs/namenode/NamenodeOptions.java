@@ -21,7 +21,7 @@ public record NamenodeOptions(
     Duration outcomeRetention,
     boolean strictLease) {
 
-  /** Takes a few milliseconds of a store thread, and about one of the namenode's loop. */
+  /** Takes a few milliseconds of a store thread, and returns 16 KiB. */
   private static final int NAME_SCAN_SIZE = 8192;
 
   public static NamenodeOptions from(Settings settings) {

@@ -102,7 +102,7 @@ public final class InMemoryStore {
     return switch (PartitionRules.checkRead(getState(read.getPartition()), read)) {
       case FENCE -> PartitionRules.FENCED_READ;
       case RETRY -> throw new IllegalArgumentException("read is ahead of the store: " + read);
-      case SERVE -> collectRows(read);
+      case SERVE -> KeyFilter.summarizeIfRequested(read, collectRows(read));
     };
   }
 
@@ -117,9 +117,7 @@ public final class InMemoryStore {
         if (filter.skipRow(row.getValue().toByteArray())) {
           continue;
         }
-        result
-            .addKeys(row.getKey())
-            .addValues(read.getKeysOnly() ? ByteString.EMPTY : row.getValue());
+        result.addKeys(row.getKey()).addValues(row.getValue());
         if (result.getKeysCount() == read.getLimit()) {
           break;
         }

@@ -20,6 +20,7 @@ final class ReadWindow {
   static final int MIN_SIZE = 16;
 
   private static final int MAX_SIZE = 4096;
+  private static final int AVERAGED_READ_COUNT = 4096;
 
   private record WaitingRead(
       StoreOperation.Builder operation, Consumer<StoreResult> callback, long submitNanos) {}
@@ -33,6 +34,12 @@ final class ReadWindow {
   /** The cost of the waiting reads and of those in flight. */
   private int backlog;
 
+  /** Reported if lower: a client would otherwise lose its priority for good after one stall. */
+  private double averageBacklog;
+
+  private int averagedCount;
+  private boolean sendScheduled;
+
   /** {@code sender} calls its callback once, never inline. */
   ReadWindow(EventLoop loop, BiConsumer<StoreOperation.Builder, Consumer<StoreResult>> sender) {
     this.loop = loop;
@@ -41,16 +48,29 @@ final class ReadWindow {
 
   void submitRead(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
     backlog += OperationQueue.estimateCost(operation.getRead());
+    averagedCount = Math.min(AVERAGED_READ_COUNT, averagedCount + 1);
+    averageBacklog += (backlog - averageBacklog) / averagedCount;
     waitingReads.add(new WaitingRead(operation, callback, loop.getMonotonicNanos()));
-    sendWaitingReads();
+    scheduleSend();
+  }
+
+  /** At the end of the iteration, so that the first reads of a burst report the whole burst. */
+  private void scheduleSend() {
+    if (!sendScheduled && !waitingReads.isEmpty()) {
+      sendScheduled = true;
+      loop.execute(this::sendWaitingReads);
+    }
   }
 
   private void sendWaitingReads() {
+    sendScheduled = false;
     while (inFlightCount < size && !waitingReads.isEmpty()) {
       WaitingRead read = waitingReads.removeFirst();
       inFlightCount++;
       long waitMicros = (loop.getMonotonicNanos() - read.submitNanos) / 1000;
-      read.operation.setBacklog(backlog).setWaitMicros(Ints.saturatedCast(waitMicros));
+      read.operation
+          .setBacklog((int) Math.min(backlog, averageBacklog))
+          .setWaitMicros(Ints.saturatedCast(waitMicros));
       sender.accept(read.operation, result -> onResult(read, result));
     }
   }
@@ -63,7 +83,7 @@ final class ReadWindow {
     } else if (!waitingReads.isEmpty()) {
       size = Math.min(MAX_SIZE, size + 1);
     }
-    sendWaitingReads();
+    scheduleSend();
     read.callback.accept(result);
   }
 }

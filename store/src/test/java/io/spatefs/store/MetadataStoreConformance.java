@@ -117,12 +117,17 @@ public abstract class MetadataStoreConformance {
   }
 
   @Test
-  void keysOnlyScanReturnsEmptyValues() {
+  void scanReturnsAFilterOfKeySuffixesOnRequest() {
     BlockingStore store = claimPartition();
-    store.commit(partition, 1, 1, createPut("a", "1"), createPut("b", "2"), createPut("c", "3"));
-    ReadResult rows = store.read(createScan(partition, 1, 1).setLimit(2).setKeysOnly(true));
-    assertThat(rows.getKeysList()).containsExactly(toBytes("a"), toBytes("b"));
-    assertThat(rows.getValuesList()).containsExactly(ByteString.EMPTY, ByteString.EMPTY);
+    store.commit(partition, 1, 1, createPut("a1", "x"), createPut("a2", "x"), createPut("a3", "x"));
+    ReadResult result = store.read(createScan(partition, 1, 1).setLimit(2).setFilterKeyOffset(1));
+    KeyFilter filter = KeyFilter.decode(result.getKeyFilter());
+    assertThat(result.getKeysList()).isEmpty();
+    assertThat(result.getKeyCount()).isEqualTo(2);
+    assertThat(result.getLastKey().toStringUtf8()).isEqualTo("a2");
+    assertThat(List.of("1", "2", "3", "a1"))
+        .filteredOn(key -> filter.mightContain(toBytes(key).toByteArray()))
+        .containsExactly("1", "2");
   }
 
   @Test

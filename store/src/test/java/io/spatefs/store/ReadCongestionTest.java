@@ -44,14 +44,31 @@ class ReadCongestionTest {
 
   @Test
   void busyClientThatKeepsUpOvertakesAStampede() {
-    List<LongSummaryStatistics> floods = startStampede();
     LongSummaryStatistics latencies = startSteadyLoad(createWindow());
+    measureSecond();
+    List<LongSummaryStatistics> floods = startStampede();
 
     LongSummaryStatistics delays = measureSecond();
 
     assertThat(latencies.getMax()).isLessThan(3 * ROUND_TRIP.toNanos());
     assertThat(delays.getCount()).isGreaterThan(READS_PER_SECOND * 99 / 100);
     assertThat(floods).allMatch(flood -> flood.getCount() > READS_PER_SECOND / CLIENT_COUNT / 2);
+  }
+
+  @Test
+  void busyClientRecoversFromABurstInAStampede() {
+    ReadWindow window = createWindow();
+    startSteadyLoad(window);
+    measureSecond();
+    startStampede();
+    IntStream.range(0, 300).forEach(_ -> submitRead(window, new LongSummaryStatistics(), () -> {}));
+    measureSecond();
+    var latencies = new LongSummaryStatistics();
+
+    submitRead(window, latencies, () -> {});
+    measureSecond();
+
+    assertThat(latencies.getMax()).isBetween(0L, 3 * ROUND_TRIP.toNanos());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.spatefs.namenode.cache;
 
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.wire.DirectorySnapshot;
@@ -124,13 +123,22 @@ public final class CachedDirectory {
     return joinFetch(new Fetch.Key(start, Fetch.NAME_SCAN_LIMIT), new Waiter(() -> {}));
   }
 
-  /** Returns the existing names of {@code [start, end)} that are cached. */
-  List<Name> listCachedNames(Name start, Name end) {
-    return Streams.stream(entries.iterateFrom(start))
-        .takeWhile(entry -> entry.compareName(end) < 0)
-        .filter(CachedEntry::exists)
-        .map(CachedEntry::getName)
-        .toList();
+  /**
+   * Returns the cached names of {@code [start, end)} that were put after commit {@code sequence}.
+   */
+  List<Name> listWrittenNames(Name start, Name end, long sequence) {
+    List<Name> names = new ArrayList<>();
+    for (var iterator = entries.iterateFrom(start);
+        storedSequence > sequence && iterator.hasNext(); ) {
+      CachedEntry entry = iterator.next();
+      if (entry.compareName(end) >= 0) {
+        break;
+      }
+      if (entry.exists() && entry.getStoredSequence() > sequence) {
+        names.add(entry.getName());
+      }
+    }
+    return names;
   }
 
   DirectoryFilter getFilter() {

@@ -2,6 +2,7 @@ package io.spatefs.namenode.cache;
 
 import io.spatefs.protocol.wire.DirectorySnapshot;
 import io.spatefs.protocol.wire.FilterSnapshot;
+import io.spatefs.store.KeyFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -95,8 +96,9 @@ final class DirectoryFilter {
     return previous == null ? Name.MIN : previous.getValue().getEnd();
   }
 
-  /** Adds the result of a scan: the sorted {@code storedNames} of {@code [scanStart, scanEnd)}. */
-  void addScannedRange(Name scanStart, Name scanEnd, List<Name> storedNames) {
+  /** Adds the {@code names} that {@code scan} found before {@code scanEnd}. */
+  void addScannedRange(Fetch scan, Name scanEnd, KeyFilter names) {
+    Name scanStart = scan.getKey().name();
     FilterSegment replaced = segments.get(scanStart);
     if (replaced != null) {
       removeSegment(replaced);
@@ -110,12 +112,10 @@ final class DirectoryFilter {
       return;
     }
     // The scan may lack writes that were not durable when it began. Those are still cached (C3).
-    List<Name> cachedNames = directory.listCachedNames(start, end);
-    int nameCount = Math.max(storedNames.size(), cachedNames.size());
-    NameFilter names = new NameFilter(Math.max(nameCount, Math.ceilDiv(budget.getScanSize(), 4)));
-    storedNames.forEach(name -> names.add(NameFilter.hashName(name)));
     FilterSegment segment = new FilterSegment(this, start, end, names);
-    cachedNames.forEach(name -> segment.recordWrite(name, true));
+    for (Name name : directory.listWrittenNames(start, end, scan.getMinSequence())) {
+      segment.recordWrite(name, true);
+    }
     addSegment(segment);
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.cache;
 
 import io.spatefs.protocol.wire.FilterSnapshot;
+import io.spatefs.store.KeyFilter;
 
 /** A filter that contains every existing name of {@code [start, end)} in one owned directory. */
 final class FilterSegment {
@@ -10,14 +11,14 @@ final class FilterSegment {
   private final DirectoryFilter owner;
   private final Name start;
   private final Name end;
-  private final NameFilter names;
+  private final KeyFilter names;
 
   /** The names added and removed since the scan. Both raise the rate of false positives. */
   private int changeCount;
 
   private int lastUseSeconds;
 
-  FilterSegment(DirectoryFilter owner, Name start, Name end, NameFilter names) {
+  FilterSegment(DirectoryFilter owner, Name start, Name end, KeyFilter names) {
     this.owner = owner;
     this.start = start;
     this.end = end;
@@ -30,7 +31,7 @@ final class FilterSegment {
             owner,
             Name.decode(snapshot.getStartName()),
             Name.decode(snapshot.getEndName()),
-            NameFilter.decode(snapshot.getBits()));
+            KeyFilter.decode(snapshot.getBits()));
     segment.changeCount = snapshot.getChangeCount();
     return segment;
   }
@@ -57,11 +58,11 @@ final class FilterSegment {
   }
 
   boolean mightContain(Name name) {
-    return names.mightContain(NameFilter.hashName(name));
+    return names.mightContain(name.bytes());
   }
 
   void recordWrite(Name name, boolean exists) {
-    if (!exists || names.add(NameFilter.hashName(name))) {
+    if (!exists || names.add(name.bytes())) {
       changeCount++;
     }
   }

@@ -4,10 +4,13 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import java.util.List;
+import io.spatefs.store.KeyFilter;
 import java.util.function.Function;
 
-/** A background read of one range of names for a directory's filter. No operation waits for it. */
+/**
+ * A background read of one range of names for a directory's filter. No operation waits for it. The
+ * store hashes the names: on the loop of a new instance that took hundreds of milliseconds.
+ */
 public final class NameScan {
   private final CachedDirectory directory;
   private final DirectoryFilter filter;
@@ -35,21 +38,20 @@ public final class NameScan {
         .apply(RecordKeys.encodeEntryKey(directory.getId(), fetch.getKey().name().bytes()))
         .setEndKey(RecordKeys.encodeEntryKey(directory.getId(), end.bytes()))
         .setLimit(budget.getScanSize())
-        .setKeysOnly(true);
+        .setFilterKeyOffset(RecordKeys.encodeEntryKey(directory.getId(), Name.MIN.bytes()).size());
   }
 
   /** Must be called once, with the result of {@link #createRead}. */
   public void applyResult(ReadResult rows) {
     budget.onScanEnd();
-    directory.endFetch(fetch, rows.getFenced() ? () -> {} : () -> addRows(rows));
+    directory.endFetch(fetch, rows.getFenced() ? () -> {} : () -> addRange(rows));
   }
 
-  private void addRows(ReadResult rows) {
-    List<Name> names =
-        rows.getKeysList().stream().map(key -> new Name(RecordKeys.decodeName(key))).toList();
-    filter.addScannedRange(
-        fetch.getKey().name(),
-        names.size() < budget.getScanSize() ? end : names.getLast().getSuccessor(),
-        names);
+  private void addRange(ReadResult rows) {
+    Name scannedEnd =
+        rows.getKeyCount() < budget.getScanSize()
+            ? end
+            : new Name(RecordKeys.decodeName(rows.getLastKey())).getSuccessor();
+    filter.addScannedRange(fetch, scannedEnd, KeyFilter.decode(rows.getKeyFilter()));
   }
 }

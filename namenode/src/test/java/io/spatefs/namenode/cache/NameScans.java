@@ -3,6 +3,7 @@ package io.spatefs.namenode.cache;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.store.KeyFilter;
 import java.util.NavigableSet;
 
 /** Answers name scans as the store would. */
@@ -18,6 +19,6 @@ final class NameScans {
     storedNames.subSet(start, end).stream()
         .limit(read.getLimit())
         .forEach(name -> rows.addKeys(RecordKeys.encodeEntryKey(directoryId, name.bytes())));
-    return rows.build();
+    return KeyFilter.summarizeIfRequested(read, rows.build());
   }
 }

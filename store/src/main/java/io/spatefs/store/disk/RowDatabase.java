@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.KeyFilter;
 import io.spatefs.store.PartitionRules;
 import io.spatefs.store.ScanFilter;
 import io.spatefs.store.ShardLayout;
@@ -150,8 +151,8 @@ public final class RowDatabase implements AutoCloseable {
         }
       } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
         ScanFilter filter = new ScanFilter(read);
-        boolean needsValues = !read.getKeysOnly() || read.getMaxSkippedCount() > 0;
-        if (read.getMaxSkippedCount() > 0 || read.getKeysOnly()) {
+        boolean needsValues = !read.hasFilterKeyOffset() || read.getMaxSkippedCount() > 0;
+        if (read.getMaxSkippedCount() > 0 || read.hasFilterKeyOffset()) {
           options.setFillCache(false);
         }
         try (Slice end = new Slice(RowKeys.encodeKey(read.getPartition(), read.getEndKey()));
@@ -163,8 +164,7 @@ public final class RowDatabase implements AutoCloseable {
             }
             result
                 .addKeys(RowKeys.decodeKey(rows.key()))
-                .addValues(
-                    read.getKeysOnly() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
+                .addValues(UnsafeByteOperations.unsafeWrap(value));
             if (result.getKeysCount() == read.getLimit()) {
               break;
             }
@@ -174,7 +174,7 @@ public final class RowDatabase implements AutoCloseable {
         }
       }
     }
-    return result.build();
+    return KeyFilter.summarizeIfRequested(read, result.build());
   }
 
   public Snapshot createSnapshot() throws RocksDBException {

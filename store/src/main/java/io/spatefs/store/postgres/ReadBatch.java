@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.KeyFilter;
 import io.spatefs.store.PartitionRules;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -59,7 +60,12 @@ final class ReadBatch {
       switch (call.operation.getCutIndex() != 0
           ? PartitionRules.ReadAction.SERVE
           : PartitionRules.checkRead(snapshot.state, call.operation.getRead())) {
-        case SERVE -> call.result = StoreResult.newBuilder().setRows(snapshot.rows);
+        case SERVE ->
+            call.result =
+                StoreResult.newBuilder()
+                    .setRows(
+                        KeyFilter.summarizeIfRequested(
+                            call.operation.getRead(), snapshot.rows.build()));
         case FENCE -> call.result = StoreResult.newBuilder().setRows(PartitionRules.FENCED_READ);
         // A primary that lacks an acknowledged commit has been deposed.
         case RETRY -> schema.server().evictConnections();
@@ -80,7 +86,7 @@ final class ReadBatch {
           read.getKey(),
           get ? getSuccessor(read.getKey()) : read.getEndKey(),
           get ? 1 : read.getLimit(),
-          !get && read.getKeysOnly() ? 1 : 0);
+          read.hasFilterKeyOffset() ? 1 : 0);
     }
     List<Snapshot> snapshots = new ArrayList<>();
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(READ_SQL))) {
