@@ -32,10 +32,11 @@ class BackupTest {
   void restoresOnlyAnIntactBackupIntoAStoreWithoutOtherData(
       @TempDir Path backup, @TempDir Path directory) throws Exception {
     source.runCommand(new BackupCommand(), backup);
-    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), backup))
-        .hasMessageContaining("is not empty");
+    Files.createFile(directory.resolve("unrelated"));
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), directory))
+        .hasMessageContaining("is not empty, and holds no backup");
     try (TestStore target = new TestStore(directory)) {
-      Path segment = backup.resolve("segment-001.gz");
+      Path segment = backup.resolve("generation-000001/segment-001.gz");
       byte[] content = Files.readAllBytes(segment);
       Files.write(segment, Arrays.copyOf(content, content.length - 1));
       assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
@@ -59,10 +60,10 @@ class BackupTest {
     source.runCommand(new BackupCommand(), backup);
     assertThat(source.runCommand(new RestoreCommand(), "--verify-only", backup))
         .contains("is intact");
-    Path manifest = backup.resolve("manifest.json");
+    Path manifest = backup.resolve("generation-000001/manifest.json");
     String json = Files.readString(manifest);
-    Files.writeString(manifest, json.replace(": 1,", ": 2,"));
-    assertRefused(backup, "has format_version '2'; expected 1");
+    Files.writeString(manifest, json.replace(": 2,", ": 3,"));
+    assertRefused(backup, "has format_version '3'; expected 1 to 2");
     Files.writeString(manifest, json.replace(": 40,", ": 39,"));
     assertRefused(backup, "has more partitions");
     Files.writeString(manifest, json.substring(0, json.length() / 2));
@@ -71,7 +72,7 @@ class BackupTest {
     assertRefused(backup, "is not a complete backup");
 
     Files.writeString(manifest, json);
-    Path segment = backup.resolve("segment-000.gz");
+    Path segment = backup.resolve("generation-000001/segment-000.gz");
     byte[] content = Files.readAllBytes(segment);
     content[content.length / 2] ^= 1;
     Files.write(segment, content);

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.BulkImport;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.importer.ImportJob;
+import io.spatefs.admin.source.Adoption;
+import io.spatefs.admin.source.DirectoryReader;
+import io.spatefs.admin.source.SourceTree;
+import io.spatefs.admin.source.StagedTree;
 import io.spatefs.admin.source.SyntheticTree;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
@@ -47,9 +53,12 @@ import org.junit.jupiter.api.io.TempDir;
 class BulkImportTest {
   private static TestStore store;
 
+  /** Also holds adopted trees, which fsck looks for until the last test. */
+  @TempDir static Path storeDirectory = Path.of("");
+
   @BeforeAll
-  static void startStore(@TempDir Path directory) throws IOException {
-    store = new TestStore(directory);
+  static void startStore() throws IOException {
+    store = new TestStore(storeDirectory);
   }
 
   @AfterAll
@@ -87,6 +96,13 @@ class BulkImportTest {
       if (index < namespace.getDirectoryCount()) {
         expected.setChildPartition(
             Partitioning.hashDirectory(SpatePath.parse(path), TestStore.PARTITION_COUNT));
+        // fsck, below, checks the flags that are set.
+        expected.setOwnerRemovable(
+            actual.getOwnerRemovable()
+                || namespace.getSubdirectories(index).start()
+                    == namespace.getSubdirectories(index).end());
+      } else if (expected.getSize() > 0) {
+        expected.getContentBuilder().setVersion(1);
       }
       assertThat(actual).as(path).isEqualTo(expected.build());
     }
@@ -121,23 +137,74 @@ class BulkImportTest {
         .hasMessageContaining("no verdict: shares [1, 2]");
   }
 
-  @Test
-  void interruptedImportIsInvisibleAndResumes() throws Exception {
+  /** Fails after loading the first half of the partitions. */
+  private static void interruptImport(SourceTree source, String path, boolean copied) {
     Settings settings = store.loadSettings();
     try (StoreAdmin admin = new StoreAdmin(settings);
         var progress = new ProgressMeter("entries", new PrintWriter(new StringWriter()))) {
       var offlineStore = new OfflineStore(admin, settings, WorkShare.WHOLE);
       // The claim of a namenode that started after the import.
       admin.openLoader(TestStore.PARTITION_COUNT / 2).close();
-      var bulkImport =
-          new BulkImport(
-              offlineStore,
-              new SyntheticTree(SyntheticNamespace.parse("files=5000")),
-              SpatePath.parse("/resumed"),
-              progress);
-      assertThatThrownBy(() -> bulkImport.importShare(1))
+      var job =
+          new ImportJob(
+              source, SpatePath.parse(path), new ContentDirectory(settings), copied, 1, progress);
+      assertThatThrownBy(new BulkImport(offlineStore, job)::importShare)
           .hasMessageContaining("another process claimed partition 20");
     }
+  }
+
+  private static void interruptCopy(Path tree, String path, Path temporaryDirectory)
+      throws IOException {
+    try (SourceTree source =
+        StagedTree.stageEntries(
+            new DirectoryReader(tree, Adoption.READ_ONLY, 1, _ -> {}),
+            SpatePath.parse(path),
+            temporaryDirectory,
+            _ -> {})) {
+      interruptImport(source, path, true);
+    }
+  }
+
+  @Test
+  void unfinishedImportLeavesNoRowsOrBlobs(@TempDir Path tree, @TempDir Path scratch)
+      throws Exception {
+    for (int index = 0; index < 20; index++) {
+      Files.writeString(Files.createDirectory(tree.resolve("d" + index)).resolve("f"), "first");
+    }
+    Path contents = store.loadSettings().getPath(Setting.CONTENT_DIRECTORY);
+    int blobCount = TestStore.listBlobs(contents).size();
+    interruptCopy(tree, "/abandoned", scratch);
+    assertThat(TestStore.listBlobs(contents)).hasSizeGreaterThan(blobCount);
+    assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
+    runImport("--abandon", "/abandoned");
+    assertThat(store.assertClean().unpublishedCount()).isZero();
+    assertThat(TestStore.listBlobs(contents)).hasSize(blobCount);
+
+    interruptCopy(tree, "/superseded", scratch);
+    Files.writeString(tree.resolve("d0/f"), "second");
+    runImport("--copy", "--tree", tree, "/superseded");
+    assertThat(store.assertClean().unpublishedCount()).isZero();
+    assertThat(TestStore.listBlobs(contents)).hasSize(blobCount + 20);
+    assertThat(store.readFile("/superseded/d0/f")).isEqualTo("second");
+  }
+
+  @Test
+  void foreignTopClearsTheRemovableFlagsAboveIt(@TempDir Path directory) throws Exception {
+    Path listing = directory.resolve("listing");
+    Files.writeString(listing, "d,755,ann,g,0,1,\nd,755,ann,g,0,1,a\n".replace(',', '\t'));
+    runImport("--listing", listing, "/flagged");
+    runImport("--listing", listing, "/flagged/a/own");
+    assertThat(store.readNamespace().get("/flagged")).matches(Attributes::getOwnerRemovable);
+    runShares(
+        index -> () -> runImport("--synthetic=files=0", "--shard", index + "/3", "/flagged/a/x"));
+    assertThat(store.readNamespace().get("/flagged")).doesNotMatch(Attributes::getOwnerRemovable);
+    store.assertClean();
+  }
+
+  @Test
+  void interruptedImportIsInvisibleAndResumes() throws Exception {
+    interruptImport(
+        new SyntheticTree(SyntheticNamespace.parse("files=5000"), true), "/resumed", false);
     assertThat(store.readNamespace()).doesNotContainKey("/resumed");
     // The plan stands for the top directory.
     long loadedCount = store.assertClean().unpublishedCount() - 1;
@@ -152,7 +219,8 @@ class BulkImportTest {
   }
 
   @Test
-  void importsDirectoryTreeBelowEarlierImport(@TempDir Path tree) throws Exception {
+  void importsDirectoryTreeBelowEarlierImport() throws Exception {
+    Path tree = Files.createDirectory(storeDirectory.resolve("tree"));
     Path file =
         Files.writeString(Files.createDirectory(tree.resolve("a b")).resolve("x\ty"), "12345");
     Files.setAttribute(file, "unix:mode", 02640);
@@ -175,6 +243,7 @@ class BulkImportTest {
     assertThat(entries.get("/parent/tree/link"))
         .extracting(Attributes::getSymlinkTarget)
         .isEqualTo("a b");
+    assertThat(store.readFile("/parent/tree/a b/x\ty")).isEqualTo("12345");
     store.assertClean();
   }
 

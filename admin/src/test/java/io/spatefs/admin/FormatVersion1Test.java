@@ -2,6 +2,7 @@ package io.spatefs.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.protocol.wire.Attributes;
@@ -63,13 +64,19 @@ class FormatVersion1Test {
     try (TestStore store = new TestStore(directory.resolve("restored"))) {
       store.runCommand(new RestoreCommand(), directory.resolve("backup"));
       assertNamespace(store);
+      store.runCommand(new BackupCommand(), directory.resolve("backup"));
+      assertThat(store.runCommand(new RestoreCommand(), "--list", directory.resolve("backup")))
+          .matches("0\t.*\twithout contents\n1\t.*\twith all contents\n");
     }
   }
 
   private static void assertNamespace(TestStore store) {
-    assertThat(store.assertClean())
+    FsckReport report = store.assertClean();
+    assertThat(report)
         .extracting(FsckReport::directoryCount, FsckReport::fileCount)
         .containsExactly(5L, 2802L);
+    // Version 1 imported no contents.
+    assertThat(report.toString()).endsWith("files have a size and no contents to read");
     Map<String, Attributes> entries = store.readNamespace();
     assertThat(entries.get("/bulk/" + "x".repeat(200) + 2499))
         .extracting(

@@ -7,16 +7,21 @@ import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.BindException;
@@ -28,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,11 +60,13 @@ final class TestStore implements AutoCloseable {
             directory.resolve("cluster.properties"),
             List.of(
                 "secret.file=secret",
+                "content.directory=content",
                 "lease.duration=1ms",
                 "store.shard.count=2",
                 "partition.count=" + PARTITION_COUNT,
                 "coordinator.addresses=" + unusedAddresses.getFirst(),
                 "store.addresses=" + String.join(",", addresses)));
+    getBlobStore().initialize();
     for (String address : addresses) {
       nodes.add(
           StoreNode.start(loadSettings(), address, directory.resolve("store-" + nodes.size())));
@@ -83,8 +91,17 @@ final class TestStore implements AutoCloseable {
     return Settings.load(configFile);
   }
 
+  DirectoryBlobStore getBlobStore() {
+    return new DirectoryBlobStore(loadSettings());
+  }
+
   /** Runs a command on this store, expects exit status 0, and returns its standard output. */
   String runCommand(Callable<Integer> command, Object... arguments) throws Exception {
+    return runCommand(0, command, arguments);
+  }
+
+  String runCommand(int expectedStatus, Callable<Integer> command, Object... arguments)
+      throws Exception {
     StringWriter output = new StringWriter();
     new CommandLine(command)
         .setOut(new PrintWriter(output))
@@ -92,7 +109,7 @@ final class TestStore implements AutoCloseable {
             Stream.concat(Stream.of("--config", configFile), Stream.of(arguments))
                 .map(String::valueOf)
                 .toArray(String[]::new));
-    assertThat(command.call()).as("%s", output).isZero();
+    assertThat(command.call()).as("%s", output).isEqualTo(expectedStatus);
     return output.toString();
   }
 
@@ -102,8 +119,53 @@ final class TestStore implements AutoCloseable {
     return report;
   }
 
+  /** Returns the bytes of a file that has no holes, as text. */
+  String readFile(String path) throws IOException {
+    Attributes file = Objects.requireNonNull(readNamespace().get(path), path);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    NamespaceRows rows = readRows();
+    StoredContents.visitExtents(
+        file.getContent().getExtentsList(),
+        page ->
+            ExtentPage.parseFrom(
+                rows.readRow(page.getPartition(), RecordKeys.encodePageKey(page.getKey()))),
+        extent -> {
+          try (InputStream input =
+              StoredContents.openExtent(getBlobStore(), file.getId(), extent)) {
+            input.transferTo(bytes);
+          }
+        });
+    return bytes.toString(StandardCharsets.UTF_8);
+  }
+
+  /** Returns the path of the first blob of a file. */
+  Path findBlob(String path) {
+    Attributes file = Objects.requireNonNull(readNamespace().get(path), path);
+    return getBlobStore().getBlobPath(file.getId(), file.getContent().getExtents(0).getBlobKey());
+  }
+
+  /** Returns the blobs in a content directory or a backup. */
+  static List<Path> listBlobs(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().matches(".*/\\d+-\\p{XDigit}{32}.*")).toList();
+    }
+  }
+
+  static void flipFirstBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[0] ^= 1;
+    Files.delete(file);
+    Files.write(file, bytes);
+  }
+
   /** Returns every entry that is reachable from the root, by path. */
   Map<String, Attributes> readNamespace() {
+    Map<String, Attributes> entries = new TreeMap<>();
+    collectEntries(readRows(), "", RecordKeys.DEFAULT_ROOT, entries);
+    return entries;
+  }
+
+  private NamespaceRows readRows() {
     InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
     try (StoreAdmin admin = new StoreAdmin(loadSettings());
         StoreCut cut = admin.openCut()) {
@@ -111,9 +173,7 @@ final class TestStore implements AutoCloseable {
         cut.scanTable(partition, Table.NAMESPACE, rows.getRows(partition)::put);
       }
     }
-    Map<String, Attributes> entries = new TreeMap<>();
-    collectEntries(rows, "", RecordKeys.DEFAULT_ROOT, entries);
-    return entries;
+    return rows;
   }
 
   private static void collectEntries(

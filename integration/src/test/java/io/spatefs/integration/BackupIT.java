@@ -3,17 +3,27 @@ package io.spatefs.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,21 +35,31 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 @Tag(FreshCluster.TAG)
 class BackupIT {
   private static final int WORKER_COUNT = 16;
   private static final int WARM_UP_ROUNDS = 10;
 
+  /** Large enough that a writer does not merge the extents between patches. */
+  private static final int PATCH_INTERVAL = 1 << 19;
+
+  private static final String PATCHED_TEXT = ("x" + "-".repeat(PATCH_INTERVAL - 1)).repeat(10);
+
   private final AtomicIntegerArray acknowledgedRounds = new AtomicIntegerArray(WORKER_COUNT);
   private final CountDownLatch warmWorkers = new CountDownLatch(WORKER_COUNT);
   private volatile boolean stopped;
 
   @Test
-  void backupUnderLoadRestoresOneInstant(@TempDir Path backup) throws Exception {
+  void backupUnderLoadRestoresOneInstant(@TempDir Path backup, @TempDir Path directory)
+      throws Exception {
+    Path tree = Files.createDirectory(directory.resolve("tree"));
+    Path token = directory.resolve("ada.token");
     int[] roundsBeforeBackup;
     try (LocalCluster source = FreshCluster.start("backup-source", createOptions());
         SpateClient client = SpateClient.connect(source.loadSettings());
@@ -53,7 +73,9 @@ class BackupIT {
         assertThat(Cli.runInProcess(source, "fsck").requireOutput()).contains("fsck: clean");
         roundsBeforeBackup =
             IntStream.range(0, WORKER_COUNT).map(acknowledgedRounds::get).toArray();
-        Cli.runInProcess(source, "backup", backup.toString()).requireOutput();
+        Cli.runInProcess(source, "token", "issue", "ada", "--output=" + token).requireOutput();
+        createFiles(source, client, tree);
+        backUpWhileFilesAreCollected(source, client, backup);
       } finally {
         stopped = true;
       }
@@ -63,6 +85,7 @@ class BackupIT {
       Cli.runInProcess(source, "restore", backup.toString()).assertError("is running");
     }
 
+    LocalCluster.deleteRecursively(tree);
     ClusterOptions options = createOptions().setStoreOnly(true);
     try (LocalCluster target = FreshCluster.start("backup-target", options)) {
       Cli.runInProcess(target, "restore", backup.toString()).requireOutput();
@@ -79,7 +102,76 @@ class BackupIT {
             .isEqualTo(namespace.getAttributes(400).getSize());
         client.create("/w0/empty/next-id");
       }
-      assertThat(Cli.runInProcess(target, "fsck").requireOutput()).contains("fsck: clean");
+      verifyFiles(target.loadSettings().with(Setting.TOKEN_FILE, token));
+      assertThat(Cli.runInProcess(target, "fsck", "--checksums").requireOutput())
+          .contains("fsck: clean");
+    }
+  }
+
+  /** Creates a blob, and an adopted file whose patches put its extents into pages. */
+  private static void createFiles(LocalCluster cluster, SpateClient client, Path tree)
+      throws IOException {
+    Files.writeString(tree.resolve("patched"), "-".repeat(PATCHED_TEXT.length()));
+    Cli.runInProcess(cluster, "import", "--tree=" + tree, "/files").requireOutput();
+    client.setAttributes("/files", new AttributeChanges().setMode(0755));
+    client.setAttributes("/files/patched", new AttributeChanges().setMode(0666));
+    try (FileContents contents = new FileContents(client, cluster.loadSettings());
+        OpenFile written = contents.create("/files/written", 0644, false);
+        OpenFile patched = contents.openForWrite("/files/patched")) {
+      written.append(StandardCharsets.UTF_8.encode("written"));
+      for (int offset = 0; offset < PATCHED_TEXT.length(); offset += PATCH_INTERVAL) {
+        patched.write(StandardCharsets.UTF_8.encode("x"), offset);
+      }
+      patched.publish();
+      assertThat(patched.getSnapshot().reply().getContent().getExtents(0)).matches(Extent::hasPage);
+    }
+  }
+
+  /** Deletes the files, and runs a collector, after the cut and before the first blob is copied. */
+  private static void backUpWhileFilesAreCollected(
+      LocalCluster cluster, SpateClient client, Path backup) throws IOException {
+    String[] collector = {"collector", "--once", "--set=content.retention=0s"};
+    long blobCount;
+    try (Stream<Path> files =
+        Files.walk(cluster.loadSettings().getPath(Setting.CONTENT_DIRECTORY))) {
+      blobCount = files.filter(file -> file.toString().matches(".*-\\p{XDigit}{32}")).count();
+    }
+    List<String> collectorOutputs = new ArrayList<>();
+    PrintWriter output =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            if (line.contains("rows copied")) {
+              try {
+                client.delete("/files/written");
+                client.delete("/files/patched");
+                collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }
+          }
+        };
+    assertThat(
+            new CommandLine(new BackupCommand())
+                .setOut(output)
+                .execute("--config=" + cluster.getClientConfig(), backup.toString()))
+        .isZero();
+    collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
+    assertThat(collectorOutputs)
+        .containsExactly("deleted 0 blobs\n", "deleted " + blobCount + " blobs\n");
+  }
+
+  private static void verifyFiles(Settings userSettings) throws IOException {
+    try (SpateClient client = SpateClient.connect(userSettings);
+        FileContents contents = new FileContents(client, userSettings)) {
+      assertThat(ImportIT.readFile(contents, "/files/written")).isEqualTo("written");
+      assertThat(ImportIT.readFile(contents, "/files/patched")).isEqualTo(PATCHED_TEXT);
+      try (OpenFile file = contents.openForWrite("/files/patched")) {
+        file.truncate(2 * PATCH_INTERVAL);
+      }
+      assertThat(ImportIT.readFile(contents, "/files/patched"))
+          .isEqualTo(PATCHED_TEXT.substring(0, 2 * PATCH_INTERVAL));
     }
   }
 

@@ -1,12 +1,21 @@
 package io.spatefs.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.ContentStreams;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
 import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.SyntheticNamespace;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -74,6 +83,70 @@ class ImportIT {
           .extracting(
               Attributes::getSymlinkTarget, Attributes::getOwner, Attributes::getMtimeMicros)
           .containsExactly("../x", "ann", 5_000_000L);
+    }
+  }
+
+  @Test
+  void importedFilesAreReadableAndTheirSourceIsLeftAlone(@TempDir Path directory)
+      throws IOException {
+    LocalCluster cluster = SharedCluster.get();
+    Path tree = Files.createDirectories(directory.resolve("tree/run")).getParent();
+    Path source = Files.writeString(tree.resolve("run/Icon\r"), "bytes");
+    Files.setAttribute(source, "unix:mode", 04755);
+    Files.setAttribute(source, "user:sample", new byte[] {7});
+    String listing =
+        Cli.run(
+                new ProcessBuilder(
+                    "find",
+                    tree.toString(),
+                    "-printf",
+                    "%y\\t%m\\t%u\\t%g\\t%s\\t%T@\\t%P\\t%l\\n"))
+            .requireOutput();
+    String listingOption = "--listing=" + Files.writeString(directory.resolve("listing"), listing);
+    String top = SharedCluster.createDirectory();
+    try (SpateClient client = SharedCluster.connect();
+        FileContents contents = new FileContents(client, cluster.loadSettings())) {
+      try {
+        Cli.runInProcess(cluster, "import", listingOption, "--source=" + directory, top + "/listed")
+            .assertError("none of the listing's first 1 files");
+        Cli.runInProcess(cluster, "import", listingOption, "--source=" + tree, top + "/listed")
+            .requireOutput();
+        Cli.runInProcess(cluster, "import", "--tree=" + tree, top + "/adopted").requireOutput();
+        Cli.runInProcess(cluster, "import", "--tree=" + tree, "--copy", top + "/copied")
+            .requireOutput();
+        for (String name : List.of("/listed", "/adopted", "/copied")) {
+          String path = top + name + "/run/Icon\r";
+          assertThat(readFile(contents, path)).isEqualTo("bytes");
+          assertThat(client.stat(path))
+              .returns(04755, Attributes::getMode)
+              .returns(Files.getLastModifiedTime(source).toInstant(), Timestamps::getMtime);
+          assertThat(client.stat(top + name)).matches(Attributes::getOwnerRemovable);
+        }
+        SpatePath adopted = SpatePath.parse(top + "/adopted/run/Icon\r");
+        assertThat(client.execute(Requests.getXattrs(adopted)).getXattrsList()).hasSize(1);
+
+        try (OpenFile file = contents.openForWrite(top + "/listed/run/Icon\r")) {
+          file.write(StandardCharsets.UTF_8.encode("B"), 0);
+        }
+        assertThat(readFile(contents, top + "/listed/run/Icon\r")).isEqualTo("Bytes");
+        assertThat(source).hasContent("bytes");
+
+        Files.writeString(source, "longer bytes");
+        assertThatThrownBy(() -> readFile(contents, adopted.toString()))
+            .hasMessageContaining("has changed");
+        assertThat(readFile(contents, top + "/copied/run/Icon\r")).isEqualTo("bytes");
+      } finally {
+        // Other tests run fsck on this cluster after the source is gone.
+        client.execute(Requests.delete(SpatePath.parse(top), true));
+      }
+    }
+  }
+
+  static String readFile(FileContents contents, String path) throws IOException {
+    try (OpenFile file = contents.openForRead(path)) {
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      ContentStreams.copyRange(file, 0, file.getSize(), bytes);
+      return bytes.toString(StandardCharsets.UTF_8);
     }
   }
 

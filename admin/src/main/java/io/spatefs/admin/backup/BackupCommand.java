@@ -1,24 +1,38 @@
 package io.spatefs.admin.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.content.ExampleOption;
+import io.spatefs.admin.content.StorageKeys;
+import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.ProgressMeter;
-import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
-import io.spatefs.store.disk.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -26,60 +40,167 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "backup",
     description = {
-      "Copies the metadata of a live cluster, as of one instant, to a directory.",
-      "The copy has every write that was acknowledged before the command began."
+      "Copies a live cluster as of one instant: its metadata, the bytes of its files and its secret.",
+      "Repeating it adds a generation to the directory, and copies only new blobs."
     })
 public final class BackupCommand implements Callable<Integer> {
-  private static final int PARTITIONS_PER_SEGMENT = 32;
-
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
+  @Mixin ExampleOption examples = new ExampleOption();
 
-  @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
+  @Option(names = "--metadata-only", description = "Copies no bytes of files.")
+  private boolean metadataOnly;
+
+  @Option(
+      names = "--skip-adopted",
+      description = "Copies no adopted file, for a source tree that has a backup of its own.")
+  private boolean skipAdopted;
+
+  @Option(
+      names = "--no-secret",
+      description = "Omits the cluster secret. A restore then cannot keep tokens valid.")
+  private boolean omitSecret;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "After a complete backup, deletes all but the latest N generations.")
+  private @Nullable Integer keptCount;
+
+  @Parameters(paramLabel = "DIRECTORY", description = "A new, empty or earlier backup directory.")
   private Path directory = Path.of("");
 
   @Override
   public Integer call() throws IOException {
-    Instant startTime = Instant.now();
-    int threadCount = threads.getThreadCount();
-    try (StoreAdmin store = new StoreAdmin(config.loadSettings());
-        StoreCut cut = store.openCut();
-        var progress = new ProgressMeter("rows copied", command.commandLine().getErr())) {
-      RestoreMarker.requireAbsent(cut);
-      createPrivateDirectory();
-      int partitionCount = cut.getLayout().partitionCount();
-      String[] checksums = new String[Math.ceilDiv(partitionCount, PARTITIONS_PER_SEGMENT)];
-      List<Integer> order = Segment.shuffleIndexes(checksums.length);
-      TaskForker.runRange(
-          threadCount,
-          0,
-          checksums.length,
-          position -> {
-            int index = order.get(position);
-            checksums[index] =
-                Segment.locate(directory, index, checksums.length, partitionCount)
-                    .writePartitions(cut, progress::addCount);
-          });
-      new Manifest(
-              Manifest.FORMAT_VERSION, startTime.toString(), partitionCount, List.of(checksums))
-          .writeTo(directory);
-      command
-          .commandLine()
-          .getOut()
-          .println(progress.formatProgress() + "; " + directory + " is complete");
+    checkArgument(
+        keptCount == null || keptCount > 0, "--keep is %s; expected 1 or more", keptCount);
+    Settings settings = config.loadSettings();
+    ContentDirectory contents = new ContentDirectory(settings);
+    BackupDirectory backup = new BackupDirectory(directory);
+    try (Closeable _ = backup.lockForWriting();
+        Closeable _ = metadataOnly ? () -> {} : contents.suspendCollection()) {
+      Generation generation = copyMetadata(settings, contents, backup);
+      ScanResult result =
+          metadataOnly
+              ? ScanResult.EMPTY
+              : copyContents(contents, backup.openArchive(), generation);
+      generation.manifest().writeTo(generation.directory());
+      if (keptCount != null && result.problems().isEmpty()) {
+        deleteOldGenerations(backup, keptCount);
+      }
+      return result.printVerdict(
+          getOutput(),
+          generation.directory() + " is complete, " + getScope().getDescription(),
+          generation.directory() + " is written, but lacks the bytes of");
     }
-    return 0;
   }
 
-  /** A backup has every name, and the secrets that locate file contents. */
-  private void createPrivateDirectory() throws IOException {
-    DurableFiles.createDirectory(directory);
-    try (Stream<Path> children = Files.list(directory)) {
-      if (children.findAny().isPresent()) {
-        throw new IOException(directory + " is not empty");
-      }
+  private Generation copyMetadata(
+      Settings settings, ContentDirectory contents, BackupDirectory backup) throws IOException {
+    Instant startTime = Instant.now();
+    ClusterSecret secret = ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
+    List<String> keyIds = secret.listKeyIds().stream().map(Long::toHexString).toList();
+    requireSameCluster(backup, keyIds);
+    try (StoreAdmin store = new StoreAdmin(settings);
+        StoreCut cut = store.openCut();
+        ProgressMeter progress = createProgressMeter("rows copied")) {
+      RestoreMarker.requireAbsent(cut);
+      Path generationDirectory = backup.createGeneration();
+      List<String> checksums =
+          Generation.writeSegments(
+              generationDirectory, cut, threads.getThreadCount(), progress::addCount);
+      getOutput().println(progress.formatProgress());
+      return new Generation(
+          generationDirectory,
+          new Manifest(
+              Manifest.FORMAT_VERSION,
+              startTime.toString(),
+              cut.getLayout().partitionCount(),
+              checksums,
+              getScope(),
+              HexFormat.of().formatHex(DerivedBlobs.generateSeed().toByteArray()),
+              omitSecret ? List.of() : secret.formatLines(),
+              new Manifest.Origin(
+                  keyIds,
+                  settings.getAddresses(Setting.STORE_ADDRESSES),
+                  contents.readIdentity())));
     }
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Another cluster's generation would be restored in place of this one's, or pruned with them. */
+  private void requireSameCluster(BackupDirectory backup, List<String> keyIds) throws IOException {
+    if (!backup.listGenerations().isEmpty()) {
+      List<String> previousIds = backup.openGeneration(null).manifest().origin().keyIds();
+      checkArgument(
+          previousIds.isEmpty() || !Collections.disjoint(previousIds, keyIds),
+          "%s holds the backup of a cluster with another secret; choose another directory",
+          directory);
+    }
+  }
+
+  private ScanResult copyContents(
+      ContentDirectory contents, BlobArchive archive, Generation generation) throws IOException {
+    LongAdder copiedBytes = new LongAdder();
+    try (ProgressMeter progress = createProgressMeter("new blobs copied")) {
+      ScanResult result =
+          generation.scanFiles(
+              threads.getThreadCount(),
+              examples.getMaxExamples(),
+              new ContentBackup(contents, archive, generation, progress, copiedBytes));
+      archive.syncDirectories();
+      getOutput()
+          .printf(Locale.ROOT, "%s, %,d bytes%n", progress.formatProgress(), copiedBytes.sum());
+      return result;
+    }
+  }
+
+  private void deleteOldGenerations(BackupDirectory backup, int count) throws IOException {
+    List<Integer> numbers = List.copyOf(backup.listGenerations().descendingKeySet());
+    int end = Math.min(count, numbers.size());
+    try (ScratchTable usedNames = new ScratchTable()) {
+      // Nothing is deleted unless all segments of the generations that stay are intact.
+      for (int number : numbers.subList(0, end)) {
+        backup
+            .openGeneration(number)
+            .scanFiles(
+                threads.getThreadCount(),
+                0,
+                (fileId, extents) ->
+                    usedNames.putRow(
+                        ByteString.copyFromUtf8(
+                            BlobArchive.getObjectName(
+                                fileId, StorageKeys.getKey(extents.getFirst()))),
+                        ByteString.EMPTY));
+      }
+      for (int number : numbers.subList(end, numbers.size())) {
+        backup.deleteGeneration(number);
+      }
+      long deletedCount =
+          backup
+              .openArchive()
+              .deleteObjects(name -> usedNames.findValue(ByteString.copyFromUtf8(name)) == null);
+      getOutput()
+          .printf(
+              Locale.ROOT,
+              "deleted %,d generations and %,d blobs%n",
+              numbers.size() - end,
+              deletedCount);
+    }
+  }
+
+  private ContentScope getScope() {
+    if (metadataOnly) {
+      return ContentScope.NONE;
+    }
+    return skipAdopted ? ContentScope.WITHOUT_ADOPTED : ContentScope.ALL;
+  }
+
+  private PrintWriter getOutput() {
+    return command.commandLine().getOut();
+  }
+
+  private ProgressMeter createProgressMeter(String unit) {
+    return new ProgressMeter(unit, command.commandLine().getErr());
   }
 }

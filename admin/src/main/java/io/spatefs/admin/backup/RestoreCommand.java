@@ -1,29 +1,31 @@
 package io.spatefs.admin.backup;
 
-import com.google.common.collect.Streams;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ExampleOption;
+import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
-import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
-import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
-import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.PartitionHeader;
-import io.spatefs.protocol.wire.Table;
-import io.spatefs.store.PartitionLoader;
-import io.spatefs.store.RestoreMarker;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreAdmin;
-import io.spatefs.store.StoreCut;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,139 +37,173 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Loads a backup into an empty store. Only the store nodes may be running.",
-      "Verifies the whole backup first. Repeat an interrupted command to complete it."
+      "Loads a backup into an empty store and content.directory. Only the store nodes may be running.",
+      "Exits with 1 if the bytes of a file are missing or damaged. Repeat an interrupted command to complete it."
     })
 public final class RestoreCommand implements Callable<Integer> {
-  /** These threads only wait for the store. */
-  private static final int MARKER_THREAD_COUNT = 64;
-
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
+  @Mixin ExampleOption examples = new ExampleOption();
 
   @Option(names = "--verify-only", description = "Verifies the backup, and contacts no cluster.")
   private boolean verifyOnly;
+
+  @Option(names = "--list", description = "Lists the generations, and contacts no cluster.")
+  private boolean listOnly;
+
+  @Option(names = "--generation", paramLabel = "N", description = "Default: the latest.")
+  private @Nullable Integer generationNumber;
+
+  @Option(names = "--metadata-only", description = "Neither copies nor checks the bytes of files.")
+  private boolean metadataOnly;
+
+  @Option(
+      names = "--no-secret",
+      description = "Leaves secret.file as it is, so the original cluster's tokens are not valid.")
+  private boolean omitSecret;
+
+  @Option(
+      names = "--take-over-contents",
+      description =
+          "Uses the original cluster's content.directory. That cluster must never run again.")
+  private boolean takeOverContents;
 
   @Parameters(paramLabel = "DIRECTORY", description = "A directory that spate backup wrote.")
   private Path directory = Path.of("");
 
   @Override
   public Integer call() throws IOException {
-    Manifest manifest = Manifest.readFrom(directory);
+    BackupDirectory backup = new BackupDirectory(directory);
+    Generation generation = backup.openGeneration(generationNumber);
+    if (listOnly) {
+      for (int number : backup.listGenerations().keySet()) {
+        Manifest manifest = backup.openGeneration(number).manifest();
+        getOutput()
+            .println(
+                number + "\t" + manifest.startTime() + "\t" + manifest.contents().getDescription());
+      }
+      return 0;
+    }
+    String subject = "the backup of " + generation.manifest().startTime();
     if (verifyOnly) {
-      try (ProgressMeter progress = createProgressMeter("rows verified")) {
-        readBackup(manifest, (_, _, rows) -> progress.addCount(Streams.stream(rows).count()));
-      }
-    } else {
-      restoreBackup(manifest, config.loadSettings());
+      ContentScope scope = metadataOnly ? ContentScope.NONE : generation.manifest().contents();
+      return verifyBackup(backup.openArchive(), generation, scope)
+          .printVerdict(
+              getOutput(),
+              subject + " is intact, " + scope.getDescription(),
+              subject + " lacks the bytes of");
     }
-    command
-        .commandLine()
-        .getOut()
-        .println(
-            "the backup of " + manifest.startTime() + (verifyOnly ? " is intact" : " is restored"));
-    return 0;
+    return restoreBackup(backup, generation, config.loadSettings())
+        .printVerdict(
+            getOutput(),
+            subject + " is restored" + (metadataOnly ? ", without contents" : ""),
+            subject + " is loaded, but lacks the bytes of");
   }
 
-  private void restoreBackup(Manifest manifest, Settings settings) {
-    int partitionCount = ShardLayout.fromSettings(settings).partitionCount();
-    if (partitionCount != manifest.partitionCount()) {
-      throw new IllegalArgumentException(
-          "partition.count is %d, but the backup has %d partitions"
-              .formatted(partitionCount, manifest.partitionCount()));
-    }
-    try (StoreAdmin admin = new StoreAdmin(settings)) {
-      var store = new OfflineStore(admin, settings, WorkShare.WHOLE);
-      try (StoreCut cut = store.openCut();
-          ProgressMeter progress = createProgressMeter("partitions verified")) {
-        readBackup(
-            manifest,
-            (partition, header, rows) -> {
-              requireNoOtherData(cut, partition, header, rows);
-              progress.addCount(1);
-            });
-      }
-      // Every path resolves through the root's partition. The markers of the other partitions stop
-      // their background work, such as aborting a rename whose decision is not restored yet.
-      commitMarker(store, Partitioning.ROOT_PARTITION, true);
-      loadPartitions(manifest, store);
-      TaskForker.runRange(
-          MARKER_THREAD_COUNT,
-          Partitioning.ROOT_PARTITION + 1,
-          partitionCount,
-          partition -> commitMarker(store, partition, false));
-      commitMarker(store, Partitioning.ROOT_PARTITION, false);
-    }
-  }
-
-  private void loadPartitions(Manifest manifest, OfflineStore store) {
-    try (ProgressMeter progress = createProgressMeter("rows restored")) {
-      readBackup(
-          manifest,
-          (partition, header, rows) -> {
-            try (PartitionLoader loader = store.claimPartition(partition)) {
-              loader.setHeader(RestoreMarker.setMarker(header, true));
-              while (rows.hasNext()) {
-                Mutation row = rows.next();
-                loader.addRow(row.getTable(), row.getKey(), row.getValue());
-                progress.addCount(1);
+  private ScanResult verifyBackup(BlobArchive archive, Generation generation, ContentScope scope)
+      throws IOException {
+    try (ProgressMeter progress = createProgressMeter("blobs verified")) {
+      return generation.scanFiles(
+          threads.getThreadCount(),
+          examples.getMaxExamples(),
+          (fileId, extents) -> {
+            Extent extent = extents.getFirst();
+            if (scope.includes(extent)) {
+              try (InputStream bytes = archive.openObject(fileId, StorageKeys.getKey(extent))) {
+                bytes.transferTo(OutputStream.nullOutputStream());
               }
-              loader.commitHeader(loader.getHeader());
-            }
-          });
-      command.commandLine().getOut().println(progress.formatProgress());
-    }
-  }
-
-  private static void commitMarker(OfflineStore store, int partition, boolean incomplete) {
-    try (PartitionLoader loader = store.claimPartition(partition)) {
-      loader.commitHeader(RestoreMarker.setMarker(loader.getHeader(), incomplete));
-    }
-  }
-
-  /** Accepts an empty partition, and the prefix of the backup that an interrupted restore left. */
-  private static void requireNoOtherData(
-      StoreCut cut, int partition, ByteString header, Iterator<Mutation> rows) {
-    Runnable refusal =
-        () -> {
-          throw new IllegalStateException(
-              "the store is not empty: partition "
-                  + partition
-                  + " has writes that are not in the backup");
-        };
-    if (decodeIdCount(cut.readState(partition).getHeader()) > decodeIdCount(header)) {
-      refusal.run();
-    }
-    for (Table table : Segment.TABLES) {
-      cut.scanTable(
-          partition,
-          table,
-          (key, value) -> {
-            if (!rows.hasNext() || !rows.next().equals(Segment.createRow(table, key, value))) {
-              refusal.run();
+              progress.addCount(1);
             }
           });
     }
   }
 
-  private static long decodeIdCount(ByteString header) {
-    return Messages.parse(PartitionHeader.parser(), header).getIdCount();
+  private ScanResult restoreBackup(BackupDirectory backup, Generation generation, Settings settings)
+      throws IOException {
+    Manifest manifest = generation.manifest();
+    int partitionCount = ShardLayout.fromSettings(settings).partitionCount();
+    checkArgument(
+        partitionCount == manifest.partitionCount(),
+        "partition.count is %s, but the backup has %s partitions",
+        partitionCount,
+        manifest.partitionCount());
+    ContentDirectory contents = new ContentDirectory(settings);
+    requireOwnContentDirectory(manifest.origin(), contents, settings);
+    try (StoreAdmin admin = new StoreAdmin(settings);
+        var contentRestore =
+            new ContentRestore(
+                contents, backup.openArchive(), ByteString.fromHex(manifest.keySeed()))) {
+      var storeRestore =
+          new StoreRestore(
+              new OfflineStore(admin, settings, WorkShare.WHOLE),
+              generation,
+              threads.getThreadCount());
+      try (ProgressMeter progress = createProgressMeter("partitions verified")) {
+        storeRestore.verifyPartitions(progress);
+      }
+      // The latest generation knows of every token and revocation.
+      mergeSecret(backup.openGeneration(null).manifest().secret(), settings);
+      storeRestore.markIncomplete();
+      ScanResult result =
+          metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
+      try (ProgressMeter progress = createProgressMeter("rows restored")) {
+        storeRestore.loadPartitions(new RowRewriter(contentRestore::convertExtent), progress);
+        getOutput().println(progress.formatProgress());
+      }
+      return result;
+    }
   }
 
-  private void readBackup(Manifest manifest, Segment.PartitionVisitor visitor) {
-    List<Integer> order = Segment.shuffleIndexes(manifest.segmentChecksums().size());
-    TaskForker.runRange(
-        threads.getThreadCount(),
-        0,
-        order.size(),
-        position -> {
-          int index = order.get(position);
-          Segment segment =
-              Segment.locate(directory, index, order.size(), manifest.partitionCount());
-          segment.verifyChecksum(manifest.segmentChecksums().get(index));
-          segment.readPartitions(visitor);
-        });
+  private ScanResult restoreContents(Generation generation, ContentRestore restore)
+      throws IOException {
+    try (ProgressMeter progress = createProgressMeter("blobs restored or found")) {
+      ScanResult result =
+          generation.scanFiles(
+              threads.getThreadCount(),
+              examples.getMaxExamples(),
+              (fileId, extents) -> {
+                restore.processStorage(fileId, extents);
+                progress.addCount(1);
+              });
+      restore.syncDirectories();
+      getOutput().println(progress.formatProgress());
+      return result;
+    }
+  }
+
+  /** Each of two clusters on one directory would delete blobs that the other still uses. */
+  private void requireOwnContentDirectory(
+      Manifest.Origin origin, ContentDirectory contents, Settings settings) throws IOException {
+    boolean replacesOriginal =
+        !Collections.disjoint(
+            origin.storeAddresses(), settings.getAddresses(Setting.STORE_ADDRESSES));
+    checkArgument(
+        takeOverContents
+            || replacesOriginal
+            || origin.contentDirectory().isEmpty()
+            || !origin.contentDirectory().equals(contents.readIdentity()),
+        "content.directory belongs to the original cluster; use a new one or, if that cluster will never run again, pass --take-over-contents");
+  }
+
+  private void mergeSecret(List<String> savedLines, Settings settings) throws IOException {
+    if (omitSecret || savedLines.isEmpty()) {
+      return;
+    }
+    ClusterSecret saved = ClusterSecret.parse(savedLines);
+    Path file = settings.getPath(Setting.SECRET_FILE);
+    ClusterSecret current = ClusterSecret.read(file);
+    if (!current.mergeSecret(saved).formatLines().equals(current.formatLines())) {
+      ClusterSecret.updateFile(file, secret -> secret.mergeSecret(saved));
+      getOutput()
+          .println(
+              "added the backup's keys to %s, which keeps tokens valid; copy it to any other server machines"
+                  .formatted(file));
+    }
+  }
+
+  private PrintWriter getOutput() {
+    return command.commandLine().getOut();
   }
 
   private ProgressMeter createProgressMeter(String unit) {

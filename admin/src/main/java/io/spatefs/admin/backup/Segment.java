@@ -34,6 +34,7 @@ import java.util.zip.GZIPOutputStream;
  * BackupBlock} messages.
  */
 record Segment(Path file, int firstPartition, int endPartition) {
+  static final String GLOB = "segment-*.gz";
   static final List<Table> TABLES = List.of(Table.NAMESPACE, Table.OUTCOMES);
 
   private static final int BLOCK_ROWS = 1024;

@@ -1,6 +1,7 @@
 package io.spatefs.admin.fsck;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RemovableSubtrees;

@@ -1,48 +1,102 @@
 package io.spatefs.admin.fsck;
 
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentCheck;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.StoredEntry;
+import io.spatefs.admin.content.UnreadableFiles;
 import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
+import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Checks the consistency of a namespace. It only reads. */
+/** Checks the consistency of a namespace, and that its files' bytes exist. It only reads. */
 public final class Fsck {
   static final Duration DEFAULT_INTENT_TIMEOUT = Duration.ofSeconds(30);
 
   private Fsck() {}
 
-  /** Checks a cluster, which may be under load. Needs the store's addresses and the secret. */
+  /** Checks a cluster, which may be under load, as {@code spate fsck} does with no option. */
   public static FsckReport checkCluster(Settings settings) {
+    int threadCount = new ThreadOption().getThreadCount();
+    ContentDirectory contents = new ContentDirectory(settings);
     try (StoreAdmin store = new StoreAdmin(settings);
-        StoreCut cut = store.openCut()) {
+        Closeable _ = contents.suspendCollection();
+        StoreCut cut = store.openCut();
+        UnreadableFiles unreadable = new UnreadableFiles()) {
+      NamespaceRows rows = new CutRows(cut);
+      SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
+      var files =
+          new FileScanner(
+              threadCount, rows::readRow, new ContentCheck(contents, false), unreadable::addFiles);
+      scanShare(rows, WorkShare.WHOLE, threadCount, files, merger::addSummary);
       return LeftoverIntents.checkIntents(
-          checkRows(new CutRows(cut), new ThreadOption().getThreadCount()),
-          new LiveRows(store),
-          DEFAULT_INTENT_TIMEOUT);
+              merger.createReport(threadCount), new LiveRows(store), DEFAULT_INTENT_TIMEOUT)
+          .withProblems(nameFiles(unreadable, rows, threadCount, Problems.DEFAULT_MAX_EXAMPLES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  /** Checks rows that do not change. With one thread, it runs on the caller's. */
+  /** Checks rows that do not change, and no contents. With one thread, it runs on the caller's. */
   public static FsckReport checkRows(NamespaceRows rows, int threadCount) {
     SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
-    scanShare(rows, WorkShare.WHOLE, threadCount, merger::addSummary);
+    scanShare(rows, WorkShare.WHOLE, threadCount, null, merger::addSummary);
     return merger.createReport(threadCount);
   }
 
   static void scanShare(
-      NamespaceRows rows, WorkShare share, int threadCount, Consumer<ScanSummary> output) {
+      NamespaceRows rows,
+      WorkShare share,
+      int threadCount,
+      @Nullable FileScanner files,
+      Consumer<ScanSummary> output) {
     TaskForker.runRange(
         threadCount,
         share.getFirstPartition(rows.getPartitionCount()),
         share.getEndPartition(rows.getPartitionCount()),
-        partition -> new PartitionScanner(rows, partition, output).scanPartition());
+        partition ->
+            new PartitionScanner(rows, partition, files == null ? null : files.openScan(), output)
+                .scanPartition());
+  }
+
+  /** Scans all partitions again if there is an unreadable file, to find its path. */
+  static List<ProblemGroup> nameFiles(
+      UnreadableFiles unreadable, NamespaceRows rows, int threadCount, int maxExamples)
+      throws IOException {
+    return unreadable.listProblems(
+        visitor ->
+            TaskForker.runRange(
+                threadCount,
+                0,
+                rows.getPartitionCount(),
+                partition ->
+                    rows.scanRows(
+                        partition, KeyRange.ALL, (key, value) -> visitEntry(key, value, visitor))),
+        maxExamples);
+  }
+
+  private static void visitEntry(ByteString key, ByteString value, Consumer<StoredEntry> visitor) {
+    StoredEntry entry = StoredEntry.decodeRow(key, value);
+    if (entry != null) {
+      visitor.accept(entry);
+    }
   }
 }

@@ -1,6 +1,13 @@
 package io.spatefs.admin.fsck;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.admin.content.ContentCheck;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ExampleOption;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.UnreadableFiles;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.admin.task.ProgressMeter;
@@ -11,8 +18,11 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ScanSummary;
+import io.spatefs.protocol.wire.UnreadableFile;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
+import java.io.Closeable;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +41,7 @@ import picocli.CommandLine.Spec;
     name = "fsck",
     description = {
       "Checks the namespace for corruption, on a consistent cut of a live cluster.",
-      "Finds unreachable entries, cycles, duplicate and unallocated ids, entries in the wrong partition and leftover intents. Exits with 1 if there is a problem."
+      "Finds unreachable entries, cycles, duplicate and unallocated ids, entries in the wrong partition, leftover intents, and files whose bytes are missing or changed. Exits with 1 if there is a problem."
     })
 public final class FsckCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -39,6 +49,13 @@ public final class FsckCommand implements Callable<Integer> {
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
+  @Mixin ExampleOption examples = new ExampleOption();
+
+  @Option(names = "--checksums", description = "Reads all blobs, and verifies their checksums.")
+  private boolean verifyChecksums;
+
+  @Option(names = "--metadata-only", description = "Does not look for the bytes of files.")
+  private boolean metadataOnly;
 
   @Option(
       names = "--shard",
@@ -65,65 +82,107 @@ public final class FsckCommand implements Callable<Integer> {
       description = "How long a rename may stay unresolved. Default: 30s.")
   private Duration intentTimeout = Fsck.DEFAULT_INTENT_TIMEOUT;
 
-  private volatile long lastSummaryNanos = System.nanoTime();
+  private volatile long lastMessageNanos = System.nanoTime();
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     WorkShare share = WorkShare.parse(shareText);
     if (share.count() > 1 && !mergeAddress.matches("\\S+:\\d{1,5}")) {
       throw new IllegalArgumentException(
           "--merge is '" + mergeAddress + "'; --shard needs HOST:PORT");
     }
+    checkArgument(
+        !(verifyChecksums && metadataOnly),
+        "expected at most one of --checksums and --metadata-only");
     Settings settings = config.loadSettings();
+    ContentDirectory contents = new ContentDirectory(settings);
     PrintWriter output = command.commandLine().getOut();
     try (StoreAdmin store = new StoreAdmin(settings);
         NettyRuntime runtime = NettyRuntime.createOperator(settings);
         var progress = new ProgressMeter("entries scanned", command.commandLine().getErr())) {
       Consumer<ScanSummary> counter =
           summary -> {
-            lastSummaryNanos = System.nanoTime();
+            lastMessageNanos = System.nanoTime();
             progress.addCount(summary.getEntryCount());
           };
       if (share.index() > 0) {
         MergeClient client = new MergeClient(runtime, mergeAddress, mergeTimeout);
         StoreCut cut = store.attachCut(client.fetchCutToken(share.count()));
-        Fsck.scanShare(
-            new CutRows(cut),
+        client.scheduleHeartbeat();
+        scanShare(
+            cut,
             share,
-            threads.getThreadCount(),
+            contents,
+            client::sendUnreadableFiles,
             counter.andThen(client::sendSummary));
         output.println(progress.formatProgress() + "; share 0 prints the verdict");
         return 0;
       }
-      FsckReport report = mergeShares(store, runtime, share, counter);
+      FsckReport report = mergeShares(store, runtime, share, contents, counter);
       output.println(progress.formatProgress());
-      output.println(report);
-      return report.isClean() ? 0 : 1;
+      output.println(report + (metadataOnly ? " (metadata only)" : ""));
+      return report.problems().isEmpty() ? 0 : 1;
     }
   }
 
   private FsckReport mergeShares(
-      StoreAdmin store, NettyRuntime runtime, WorkShare share, Consumer<ScanSummary> counter) {
-    try (StoreCut cut = store.openCut();
-        ExecutorService executor = Executors.newFixedThreadPool(threads.getThreadCount())) {
+      StoreAdmin store,
+      NettyRuntime runtime,
+      WorkShare share,
+      ContentDirectory contents,
+      Consumer<ScanSummary> counter)
+      throws IOException {
+    int threadCount = threads.getThreadCount();
+    try (Closeable _ = metadataOnly ? () -> {} : contents.suspendCollection();
+        StoreCut cut = store.openCut();
+        UnreadableFiles unreadable = new UnreadableFiles();
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       int partitionCount = cut.getLayout().partitionCount();
       SummaryMerger merger = new SummaryMerger(partitionCount);
       Consumer<ScanSummary> receiver = counter.andThen(merger::addSummary);
       if (share.count() > 1) {
         runtime.listen(
             mergeAddress,
-            new MergeServer(runtime, executor, share.count(), cut.getToken(), receiver));
+            new MergeServer(
+                runtime,
+                executor,
+                share.count(),
+                cut.getToken(),
+                receiver,
+                files -> {
+                  lastMessageNanos = System.nanoTime();
+                  unreadable.addFiles(files);
+                }));
       }
-      Fsck.scanShare(new CutRows(cut), share, threads.getThreadCount(), receiver);
+      scanShare(cut, share, contents, unreadable::addFiles, receiver);
       awaitShares(merger, partitionCount, share.count());
       return LeftoverIntents.checkIntents(
-          merger.createReport(threads.getThreadCount()), new LiveRows(store), intentTimeout);
+              merger.createReport(threadCount), new LiveRows(store), intentTimeout)
+          .withProblems(
+              Fsck.nameFiles(unreadable, new CutRows(cut), threadCount, examples.getMaxExamples()));
     }
+  }
+
+  private void scanShare(
+      StoreCut cut,
+      WorkShare share,
+      ContentDirectory contents,
+      Consumer<List<UnreadableFile>> reporter,
+      Consumer<ScanSummary> output) {
+    CutRows rows = new CutRows(cut);
+    int threadCount = threads.getThreadCount();
+    var check = new ContentCheck(contents, verifyChecksums);
+    Fsck.scanShare(
+        rows,
+        share,
+        threadCount,
+        metadataOnly ? null : new FileScanner(threadCount, rows::readRow, check, reporter),
+        output);
   }
 
   private void awaitShares(SummaryMerger merger, int partitionCount, int shareCount) {
     while (!merger.listMissingPartitions().isEmpty()) {
-      if (System.nanoTime() - lastSummaryNanos > mergeTimeout.toNanos()) {
+      if (System.nanoTime() - lastMessageNanos > mergeTimeout.toNanos()) {
         List<Integer> missingShares =
             merger.listMissingPartitions().stream()
                 .map(partition -> Partitioning.getRangeIndex(partition, partitionCount, shareCount))

@@ -1,10 +1,12 @@
 package io.spatefs.admin.fsck;
 
+import static io.spatefs.admin.task.Problems.formatCount;
+
+import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.ProblemGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * @param garbageCount deleted entries that await reclamation
  * @param unpublishedCount entries of unfinished bulk imports
  * @param unreachableCount entries below a missing directory or a cycle
+ * @param sizeOnlyCount files that never had bytes to match their size, and so cannot be read
  * @param openIntents renames in progress, which are a problem only if they persist
  */
 public record FsckReport(
@@ -23,6 +26,7 @@ public record FsckReport(
     long garbageCount,
     long unpublishedCount,
     long unreachableCount,
+    long sizeOnlyCount,
     List<OpenIntent> openIntents,
     List<ProblemGroup> problems) {
 
@@ -30,11 +34,11 @@ public record FsckReport(
   public record OpenIntent(int partition, Intent intent) {}
 
   public boolean isClean() {
-    return problems.isEmpty();
+    return problems.isEmpty() && sizeOnlyCount == 0;
   }
 
   public long getProblemCount() {
-    return problems.stream().mapToLong(ProblemGroup::getCount).sum();
+    return Problems.countProblems(problems);
   }
 
   FsckReport withProblems(List<ProblemGroup> added) {
@@ -44,6 +48,7 @@ public record FsckReport(
         garbageCount,
         unpublishedCount,
         unreachableCount,
+        sizeOnlyCount,
         openIntents,
         Stream.concat(problems.stream(), added.stream()).toList());
   }
@@ -57,16 +62,19 @@ public record FsckReport(
     lines.add(formatCount("awaiting reclamation", garbageCount));
     lines.add(formatCount("in unfinished imports", unpublishedCount));
     lines.add(formatCount("unreachable", unreachableCount));
+    lines.add(formatCount("without contents", sizeOnlyCount));
     lines.add(formatCount("renames in progress", openIntents.size()));
-    for (ProblemGroup group : problems) {
-      lines.add(formatCount(group.getKind().name(), group.getCount()));
-      group.getExamplesList().forEach(example -> lines.add("  " + example));
-    }
-    lines.add(isClean() ? "fsck: clean" : "fsck: problems found: " + getProblemCount());
+    lines.addAll(Problems.formatGroups(problems));
+    lines.add("fsck: " + formatVerdict());
     return String.join("\n", lines);
   }
 
-  private static String formatCount(String label, long count) {
-    return String.format(Locale.ROOT, "%-22s%,15d", label, count);
+  private String formatVerdict() {
+    if (!problems.isEmpty()) {
+      return "problems found: " + getProblemCount();
+    }
+    return isClean()
+        ? "clean"
+        : "no damage, but " + sizeOnlyCount + " files have a size and no contents to read";
   }
 }

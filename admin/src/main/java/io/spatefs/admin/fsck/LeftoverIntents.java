@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.spatefs.admin.fsck.FsckReport.OpenIntent;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;

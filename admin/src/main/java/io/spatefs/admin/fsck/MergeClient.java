@@ -6,13 +6,17 @@ import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.FsckMessage;
 import io.spatefs.protocol.wire.ScanSummary;
+import io.spatefs.protocol.wire.UnreadableFile;
+import io.spatefs.protocol.wire.UnreadableFileList;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The blocking, thread-safe client of a {@link MergeServer}. */
 final class MergeClient {
   private static final Duration JOIN_INTERVAL = Duration.ofMillis(200);
+  private static final int HEARTBEATS_PER_TIMEOUT = 4;
 
   private final NettyRuntime runtime;
   private final RpcClient rpc;
@@ -41,6 +45,28 @@ final class MergeClient {
 
   void sendSummary(ScanSummary summary) {
     requireSuccess(sendRequest(FsckMessage.newBuilder().setSummary(summary.toByteString())));
+  }
+
+  void sendUnreadableFiles(List<UnreadableFile> files) {
+    requireSuccess(sendRequest(createFileMessage(files)));
+  }
+
+  /** Sends empty lists until the runtime closes, because one file's checksums may take hours. */
+  void scheduleHeartbeat() {
+    runtime.execute(
+        () -> {
+          rpc.call(
+              address,
+              Envelope.newBuilder().setFsck(createFileMessage(List.of())),
+              timeout,
+              _ -> {});
+          runtime.schedule(timeout.dividedBy(HEARTBEATS_PER_TIMEOUT), this::scheduleHeartbeat);
+        });
+  }
+
+  private static FsckMessage.Builder createFileMessage(List<UnreadableFile> files) {
+    return FsckMessage.newBuilder()
+        .setUnreadableFiles(UnreadableFileList.newBuilder().addAllFiles(files));
   }
 
   private Optional<Envelope> sendRequest(FsckMessage.Builder request) {

@@ -7,6 +7,8 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.FsckMessage;
 import io.spatefs.protocol.wire.ScanSummary;
+import io.spatefs.protocol.wire.UnreadableFile;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -17,18 +19,21 @@ final class MergeServer implements Network.Handler {
   private final int shareCount;
   private final String cutToken;
   private final Consumer<ScanSummary> output;
+  private final Consumer<List<UnreadableFile>> fileOutput;
 
   MergeServer(
       EventLoop loop,
       Executor executor,
       int shareCount,
       String cutToken,
-      Consumer<ScanSummary> output) {
+      Consumer<ScanSummary> output,
+      Consumer<List<UnreadableFile>> fileOutput) {
     this.loop = loop;
     this.executor = executor;
     this.shareCount = shareCount;
     this.cutToken = cutToken;
     this.output = output;
+    this.fileOutput = fileOutput;
   }
 
   @Override
@@ -53,6 +58,8 @@ final class MergeServer implements Network.Handler {
       } catch (IllegalArgumentException e) {
         reply.setError(e.getMessage());
       }
+    } else if (request.hasUnreadableFiles()) {
+      fileOutput.accept(request.getUnreadableFiles().getFilesList());
     } else if (request.getJoinShareCount() == shareCount) {
       reply.setCutToken(cutToken);
     } else {

@@ -7,8 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -30,6 +32,7 @@ import io.spatefs.store.RestoreMarker;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each row of one partition by itself, and summarizes the rows for {@link SummaryMerger}.
@@ -40,6 +43,7 @@ final class PartitionScanner {
 
   private final NamespaceRows rows;
   private final int partition;
+  private final FileScanner.@Nullable Scan files;
   private final SummaryWriter writer;
   private final Problems problems = new Problems();
   private final Map<ByteString, PendingName.Builder> pendingNames = new LinkedHashMap<>();
@@ -48,7 +52,13 @@ final class PartitionScanner {
 
   private boolean rootStored;
 
-  PartitionScanner(NamespaceRows rows, int partition, Consumer<ScanSummary> output) {
+  /** Without {@code files}, contents are not checked. */
+  PartitionScanner(
+      NamespaceRows rows,
+      int partition,
+      FileScanner.@Nullable Scan files,
+      Consumer<ScanSummary> output) {
+    this.files = files;
     this.rows = rows;
     this.partition = partition;
     writer = new SummaryWriter(partition, output);
@@ -65,11 +75,13 @@ final class PartitionScanner {
     if (partition == Partitioning.ROOT_PARTITION && header.getRestoreIncomplete()) {
       problems.addProblem(ProblemKind.INCOMPLETE_RESTORE, () -> RestoreMarker.ERROR_MESSAGE);
     }
-    // Intents sort after the entries that they may replace, but must be known first.
-    rows.scanRows(
-        partition, new KeyRange(RecordKeys.PENDING_START, KeyRange.ALL.end()), this::visitRow);
-    rows.scanRows(
-        partition, new KeyRange(KeyRange.ALL.start(), RecordKeys.PENDING_START), this::visitRow);
+    try (files) {
+      // Intents sort after the entries that they may replace, but must be known first.
+      rows.scanRows(
+          partition, new KeyRange(RecordKeys.PENDING_START, KeyRange.ALL.end()), this::visitRow);
+      rows.scanRows(
+          partition, new KeyRange(KeyRange.ALL.start(), RecordKeys.PENDING_START), this::visitRow);
+    }
     if (partition == Partitioning.ROOT_PARTITION && !rootStored) {
       writer.addEntry(RecordKeys.ROOT_PARENT_ID, RecordKeys.DEFAULT_ROOT);
     }
@@ -81,7 +93,11 @@ final class PartitionScanner {
                   .formatted(partition, pendingRecordCount, header.getPendingRecordCount()));
     }
     pendingNames.values().forEach(writer.getSummary()::addPendingNames);
-    writer.getSummary().setHeader(header).addAllProblems(problems.listGroups());
+    writer
+        .getSummary()
+        .setSizeOnlyCount(files == null ? 0 : files.getSizeOnlyCount())
+        .setHeader(header)
+        .addAllProblems(problems.listGroups());
     writer.flush();
   }
 
@@ -192,6 +208,9 @@ final class PartitionScanner {
         attributes.getXattrCount(),
         attributes.getXattrsCount());
     checkRemovableFlag(attributes);
+    if (files != null) {
+      files.addEntry(attributes);
+    }
   }
 
   private void checkRemovableFlag(Attributes entry) {

@@ -1,6 +1,7 @@
 package io.spatefs.admin.fsck;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
@@ -41,6 +42,7 @@ final class SummaryMerger {
   private final Map<Integer, List<PendingName>> pendingNames = new TreeMap<>();
   private final Set<Decision> decisions = new HashSet<>();
   private final List<ImportPlan> unpublishedImports = new ArrayList<>();
+  private long sizeOnlyCount;
 
   SummaryMerger(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -68,6 +70,7 @@ final class SummaryMerger {
     summary.getProblemsList().forEach(problems::addGroup);
     if (summary.hasHeader()) {
       headers.put(partition, summary.getHeader());
+      sizeOnlyCount += summary.getSizeOnlyCount();
       pendingNames.put(partition, summary.getPendingNamesList());
     }
   }
@@ -91,6 +94,7 @@ final class SummaryMerger {
         tree.getEntryCount(Anchor.GARBAGE),
         tree.getEntryCount(Anchor.IMPORT),
         tree.getEntryCount(Anchor.LOST),
+        sizeOnlyCount,
         openIntents,
         problems.listGroups());
   }

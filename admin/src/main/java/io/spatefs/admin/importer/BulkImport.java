@@ -3,6 +3,7 @@ package io.spatefs.admin.importer;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.NamespaceRows;
@@ -12,7 +13,7 @@ import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -21,6 +22,8 @@ import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreCut;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -36,23 +39,30 @@ import org.jspecify.annotations.Nullable;
 public final class BulkImport {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int POLLS_PER_MESSAGE = 120;
+  private static final int COPY_BATCH_ROWS = 1024;
 
   private final OfflineStore store;
   private final NamespaceRows rows;
   private final SourceTree source;
+  private final ImportJob job;
   private final ImportDestination destination;
   private final ProgressMeter progress;
 
-  public BulkImport(OfflineStore store, SourceTree source, SpatePath path, ProgressMeter progress) {
+  public BulkImport(OfflineStore store, ImportJob job) {
     this.store = store;
-    this.source = source;
-    this.progress = progress;
+    this.job = job;
+    source = job.source();
+    progress = job.progress();
     rows = store.getRows();
-    destination = ImportDestination.resolve(rows, path);
+    destination = ImportDestination.resolve(rows, job.destination());
   }
 
   /** Returns whether the top directory is published, which another process may do later. */
-  public boolean importShare(int threadCount) {
+  public boolean importShare() {
+    int threadCount = job.threadCount();
+    if (destination.findPlan(job.getIdentity()) == null) {
+      removeSupersededImports();
+    }
     boolean publisher =
         destination.getPartition() >= store.getFirstPartition()
             && destination.getPartition() < store.getEndPartition();
@@ -60,7 +70,7 @@ public final class BulkImport {
         publisher
             ? openPlan()
             : pollUntilPresent(
-                destination.getPartition(), () -> destination.findPlan(source.getIdentity()));
+                destination.getPartition(), () -> destination.findPlan(job.getIdentity()));
     if (plan.getPublished()) {
       return true;
     }
@@ -74,36 +84,51 @@ public final class BulkImport {
     placement.hashDirectories(threadCount);
     ByteString markerKey =
         RecordKeys.encodeImportKey(RecordKeys.IMPORT_MARKER_TAG, plan.getTop().getId());
+    BulkCopy copy = job.copied() ? new BulkCopy(job.contents(), plan, threadCount) : null;
     TaskForker.runRange(
         threadCount,
         store.getFirstPartition(),
         store.getEndPartition(),
-        partition -> loadPartition(plan, partition, placement, markerKey));
+        partition -> loadPartition(plan, partition, placement, markerKey, copy));
     if (publisher) {
       TaskForker.runRange(
           threadCount,
           0,
           rows.getPartitionCount(),
           partition -> pollUntilPresent(partition, () -> rows.readRow(partition, markerKey)));
-      publishTop(plan);
+      publishTop(plan, clearRemovableFlags(plan.getTop()));
       progress.addCount(1);
     }
     return publisher;
   }
 
+  /** An import of another source, or of an earlier state of this one, could never be resumed. */
+  private void removeSupersededImports() {
+    for (ImportPlan plan : destination.listSupersededPlans(job.getIdentity())) {
+      if (store.getEndPartition() - store.getFirstPartition() < rows.getPartitionCount()) {
+        throw new IllegalStateException(
+            "%s has an unfinished import of another source; run 'spate import --bulk --abandon' on it first"
+                .formatted(destination.path()));
+      }
+      progress.printMessage("removing the unfinished import of source " + plan.getSource());
+      new UnfinishedImports(store, job.contents(), job.threadCount()).removeImport(plan);
+    }
+  }
+
   private ImportPlan openPlan() {
     try (PartitionLoader loader = store.claimPartition(destination.getPartition())) {
-      ImportPlan existing = destination.findPlan(source.getIdentity());
+      ImportPlan existing = destination.findPlan(job.getIdentity());
       if (existing != null) {
         return existing;
       }
       PartitionHeader header = Messages.parse(PartitionHeader.parser(), loader.getHeader());
       ImportPlan plan =
           ImportPlan.newBuilder()
-              .setSource(source.getIdentity())
+              .setSource(job.getIdentity())
               .setDestination(destination.path().toString())
               .setParentId(destination.parent().getId())
               .setEntryCount(source.getEntryCount())
+              .setKeySeed(job.copied() ? DerivedBlobs.generateSeed() : ByteString.EMPTY)
               .setTop(
                   source.getTopAttributes().toBuilder()
                       .setId(
@@ -122,12 +147,17 @@ public final class BulkImport {
   }
 
   private void loadPartition(
-      ImportPlan plan, int partition, DirectoryPlacement placement, ByteString markerKey) {
+      ImportPlan plan,
+      int partition,
+      DirectoryPlacement placement,
+      ByteString markerKey,
+      @Nullable BulkCopy copy) {
     try (PartitionLoader loader = store.claimPartition(partition)) {
       if (rows.readRow(partition, markerKey) != null) {
         return;
       }
       AtomicLong rowCount = new AtomicLong();
+      Map<ByteString, Attributes.Builder> batch = new LinkedHashMap<>();
       for (long directory : placement.listDirectories(partition)) {
         var childPartitions = placement.createChildHasher(directory);
         source.visitChildren(
@@ -137,12 +167,21 @@ public final class BulkImport {
               if (attributes.getType() == EntryType.DIRECTORY) {
                 attributes.setChildPartition(childPartitions.applyAsInt(nameBytes));
               }
-              loader.addRow(
-                  Table.NAMESPACE,
-                  RecordKeys.encodeEntryKey(computeId(plan, directory), nameBytes),
-                  attributes.setId(computeId(plan, index)).build().toByteString());
+              ByteString key = RecordKeys.encodeEntryKey(computeId(plan, directory), nameBytes);
+              attributes.setId(computeId(plan, index));
               rowCount.incrementAndGet();
+              if (copy == null) {
+                addEntryRow(loader, key, attributes);
+                return;
+              }
+              batch.put(key, attributes);
+              if (batch.size() == COPY_BATCH_ROWS) {
+                addCopiedRows(loader, batch, copy);
+              }
             });
+      }
+      if (copy != null) {
+        addCopiedRows(loader, batch, copy);
       }
       loader.addRow(
           Table.NAMESPACE, markerKey, ByteString.copyFrom(Longs.toByteArray(rowCount.get())));
@@ -151,19 +190,55 @@ public final class BulkImport {
     }
   }
 
-  private void publishTop(ImportPlan plan) {
-    try (PartitionLoader loader = store.claimPartition(destination.getPartition());
+  private static void addCopiedRows(
+      PartitionLoader loader, Map<ByteString, Attributes.Builder> batch, BulkCopy copy) {
+    copy.copyFiles(batch.values());
+    batch.forEach((key, attributes) -> addEntryRow(loader, key, attributes));
+    batch.clear();
+  }
+
+  private static void addEntryRow(
+      PartitionLoader loader, ByteString key, Attributes.Builder attributes) {
+    loader.addRow(Table.NAMESPACE, key, attributes.build().toByteString());
+  }
+
+  /**
+   * Clears, from the root down, the flags that {@code top} would contradict. They may be in other
+   * shares' partitions, which are complete by now. Returns the store that has the latest claims.
+   */
+  private OfflineStore clearRemovableFlags(Attributes top) {
+    if (!destination.isContradictedBy(top)) {
+      return store;
+    }
+    OfflineStore wholeStore = store.reopenWhole();
+    for (int depth = 1; depth < destination.path().getDepth(); depth++) {
+      var ancestor =
+          ImportDestination.resolve(wholeStore.getRows(), destination.path().getPrefix(depth));
+      try (PartitionLoader loader = wholeStore.claimPartition(ancestor.getPartition())) {
+        Attributes entry = ancestor.findEntry();
+        if (entry != null && entry.getOwnerRemovable()) {
+          addEntryRow(loader, ancestor.getEntryKey(), entry.toBuilder().clearOwnerRemovable());
+          loader.commitHeader(loader.getHeader());
+        }
+      }
+    }
+    return wholeStore;
+  }
+
+  private void publishTop(ImportPlan plan, OfflineStore currentStore) {
+    try (PartitionLoader loader = currentStore.claimPartition(destination.getPartition());
         StoreCut cut = store.openCut()) {
       // The path was first resolved from replicas that may have lagged.
       ImportDestination current = ImportDestination.resolve(new CutRows(cut), destination.path());
-      if (!plan.equals(current.findPlan(source.getIdentity()))) {
+      if (!plan.equals(current.findPlan(job.getIdentity()))
+          || current.isContradictedBy(plan.getTop())) {
         throw new IllegalStateException(destination.path() + " changed during the import");
       }
       PartitionHeader header = Messages.parse(PartitionHeader.parser(), loader.getHeader());
       long birthWatermarkMicros =
           Math.max(header.getBirthWatermarkMicros(), current.parent().getBirthMicros());
       ByteString changeKey = RecordKeys.encodeChildChangeKey(plan.getParentId());
-      ByteString lastChange = rows.readRow(destination.getPartition(), changeKey);
+      ByteString lastChange = current.rows().readRow(destination.getPartition(), changeKey);
       long changeMicros =
           Math.max(
               TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
@@ -177,14 +252,14 @@ public final class BulkImport {
     }
   }
 
-  private static void addPlanRow(PartitionLoader loader, ImportPlan plan) {
+  static void addPlanRow(PartitionLoader loader, ImportPlan plan) {
     loader.addRow(
         Table.NAMESPACE,
         RecordKeys.encodeImportKey(RecordKeys.IMPORT_PLAN_TAG, plan.getTop().getId()),
         plan.toByteString());
   }
 
-  private static long computeId(ImportPlan plan, long entryIndex) {
+  static long computeId(ImportPlan plan, long entryIndex) {
     return plan.getTop().getId() + RecordKeys.composeId(0, entryIndex);
   }
 

@@ -1,29 +1,26 @@
 package io.spatefs.admin.importer;
 
-import io.spatefs.admin.source.DirectoryReader;
-import io.spatefs.admin.source.EntryReader;
-import io.spatefs.admin.source.ListingReader;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.source.SourceTree;
-import io.spatefs.admin.source.StagedTree;
-import io.spatefs.admin.source.SyntheticTree;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.FileContents;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
+import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,34 +32,14 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = {
-      "Loads the metadata of a directory tree, a listing or a generated namespace.",
-      "File contents are not copied. Repeat an interrupted command to resume it."
+      "Loads a directory tree, a listing or a generated namespace.",
+      "Files are adopted: Spate reads their bytes where they lie, and never alters them. Repeat an interrupted command to resume it."
     })
 public final class ImportCommand implements Callable<Integer> {
-  private static final class SourceOptions {
-    @Option(names = "--tree", paramLabel = "DIRECTORY", description = "A local directory tree.")
-    @Nullable Path tree;
-
-    @Option(
-        names = "--listing",
-        paramLabel = "FILE",
-        description =
-            "The output of: find DIRECTORY -printf '%%y\\t%%m\\t%%u\\t%%g\\t%%s\\t%%T@\\t%%P\\t%%l\\n'")
-    @Nullable Path listing;
-
-    @Option(
-        names = "--synthetic",
-        paramLabel = "SPEC",
-        description = "A generated namespace: files=N[,directories=N][,seed=N].")
-    String synthetic = "";
-  }
-
   @Spec CommandSpec command = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
-
-  @ArgGroup(multiplicity = "1")
-  private SourceOptions sourceOptions = new SourceOptions();
+  @Mixin SourceOptions sourceOptions = new SourceOptions();
 
   @Option(
       names = "--bulk",
@@ -77,14 +54,13 @@ public final class ImportCommand implements Callable<Integer> {
           "With --bulk: loads share I of N, from 0. All N shares must run at the same time.")
   private String shareText = "0/1";
 
+  @Option(
+      names = "--abandon",
+      description = "With --bulk: removes the unfinished import of DESTINATION. Takes no source.")
+  private boolean abandon;
+
   @Option(names = "--dry-run", description = "Validates the source, and contacts no cluster.")
   private boolean dryRun;
-
-  @Option(
-      names = "--temp-dir",
-      paramLabel = "DIRECTORY",
-      description = "Where a tree or a listing is sorted. Default: ${DEFAULT-VALUE}.")
-  private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Parameters(
       paramLabel = "DESTINATION",
@@ -95,23 +71,40 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     SpatePath destination = SpatePath.parse(destinationText);
     WorkShare share = WorkShare.parse(shareText);
-    if (destination.isRoot()) {
-      throw new IllegalArgumentException("DESTINATION is the root; expected a directory to create");
-    }
-    if (share.count() > 1 && !bulk) {
-      throw new IllegalArgumentException("--shard needs --bulk");
+    checkArgument(!destination.isRoot(), "DESTINATION is the root; expected a directory to create");
+    checkArgument(share.count() == 1 || bulk, "--shard needs --bulk");
+    if (abandon) {
+      checkArgument(
+          bulk && share.count() == 1 && !dryRun && sourceOptions.countSources() == 0,
+          "--abandon needs --bulk, and takes no source, --shard or --dry-run");
+      abandonImport(config.loadSettings(), destination);
+      return 0;
     }
     Settings settings = dryRun ? Settings.DEFAULTS : config.loadSettings();
+    sourceOptions.validateOptions(settings);
+    ContentDirectory contents = new ContentDirectory(settings);
+    if (sourceOptions.isCopied() && !dryRun) {
+      contents.getBlobStore().requireInitialized();
+    }
     PrintWriter output = command.commandLine().getOut();
-    try (SourceTree source = openSource()) {
+    try (SourceTree source = openSource(destination)) {
       output.printf(
           Locale.ROOT, "source %s has %,d entries%n", source.getIdentity(), source.getEntryCount());
       if (dryRun) {
         return 0;
       }
       try (var progress = new ProgressMeter("entries imported", command.commandLine().getErr())) {
-        boolean published = importSource(settings, source, destination, share, progress);
+        var job =
+            new ImportJob(
+                source,
+                destination,
+                contents,
+                sourceOptions.isCopied(),
+                threads.getThreadCount(),
+                progress);
+        boolean published = bulk ? importBulk(settings, job, share) : importOnline(settings, job);
         output.println(progress.formatProgress());
+        output.println(sourceOptions.describeContents());
         output.println(
             destination + (published ? " is complete" : " appears when all shares are complete"));
       }
@@ -119,40 +112,48 @@ public final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private boolean importSource(
-      Settings settings,
-      SourceTree source,
-      SpatePath destination,
-      WorkShare share,
-      ProgressMeter progress)
-      throws IOException {
-    if (bulk) {
-      try (StoreAdmin store = new StoreAdmin(settings)) {
-        var offlineStore = new OfflineStore(store, settings, share);
-        RestoreMarker.requireAbsent(store);
-        return new BulkImport(offlineStore, source, destination, progress)
-            .importShare(threads.getThreadCount());
-      }
+  private SourceTree openSource(SpatePath destination) throws IOException {
+    try (var progress = new ProgressMeter("entries read", command.commandLine().getErr())) {
+      return sourceOptions.openSource(destination, threads.getThreadCount(), progress);
     }
-    try (SpateClient client = SpateClient.connect(settings)) {
-      new OnlineImport(client, source, progress).importTree(destination);
+  }
+
+  private static boolean importBulk(Settings settings, ImportJob job, WorkShare share) {
+    try (StoreAdmin store = new StoreAdmin(settings)) {
+      var offlineStore = new OfflineStore(store, settings, share);
+      RestoreMarker.requireAbsent(store);
+      return new BulkImport(offlineStore, job).importShare();
+    }
+  }
+
+  private static boolean importOnline(Settings settings, ImportJob job) throws IOException {
+    try (SpateClient client = SpateClient.connect(settings);
+        FileContents files =
+            job.copied() ? new FileContents(client, job.contents().getBlobStore()) : null) {
+      new OnlineImport(client, job, files).importTree();
       return true;
     }
   }
 
-  private SourceTree openSource() throws IOException {
-    try (var progress = new ProgressMeter("entries read", command.commandLine().getErr())) {
-      EntryReader reader;
-      if (sourceOptions.tree != null) {
-        reader =
-            new DirectoryReader(
-                sourceOptions.tree, threads.getThreadCount(), progress::printMessage);
-      } else if (sourceOptions.listing != null) {
-        reader = new ListingReader(sourceOptions.listing, progress::printMessage);
-      } else {
-        return new SyntheticTree(SyntheticNamespace.parse(sourceOptions.synthetic));
-      }
-      return StagedTree.stageEntries(reader, temporaryDirectory, progress::addCount);
+  private void abandonImport(Settings settings, SpatePath destination) {
+    try (StoreAdmin store = new StoreAdmin(settings)) {
+      var imports =
+          new UnfinishedImports(
+              new OfflineStore(store, settings, WorkShare.WHOLE),
+              new ContentDirectory(settings),
+              threads.getThreadCount());
+      RestoreMarker.requireAbsent(store);
+      List<ImportPlan> plans = imports.listPlans();
+      List<String> destinations = plans.stream().map(ImportPlan::getDestination).toList();
+      checkArgument(
+          destinations.contains(destination.toString()),
+          "DESTINATION is %s, but the unfinished bulk imports are %s",
+          destination,
+          destinations);
+      plans.stream()
+          .filter(plan -> plan.getDestination().equals(destination.toString()))
+          .forEach(imports::removeImport);
+      command.commandLine().getOut().println("removed the unfinished import of " + destination);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -47,6 +48,7 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
     Attributes entry = findEntry();
     for (ImportPlan plan : readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser())) {
       if (plan.getSource().equals(source)
+          && !plan.getAbandoned()
           && plan.getParentId() == parent.getId()
           && plan.getDestination().equals(path.toString())
           && (entry == null ? !plan.getPublished() : entry.getId() == plan.getTop().getId())) {
@@ -59,7 +61,21 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
     return null;
   }
 
-  private @Nullable Attributes findEntry() {
+  /** Returns the unfinished plans for this name that an import of {@code source} cannot resume. */
+  List<ImportPlan> listSupersededPlans(String source) {
+    return readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser()).stream()
+        .filter(plan -> !plan.getPublished() && plan.getDestination().equals(path.toString()))
+        .filter(plan -> plan.getAbandoned() || !plan.getSource().equals(source))
+        .toList();
+  }
+
+  /** Returns whether the parent has {@code owner_removable}, and must not with {@code top}. */
+  boolean isContradictedBy(Attributes top) {
+    return parent.getOwnerRemovable()
+        && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), top);
+  }
+
+  @Nullable Attributes findEntry() {
     for (PendingRecord record : readMessages(RecordKeys.PENDING_TAG, PendingRecord.parser())) {
       if (record.getIntent().getDirectoryId() == parent.getId()
           && record.getIntent().getName().toStringUtf8().equals(path.getName())) {

@@ -1,48 +1,54 @@
 package io.spatefs.admin.importer;
 
 import com.google.common.hash.Hashing;
-import io.spatefs.admin.source.SourceTree;
-import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.content.FileContents;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An import by ordinary client operations, which is safe while the cluster serves.
  *
- * <p>A directory is created with mode 0 and gets its attributes after its whole subtree. So only a
- * superuser sees an unfinished import, and a resumed one skips every directory whose time is set.
+ * <p>The top directory has mode 0 until the end, so only a superuser sees an unfinished import. An
+ * entry gets its mtime last, and a directory after its whole subtree, which tells a resumed import
+ * what to skip.
  */
 final class OnlineImport {
   private static final int MAX_CONCURRENT_ENTRIES = 1024;
 
   private final SpateClient client;
-  private final SourceTree source;
-  private final ProgressMeter progress;
+  private final ImportJob job;
+  private final @Nullable OnlineCopy copy;
   private final TaskForker forker =
       new TaskForker(MAX_CONCURRENT_ENTRIES, Thread.ofVirtual().factory());
 
-  OnlineImport(SpateClient client, SourceTree source, ProgressMeter progress) {
+  /** {@code files} is null unless the job copies files. */
+  OnlineImport(SpateClient client, ImportJob job, @Nullable FileContents files) {
     this.client = client;
-    this.source = source;
-    this.progress = progress;
+    this.job = job;
+    copy = files == null ? null : new OnlineCopy(files, job.contents(), job.threadCount());
   }
 
-  void importTree(SpatePath destination) throws SpateException {
+  void importTree() throws IOException {
+    SpatePath destination = job.destination();
     if (!client.getPrincipal().superuser()) {
       throw new IllegalArgumentException("import sets owners, so it needs a superuser's token");
     }
     // Until it is published, the group of the top directory names the source.
     String marker =
-        "import-" + Hashing.sha256().hashString(source.getIdentity(), StandardCharsets.UTF_8);
+        "import-" + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
     Attributes top = createOrStat(Requests.mkdir(destination, 0), destination);
     if (!top.getGroup().equals(marker)) {
       if (!isUnusedDirectory(top, destination)) {
@@ -52,7 +58,7 @@ final class OnlineImport {
       client.execute(
           Requests.setAttributes(destination).setExpectedId(top.getId()).setGroup(marker));
     }
-    completeEntry(0, destination, source.getTopAttributes(), top.getId());
+    completeEntry(0, destination, job.source().getTopAttributes(), top.getId());
   }
 
   private boolean isUnusedDirectory(Attributes entry, SpatePath path) throws SpateException {
@@ -63,41 +69,65 @@ final class OnlineImport {
   }
 
   private void importEntry(long index, SpatePath path, Attributes attributes, long parentId)
-      throws SpateException {
+      throws IOException {
+    // A directory keeps Attributes.owner_removable only if its owner and mode never conflict.
     ClientRequest.Builder creation =
         switch (attributes.getType()) {
-          case DIRECTORY -> Requests.mkdir(path, 0);
+          case DIRECTORY -> Requests.mkdir(path, attributes.getMode());
           case SYMLINK -> Requests.createSymlink(path, attributes.getSymlinkTarget());
-          default -> Requests.create(path, 0, false);
+          case FILE -> Requests.create(path, 0, false);
+          default ->
+              Requests.createSpecialFile(path, attributes.getType(), 0, attributes.getDevice());
         };
+    creation.setOwner(attributes.getOwner()).setGroup(attributes.getGroup());
     Attributes stored = createOrStat(creation.setExpectedParentId(parentId), path);
-    if (stored.getMtimeSetMicros() == 0) {
+    boolean complete =
+        stored.getType() == EntryType.DIRECTORY
+            ? stored.getMtimeSetMicros() != 0
+            : Timestamps.getMtime(stored).equals(Timestamps.getMtime(attributes))
+                && stored.getSize() == attributes.getSize()
+                && stored.getMode() == attributes.getMode();
+    if (!complete) {
       completeEntry(index, path, attributes, stored.getId());
     }
   }
 
   private void completeEntry(long index, SpatePath path, Attributes attributes, long id)
-      throws SpateException {
+      throws IOException {
     ClientRequest.Builder change =
         Requests.setAttributes(path)
             .setExpectedId(id)
             .setMode(attributes.getMode())
             .setOwner(attributes.getOwner())
             .setGroup(attributes.getGroup())
-            .setMtimeMicros(attributes.getMtimeMicros());
-    if (attributes.getType() == EntryType.FILE) {
+            .setMtimeMicros(attributes.getMtimeMicros())
+            .setMtimeExtraNanos(attributes.getMtimeExtraNanos());
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      importChildren(index, path, id);
+    } else if (copy != null && attributes.hasContent()) {
+      copy.copyFile(attributes.getContent().getExtents(0).getSource(), path);
+    } else if (attributes.getType() == EntryType.FILE) {
       change.setSize(attributes.getSize());
-    } else if (attributes.getType() == EntryType.DIRECTORY) {
-      try (TaskForker.Group group = forker.openGroup()) {
-        source.visitChildren(
-            index,
-            (childIndex, name, child) ->
-                group.forkTask(
-                    () -> importEntry(childIndex, path.resolve(name), child.build(), id)));
+      if (attributes.hasContent()) {
+        change.getContentBuilder().setAdopted(attributes.getContent());
       }
     }
+    for (ExtendedAttribute xattr : attributes.getXattrsList()) {
+      client.execute(Requests.setXattr(path, xattr.getName(), xattr.getValue()).setExpectedId(id));
+    }
     client.execute(change);
-    progress.addCount(1);
+    job.progress().addCount(1);
+  }
+
+  private void importChildren(long index, SpatePath path, long id) {
+    try (TaskForker.Group group = forker.openGroup()) {
+      job.source()
+          .visitChildren(
+              index,
+              (childIndex, name, child) ->
+                  group.forkTask(
+                      () -> importEntry(childIndex, path.resolve(name), child.build(), id)));
+    }
   }
 
   private Attributes createOrStat(ClientRequest.Builder creation, SpatePath path)

@@ -1,27 +1,61 @@
 package io.spatefs.admin.source;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
+import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.client.content.ExternalSources;
+import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.ExtendedAttributes;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtendedAttribute;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.util.concurrent.TimeUnit;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
-/** Reads the metadata of a local directory tree, without following symbolic links. */
+/** Reads a local directory tree, without following symbolic links or opening files. */
 public final class DirectoryReader implements EntryReader {
+  private static final String ATTRIBUTES = ExternalSources.ATTRIBUTES + ",mode,uid,gid,rdev";
+  private static final int TYPE_MASK = 0170000;
+  private static final Map<Integer, EntryType> TYPES =
+      Map.of(
+          0010000, EntryType.FIFO,
+          0020000, EntryType.CHARACTER_DEVICE,
+          0040000, EntryType.DIRECTORY,
+          0060000, EntryType.BLOCK_DEVICE,
+          0100000, EntryType.FILE,
+          0120000, EntryType.SYMLINK,
+          0140000, EntryType.SOCKET);
+
   private final Path directory;
+  private final Adoption adoption;
   private final TaskForker forker;
   private final Consumer<String> warnings;
+  private final LongAdder aclCount = new LongAdder();
 
-  public DirectoryReader(Path directory, int threadCount, Consumer<String> warnings) {
+  /** A lookup in the account database costs several times as much as the lstat. */
+  private final Map<String, String> accountNames = new ConcurrentHashMap<>();
+
+  public DirectoryReader(
+      Path directory, Adoption adoption, int threadCount, Consumer<String> warnings) {
     this.directory = directory;
+    this.adoption = adoption;
     this.warnings = warnings;
     forker = new TaskForker(threadCount, Thread.ofPlatform().daemon().factory());
   }
@@ -34,58 +68,102 @@ public final class DirectoryReader implements EntryReader {
     try (TaskForker.Group group = forker.openGroup()) {
       readEntry(directory.toRealPath(), "/", sink, group);
     }
+    if (aclCount.sum() > 0) {
+      warnings.accept(
+          aclCount + " entries have an ACL; each gets a mode that grants no more than its ACL");
+    }
   }
 
   private void readEntry(Path file, String path, EntrySink sink, TaskForker.Group siblings)
       throws IOException {
-    PosixFileAttributes local =
-        Files.readAttributes(file, PosixFileAttributes.class, NOFOLLOW_LINKS);
-    if (local.isOther()) {
-      warnings.accept(file + ": skipped a device, pipe or socket");
-      return;
-    }
-    long mtimeMicros = local.lastModifiedTime().to(TimeUnit.MICROSECONDS);
-    Attributes.Builder attributes =
-        Attributes.newBuilder()
-            .setMode((Integer) Files.getAttribute(file, "unix:mode", NOFOLLOW_LINKS) & 07777)
-            .setOwner(local.owner().getName())
-            .setGroup(local.group().getName())
-            .setMtimeMicros(mtimeMicros)
-            .setCtimeMicros(mtimeMicros);
+    Attributes attributes = readAttributes(file);
     try {
-      if (local.isSymbolicLink()) {
-        attributes
-            .setType(EntryType.SYMLINK)
-            .setSymlinkTarget(decodePath(Files.readSymbolicLink(file)));
-      } else if (local.isDirectory()) {
-        attributes.setType(EntryType.DIRECTORY);
-      } else {
-        attributes.setSize(local.size());
-      }
-      sink.addEntry(SpatePath.parse(path), attributes.build(), decodePath(file));
+      sink.addEntry(SpatePath.parse(path), attributes, "");
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+      throw new IllegalArgumentException(Problems.escapeControls(file + ": " + e.getMessage()), e);
     }
-    if (local.isDirectory()) {
-      siblings.forkTask(() -> readChildren(file, path, sink));
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      siblings.forkTask(() -> readChildren(file, path.equals("/") ? path : path + "/", sink));
     }
   }
 
-  private void readChildren(Path parent, String path, EntrySink sink) throws IOException {
+  private void readChildren(Path parent, String prefix, EntrySink sink) throws IOException {
     try (TaskForker.Group group = forker.openGroup();
         DirectoryStream<Path> children = Files.newDirectoryStream(parent)) {
       for (Path child : children) {
-        readEntry(child, path + "/" + child.getFileName(), sink, group);
+        readEntry(child, prefix + escapePath(requireNonNull(child.getFileName())), sink, group);
       }
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
   }
 
-  /** The JDK substitutes U+FFFD for invalid bytes, and such a string names a different path. */
-  private static String decodePath(Path path) {
-    String text = path.toString();
-    if (text.contains("\uFFFD") && !Path.of(text).equals(path)) {
-      throw new IllegalArgumentException("'" + text + "' is not valid UTF-8");
+  private Attributes readAttributes(Path file) throws IOException {
+    Map<String, Object> local = Files.readAttributes(file, ATTRIBUTES, NOFOLLOW_LINKS);
+    int mode = (Integer) requireNonNull(local.get("mode"));
+    EntryType type = requireNonNull(TYPES.get(mode & TYPE_MASK));
+    Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();
+    Attributes.Builder attributes =
+        Attributes.newBuilder()
+            .setType(type)
+            .setMode(mode & ~TYPE_MASK)
+            .setOwner(getAccountName(file, "uid", "owner", local))
+            .setGroup(getAccountName(file, "gid", "group", local))
+            .setCtimeMicros(Timestamps.toMicros(mtime));
+    Timestamps.setTimes(attributes, mtime, mtime);
+    if (type == EntryType.SYMLINK) {
+      return attributes.setSymlinkTarget(escapePath(Files.readSymbolicLink(file))).build();
     }
-    return text;
+    if (EntryTypes.isDevice(type)) {
+      attributes.setDevice((Long) requireNonNull(local.get("rdev")));
+    } else if (type == EntryType.FILE) {
+      attributes.setSize((Long) requireNonNull(local.get("size")));
+      if (adoption != Adoption.NONE && attributes.getSize() > 0) {
+        attributes.setContent(
+            ExternalSources.createContent(
+                ExternalSources.describeFile(file, local, adoption == Adoption.OWNED)));
+      }
+    }
+    addXattrs(file, attributes);
+    return attributes.build();
+  }
+
+  private void addXattrs(Path file, Attributes.Builder attributes) throws IOException {
+    List<ExtendedAttribute> userXattrs = new ArrayList<>();
+    for (ExtendedAttribute xattr :
+        LocalXattrs.readAll(
+            file,
+            name ->
+                name.startsWith(ExtendedAttributes.USER_PREFIX)
+                    || name.equals(PosixAcl.XATTR_NAME))) {
+      if (xattr.getName().equals(PosixAcl.XATTR_NAME)) {
+        attributes.setMode(PosixAcl.restrictMode(attributes.getMode(), xattr.getValue()));
+        aclCount.increment();
+      } else {
+        userXattrs.add(xattr);
+      }
+    }
+    try {
+      ExtendedAttributes.setAll(attributes, userXattrs);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(Problems.escapeControls(file + ": " + e.getMessage()), e);
+    }
+  }
+
+  private String getAccountName(Path file, String idKey, String nameKey, Map<String, Object> local)
+      throws IOException {
+    String name = accountNames.get(idKey + local.get(idKey));
+    if (name == null) {
+      // One call returns both, so a concurrent chown cannot pair an id with another's name.
+      Map<String, Object> account =
+          Files.readAttributes(file, "unix:" + idKey + "," + nameKey, NOFOLLOW_LINKS);
+      name = ((UserPrincipal) requireNonNull(account.get(nameKey))).getName();
+      accountNames.put(idKey + account.get(idKey), name);
+    }
+    return name;
+  }
+
+  private static String escapePath(Path path) {
+    return FileNames.escape(LocalPaths.getBytes(path));
   }
 }

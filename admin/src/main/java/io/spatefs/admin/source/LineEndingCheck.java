@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * is ever shortened.
  */
 final class LineEndingCheck {
-  private static final String REMEDY = "; use the NUL-terminated format of docs/import.md";
+  static final String REMEDY = "; use the NUL-terminated format of docs/import.md";
 
   /** A blank line with this many tabs is a spreadsheet's empty row. */
   private static final int EMPTY_ROW_TAB_COUNT = 6;

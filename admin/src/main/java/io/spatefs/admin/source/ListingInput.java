@@ -2,10 +2,12 @@ package io.spatefs.admin.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
-import com.google.protobuf.ByteString;
+import io.spatefs.protocol.FileNames;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ final class ListingInput {
   ListingInput(InputStream input) throws IOException {
     this.input = input;
     fillBuffer();
-    byte[] head = ByteString.copyFrom(buffer, 0, end).toByteArray();
+    byte[] head = Arrays.copyOf(buffer, end);
     if (Bytes.contains(head, (byte) 0)) {
       terminator = 0;
     } else {
@@ -54,11 +56,14 @@ final class ListingInput {
     if (start == end) {
       return null;
     }
-    ByteString token = ByteString.copyFrom(buffer, start, index - start);
-    checkArgument(token.isValidUtf8(), "invalid UTF-8");
+    byte[] token = Arrays.copyOfRange(buffer, start, index);
+    checkArgument(isNulTerminated() || !Bytes.contains(token, (byte) 0), "found NUL in a line");
+    // An editor may have saved lines in another encoding, but does not write NUL.
+    checkArgument(
+        isNulTerminated() || Utf8.isWellFormed(token), "invalid UTF-8%s", LineEndingCheck.REMEDY);
     terminated = index < end;
     start = terminated ? index + 1 : end;
-    return token.toStringUtf8();
+    return FileNames.escape(token);
   }
 
   private int findTerminator() {

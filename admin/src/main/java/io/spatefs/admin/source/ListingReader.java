@@ -3,7 +3,10 @@ package io.spatefs.admin.source;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import io.spatefs.admin.task.Problems;
+import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
@@ -11,9 +14,12 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the tab-separated listing that docs/import.md describes. */
 public final class ListingReader implements EntryReader {
@@ -25,7 +31,7 @@ public final class ListingReader implements EntryReader {
 
   private static final List<Column> COLUMNS =
       List.of(
-          new Column("type", "[fdlbcps]", "f, d or l"),
+          new Column("type", "[fdlbcps]", "f, d, l, p or s"),
           new Column("mode", "0?[0-7]{1,4}", "octal permission bits"),
           new Column("owner", "\\P{Cc}{1,63}", "1 to 63 characters"),
           new Column("group", "\\P{Cc}{1,63}", "1 to 63 characters"),
@@ -33,12 +39,24 @@ public final class ListingReader implements EntryReader {
           new Column("mtime", "-?\\d{1,11}(\\.\\d{1,12})?", "seconds since 1970"));
   private static final int PATH_COLUMN = COLUMNS.size();
 
+  /** The types that a listing describes fully. It has no device numbers. */
+  private static final Map<String, EntryType> TYPES =
+      Map.of(
+          "f", EntryType.FILE,
+          "d", EntryType.DIRECTORY,
+          "l", EntryType.SYMLINK,
+          "p", EntryType.FIFO,
+          "s", EntryType.SOCKET);
+
   private final Path file;
+  private final @Nullable ListedFiles listedFiles;
   private final Consumer<String> warnings;
   private final LineEndingCheck lineEndings = new LineEndingCheck();
 
-  public ListingReader(Path file, Consumer<String> warnings) {
+  /** Without {@code listedFiles}, the files have no contents. */
+  public ListingReader(Path file, @Nullable ListedFiles listedFiles, Consumer<String> warnings) {
     this.file = file;
+    this.listedFiles = listedFiles;
     this.warnings = warnings;
   }
 
@@ -53,7 +71,7 @@ public final class ListingReader implements EntryReader {
         try {
           String token = input.readToken();
           if (token == null) {
-            return;
+            break;
           }
           String text = token.startsWith("\uFEFF") ? token.substring(1) : token;
           if (input.isNulTerminated()) {
@@ -62,9 +80,13 @@ public final class ListingReader implements EntryReader {
             parseLine(text, input.isTerminated(), origin, sink);
           }
         } catch (IllegalArgumentException e) {
-          throw new IllegalArgumentException(origin + ": " + e.getMessage(), e);
+          throw new IllegalArgumentException(
+              Problems.escapeControls(origin + ": " + e.getMessage()), e);
         }
       }
+    }
+    if (listedFiles != null) {
+      listedFiles.requireMatch();
     }
   }
 
@@ -127,35 +149,39 @@ public final class ListingReader implements EntryReader {
           values.get(index),
           column.expected);
     }
-    long mtimeMicros = new BigDecimal(values.get(5)).movePointRight(6).longValue();
+    BigDecimal seconds = new BigDecimal(values.get(5));
+    Instant mtime =
+        Instant.ofEpochSecond(
+            seconds.longValue(), seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue());
+    EntryType type = TYPES.getOrDefault(values.getFirst(), EntryType.CHARACTER_DEVICE);
     Attributes.Builder attributes =
         Attributes.newBuilder()
+            .setType(type)
             .setMode(Integer.parseInt(values.get(1), 8))
             .setOwner(values.get(2))
             .setGroup(values.get(3))
-            .setSize(Long.parseLong(values.get(4)))
-            .setMtimeMicros(mtimeMicros)
-            .setCtimeMicros(mtimeMicros);
-    if (values.getFirst().equals("l")) {
-      return attributes.setType(EntryType.SYMLINK).setSymlinkTarget(target).build();
+            .setSymlinkTarget(target)
+            .setCtimeMicros(Timestamps.toMicros(mtime));
+    checkArgument(
+        type == EntryType.SYMLINK || target.isEmpty(),
+        "target is '%s', but the entry is not a link",
+        target);
+    if (type == EntryType.FILE || type == EntryType.SYMLINK) {
+      attributes.setSize(Long.parseLong(values.get(4)));
     }
-    checkArgument(target.isEmpty(), "target is '%s', but the entry is not a link", target);
-    if (values.getFirst().equals("d")) {
-      attributes.setType(EntryType.DIRECTORY).clearSize();
-    }
-    return attributes.build();
+    return Timestamps.setTimes(attributes, mtime, mtime).build();
   }
 
   private void addEntry(List<String> fields, Attributes attributes, String origin, EntrySink sink) {
-    if (!"fdl".contains(fields.getFirst().strip())) {
-      warnings.accept(origin + ": skipped a device, pipe or socket");
+    if (EntryTypes.isDevice(attributes.getType())) {
+      warnings.accept(origin + ": skipped a device, whose number only --tree can read");
       return;
     }
-    String path = fields.get(PATH_COLUMN);
-    sink.addEntry(
+    String text = fields.get(PATH_COLUMN);
+    SpatePath path =
         SpatePath.parse(
-            "/" + (path.equals(".") || path.startsWith("./") ? path.substring(1) : path)),
-        attributes,
-        origin);
+            "/" + (text.equals(".") || text.startsWith("./") ? text.substring(1) : text));
+    sink.addEntry(
+        path, listedFiles == null ? attributes : listedFiles.adoptFile(path, attributes), origin);
   }
 }

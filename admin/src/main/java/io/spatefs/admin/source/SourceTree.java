@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * A validated tree of entries to import. Each has a fixed index below the entry count, and the top
- * directory has index 0. Thread-safe.
+ * directory has index 0. Directories have {@code owner_removable} wherever it holds. Thread-safe.
  */
 public interface SourceTree extends AutoCloseable {
   /** Returns a string that two sources share only if they have the same entries and indexes. */

@@ -5,8 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.ScratchTable;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
@@ -25,33 +29,45 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The table has each entry under its path key, and then under the entry key of its parent's
  * index. {@code Attributes.id} holds the entry's own index. The index key of a directory has its
- * path.
+ * path. Its directory key has its attributes, which lose {@code owner_removable} when a descendant
+ * contradicts that flag.
  */
 public final class StagedTree implements SourceTree {
   private static final ByteString PATH_PREFIX = SpatePath.ROOT.encode();
-  private static final int MAX_TARGET_BYTES = 4095;
+  private static final ByteString DIRECTORY_PREFIX = ByteString.copyFromUtf8("D");
+
+  /** Sorts before every name. A name has NUL only at the start of an escape, and never two. */
+  private static final String NAME_SEPARATOR = "\0\0";
+
+  private static final Attributes DEFAULT_TOP =
+      RecordKeys.DEFAULT_ROOT.toBuilder().clearId().setMode(0755).build();
 
   private final ScratchTable table;
+  private final SpatePath destination;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private String identity = "";
   private @Nullable Attributes top;
   private long entryCount = 1;
-  private SpatePath currentParent = SpatePath.ROOT;
-  private long currentParentIndex;
+  private @Nullable SpatePath currentParentPath;
+  private Attributes currentParent = Attributes.getDefaultInstance();
 
-  private StagedTree(ScratchTable table) {
+  private StagedTree(ScratchTable table, SpatePath destination) {
     this.table = table;
+    this.destination = destination;
   }
 
   public static StagedTree stageEntries(
-      EntryReader reader, Path temporaryDirectory, LongConsumer entryCounter) throws IOException {
-    StagedTree tree = new StagedTree(new ScratchTable(temporaryDirectory));
+      EntryReader reader, SpatePath destination, Path temporaryDirectory, LongConsumer entryCounter)
+      throws IOException {
+    StagedTree tree = new StagedTree(new ScratchTable(temporaryDirectory), destination);
     try {
       reader.readEntries(
           (path, attributes, origin) -> {
             tree.addEntry(path, attributes, origin);
             entryCounter.accept(1);
           });
+      tree.putDirectory(
+          SpatePath.ROOT, Objects.requireNonNullElse(tree.top, DEFAULT_TOP).toBuilder());
       tree.table.scanPrefix(PATH_PREFIX, tree::numberEntry);
       checkArgument(tree.top != null || tree.entryCount > 1, "the source has no entries");
       tree.identity = tree.hasher.putBytes(tree.getTopAttributes().toByteArray()).hash().toString();
@@ -73,15 +89,20 @@ public final class StagedTree implements SourceTree {
     StagedEntry.Builder entry =
         StagedEntry.newBuilder().setAttributes(attributes).setOrigin(origin);
     if (attributes.getType() == EntryType.SYMLINK) {
-      int targetBytes = attributes.getSymlinkTargetBytes().size();
-      checkArgument(
-          targetBytes > 0
-              && targetBytes <= MAX_TARGET_BYTES
-              && !attributes.getSymlinkTarget().contains("\0"),
-          "target must have 1 to %s bytes and no NUL",
-          MAX_TARGET_BYTES);
+      int targetBytes = FileNames.validateLinkTarget(attributes.getSymlinkTarget());
       entry.getAttributesBuilder().setMode(0777).setSize(targetBytes);
     }
+    checkArgument(
+        attributes.getSize() <= ExtentMap.MAX_FILE_SIZE,
+        "size is %s; the limit is %s",
+        attributes.getSize(),
+        ExtentMap.MAX_FILE_SIZE);
+    checkArgument(
+        destination.getDepth() + path.getDepth() <= SpatePath.MAX_DEPTH
+            && destination.encode().size() + path.encode().size() <= SpatePath.MAX_PATH_BYTES,
+        "below the destination, the path would exceed %s names or %s bytes",
+        SpatePath.MAX_DEPTH,
+        SpatePath.MAX_PATH_BYTES);
     ByteString key = encodePathKey(path);
     checkArgument(table.findValue(key) == null, "path %s appears twice", path);
     table.putRow(key, entry.build().toByteString());
@@ -90,29 +111,59 @@ public final class StagedTree implements SourceTree {
   /** Path keys sort a directory before its children, and keep siblings together. */
   private void numberEntry(ByteString key, ByteString value) {
     StagedEntry entry = Messages.parse(StagedEntry.parser(), value);
-    SpatePath path = SpatePath.parse(key.toStringUtf8().replace('\0', '/'));
-    if (!path.getParent().equals(currentParent)) {
-      currentParent = path.getParent();
-      ByteString parentValue =
-          Objects.requireNonNullElse(
-              table.findValue(encodePathKey(currentParent)), ByteString.EMPTY);
-      Attributes parent = Messages.parse(StagedEntry.parser(), parentValue).getAttributes();
+    SpatePath path = SpatePath.parse(key.toStringUtf8().replace(NAME_SEPARATOR, "/"));
+    if (!path.getParent().equals(currentParentPath)) {
+      currentParentPath = path.getParent();
+      currentParent = findDirectory(currentParentPath);
       checkArgument(
-          parent.getType() == EntryType.DIRECTORY,
+          currentParent.getType() == EntryType.DIRECTORY,
           "%s: the source has no directory %s",
           entry.getOrigin(),
-          currentParent);
-      currentParentIndex = parent.getId();
+          currentParentPath);
     }
     Attributes attributes = entry.getAttributes().toBuilder().setId(entryCount++).build();
     if (attributes.getType() == EntryType.DIRECTORY) {
-      table.putRow(key, StagedEntry.newBuilder().setAttributes(attributes).build().toByteString());
       table.putRow(encodeIndexKey(attributes.getId()), path.encode());
+      Attributes flagged = putDirectory(path, attributes.toBuilder());
+      if (!RemovableSubtrees.isCompatibleChild(currentParent.getOwner(), flagged)) {
+        clearRemovableFlags(path.getParent());
+      }
     }
     table.putRow(
-        RecordKeys.encodeEntryKey(currentParentIndex, path.getNameBytes(path.getDepth() - 1)),
+        RecordKeys.encodeEntryKey(currentParent.getId(), path.getNameBytes(path.getDepth() - 1)),
         attributes.toByteString());
     hasher.putInt(key.size()).putBytes(key.toByteArray()).putBytes(attributes.toByteArray());
+  }
+
+  private Attributes putDirectory(SpatePath path, Attributes.Builder attributes) {
+    Attributes flagged =
+        attributes.setOwnerRemovable(RemovableSubtrees.isEligible(attributes)).build();
+    table.putRow(encodeDirectoryKey(path), flagged.toByteString());
+    return flagged;
+  }
+
+  /** Ends at the first directory without the flag, whose ancestors have none either. */
+  private void clearRemovableFlags(SpatePath directory) {
+    for (SpatePath path = directory; ; path = path.getParent()) {
+      Attributes attributes = findDirectory(path);
+      if (!attributes.getOwnerRemovable()) {
+        return;
+      }
+      table.putRow(
+          encodeDirectoryKey(path),
+          attributes.toBuilder().clearOwnerRemovable().build().toByteString());
+    }
+  }
+
+  /** Returns the default instance if {@code path} is not a numbered directory. */
+  private Attributes findDirectory(SpatePath path) {
+    return Messages.parse(
+        Attributes.parser(),
+        Objects.requireNonNullElse(table.findValue(encodeDirectoryKey(path)), ByteString.EMPTY));
+  }
+
+  private static ByteString encodeDirectoryKey(SpatePath path) {
+    return DIRECTORY_PREFIX.concat(path.encode());
   }
 
   private static ByteString encodeIndexKey(long directory) {
@@ -120,7 +171,7 @@ public final class StagedTree implements SourceTree {
   }
 
   private static ByteString encodePathKey(SpatePath path) {
-    return ByteString.copyFromUtf8(path.getParent() + "\0" + path.getName());
+    return ByteString.copyFromUtf8(path.getParent() + NAME_SEPARATOR + path.getName());
   }
 
   @Override
@@ -135,7 +186,7 @@ public final class StagedTree implements SourceTree {
 
   @Override
   public Attributes getTopAttributes() {
-    return top != null ? top : RecordKeys.DEFAULT_ROOT.toBuilder().setMode(0755).build();
+    return findDirectory(SpatePath.ROOT);
   }
 
   @Override
@@ -150,11 +201,16 @@ public final class StagedTree implements SourceTree {
     table.scanPrefix(
         RecordKeys.encodeEntryKey(directory, new byte[0]),
         (key, value) -> {
-          Attributes attributes = Messages.parse(Attributes.parser(), value);
+          Attributes.Builder child = Messages.parse(Attributes.parser(), value).toBuilder();
+          long index = child.getId();
+          if (child.getType() == EntryType.DIRECTORY) {
+            child.setOwnerRemovable(
+                findDirectory(SpatePath.parse(getDirectoryPath(index))).getOwnerRemovable());
+          }
           visitor.visitChild(
-              attributes.getId(),
+              index,
               new String(RecordKeys.decodeName(key), StandardCharsets.UTF_8),
-              attributes.toBuilder().clearId());
+              child.clearId());
         });
   }
 

@@ -1,19 +1,29 @@
 package io.spatefs.admin.source;
 
+import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.FileContent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
-/** A generated namespace as a source. */
-public record SyntheticTree(SyntheticNamespace namespace) implements SourceTree {
+/**
+ * A generated namespace as a source.
+ *
+ * @param readable whether each file is one hole, which reads as zeros, or has only a size
+ */
+public record SyntheticTree(SyntheticNamespace namespace, boolean readable) implements SourceTree {
+  private static final FileContent HOLE = FileContent.newBuilder().setVersion(1).build();
+
   private record Child(long index, String name, Attributes.Builder attributes) {}
 
   @Override
   public String getIdentity() {
-    return namespace.toString();
+    return namespace + (readable ? "" : ",metadata-only");
   }
 
   @Override
@@ -23,7 +33,7 @@ public record SyntheticTree(SyntheticNamespace namespace) implements SourceTree 
 
   @Override
   public Attributes getTopAttributes() {
-    return namespace.getAttributes(0);
+    return completeAttributes(0, namespace.getAttributes(0).toBuilder()).build();
   }
 
   @Override
@@ -38,7 +48,10 @@ public record SyntheticTree(SyntheticNamespace namespace) implements SourceTree 
         directory, (index, name, attributes) -> children.add(new Child(index, name, attributes)));
     // The names are ASCII, so string order is byte order.
     children.sort(Comparator.comparing(Child::name));
-    children.forEach(child -> visitor.visitChild(child.index, child.name, child.attributes));
+    children.forEach(
+        child ->
+            visitor.visitChild(
+                child.index, child.name, completeAttributes(child.index, child.attributes)));
   }
 
   @Override
@@ -47,5 +60,24 @@ public record SyntheticTree(SyntheticNamespace namespace) implements SourceTree 
     for (long index = range.start(); index < range.end(); index++) {
       visitor.accept(namespace.getName(directory, index), index);
     }
+  }
+
+  private Attributes.Builder completeAttributes(long index, Attributes.Builder attributes) {
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      return attributes.setOwnerRemovable(isRemovable(index, attributes));
+    }
+    return readable && attributes.getSize() > 0 ? attributes.setContent(HOLE) : attributes;
+  }
+
+  /** Owners are random, so the search nearly always ends at the first subdirectory. */
+  private boolean isRemovable(long directory, AttributesOrBuilder attributes) {
+    SyntheticNamespace.IndexRange range = namespace.getSubdirectories(directory);
+    for (long index = range.start(); index < range.end(); index++) {
+      Attributes child = namespace.getAttributes(index);
+      if (!child.getOwner().equals(attributes.getOwner()) || !isRemovable(index, child)) {
+        return false;
+      }
+    }
+    return RemovableSubtrees.isEligible(attributes);
   }
 }

@@ -27,6 +27,7 @@ public final class OfflineStore {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   private final StoreAdmin store;
+  private final Settings settings;
   private final LiveRows rows;
   private final int firstPartition;
   private final long[] epochs;
@@ -34,6 +35,7 @@ public final class OfflineStore {
   /** Throws {@link IllegalStateException} unless the coordinators are stopped. */
   public OfflineStore(StoreAdmin store, Settings settings, WorkShare share) {
     this.store = store;
+    this.settings = settings;
     int partitionCount = store.getPartitionCount();
     rows = new LiveRows(store);
     firstPartition = share.getFirstPartition(partitionCount);
@@ -41,6 +43,11 @@ public final class OfflineStore {
     epochs = store.readCurrentEpochs(firstPartition, share.getEndPartition(partitionCount));
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES).forEach(OfflineStore::requireStopped);
     Uninterruptibles.sleepUninterruptibly(settings.getDuration(Setting.LEASE_DURATION));
+  }
+
+  /** Returns access to all partitions, which replaces this instance. */
+  public OfflineStore reopenWhole() {
+    return new OfflineStore(store, settings, WorkShare.WHOLE);
   }
 
   public NamespaceRows getRows() {

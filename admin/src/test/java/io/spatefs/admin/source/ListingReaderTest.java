@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.spatefs.protocol.SpatePath;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -36,7 +37,8 @@ class ListingReaderTest {
   }
 
   private StagedTree stageFile(Path file) throws IOException {
-    return StagedTree.stageEntries(new ListingReader(file, _ -> {}), directory, _ -> {});
+    return StagedTree.stageEntries(
+        new ListingReader(file, null, _ -> {}), SpatePath.parse("/top"), directory, _ -> {});
   }
 
   @Test
@@ -92,7 +94,7 @@ class ListingReaderTest {
           f,640,ann,lab,1,1,none/x  | has no directory /none
           f,640,ann,lab,1,1,latest/x| has no directory /latest
           f,640,ann,lab,1,1,tab,name| not a link
-          l,777,ann,lab,1,1,x       | target must have
+          l,777,ann,lab,1,1,x       | link target has 0 bytes
           f,640,ann,lab,1,1, x      | are ambiguous
           """)
   void namesTheLineOfAnError(String line, String expectedMessage) {
@@ -122,7 +124,7 @@ class ListingReaderTest {
   private List<String> parseNames(String listing) throws IOException {
     List<String> names = new ArrayList<>();
     Path file = Files.writeString(directory.resolve("listing"), listing.replace(',', '\t'));
-    new ListingReader(file, _ -> {})
+    new ListingReader(file, null, _ -> {})
         .readEntries(
             (path, entry, _) -> {
               // StagedTree, which is too slow for this many listings, refuses an empty target.
@@ -163,6 +165,57 @@ class ListingReaderTest {
     assertThat(readNames("f,644,u,g,0,1,a\rf,644,u,g,0,1,b\r")).containsExactly("a>", "b>");
     assertThatThrownBy(() -> readNames("f,644,u,g,0,1,Icon\r\nf,644,u,g,0,1,b\n"))
         .hasMessageContainingAll("line endings are mixed", "line 1 may belong to a name");
+  }
+
+  @Test
+  void keepsInvalidUtf8InNulTerminatedListing() throws IOException {
+    Path file = directory.resolve("listing");
+    Files.writeString(
+        file,
+        "d,755,u,g,0,1,é\0\0l,777,u,g,1,1,é/é\0è\0".replace(',', '\t'),
+        StandardCharsets.ISO_8859_1);
+    List<String> names = new ArrayList<>();
+    try (StagedTree tree = stageFile(file)) {
+      tree.visitChildren(1, (_, name, entry) -> names.add(name + ">" + entry.getSymlinkTarget()));
+    }
+    assertThat(names).containsExactly("\0E9>\0E8");
+  }
+
+  @Test
+  void rejectsPathThatIsTooDeepBelowTheDestination() {
+    assertThatThrownBy(() -> stageListing("d,755,u,g,0,1," + "a/".repeat(SpatePath.MAX_DEPTH)))
+        .hasMessageContaining("below the destination, the path would exceed 1000 names");
+  }
+
+  @Test
+  void flagsExactlyTheSubtreesThatTheirOwnerMayRemove() throws IOException {
+    String listing =
+        """
+        d,755,ann,g,0,1,own
+        d,700,ann,g,0,1,own/a
+        f,000,bob,g,0,1,own/a/file
+        d,755,ann,g,0,1,foreign
+        d,755,ann,g,0,1,foreign/a
+        d,755,bob,g,0,1,foreign/a/b
+        d,755,ann,g,0,1,foreign/c
+        d,755,ann,g,0,1,closed
+        d,500,ann,g,0,1,closed/a
+        """;
+    List<String> flagged = new ArrayList<>();
+    try (StagedTree tree = stageListing(listing)) {
+      assertThat(tree.getTopAttributes().getOwnerRemovable()).isFalse();
+      for (long index = 0; index < tree.getEntryCount(); index++) {
+        long parent = index;
+        tree.visitChildren(
+            parent,
+            (_, name, entry) -> {
+              if (entry.getOwnerRemovable()) {
+                flagged.add(tree.getDirectoryPath(parent) + "/" + name);
+              }
+            });
+      }
+    }
+    assertThat(flagged).containsExactlyInAnyOrder("/own", "/own/a", "/foreign/a/b", "/foreign/c");
   }
 
   @Test

@@ -19,6 +19,13 @@ public interface BlobStore {
   /** Deletes a blob, and returns whether it existed. */
   boolean deleteBlob(long fileId, ByteString key) throws IOException;
 
+  /**
+   * Returns whether a backup or a check needs the blobs that have become garbage since it began.
+   */
+  default boolean isCollectionSuspended() throws IOException {
+    return false;
+  }
+
   Capacity getCapacity() throws IOException;
 
   /** An open blob. Reads may be concurrent. */

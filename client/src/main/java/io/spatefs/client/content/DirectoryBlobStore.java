@@ -55,6 +55,14 @@ public final class DirectoryBlobStore implements BlobStore {
     return Files.isRegularFile(root.resolve(MARKER_NAME));
   }
 
+  /**
+   * Returns a text that is equal on every machine that mounts the directory, but not for a copy.
+   */
+  public String readIdentity() throws IOException {
+    Path marker = root.resolve(MARKER_NAME);
+    return Files.getAttribute(marker, "unix:ino") + "@" + Files.getLastModifiedTime(marker);
+  }
+
   /** Returns whether the directory has all subdirectories, as one of format 1 does. */
   public boolean hasLayout() {
     return Files.isDirectory(getSubdirectory(SUBDIRECTORY_COUNT - 1));
@@ -141,6 +149,12 @@ public final class DirectoryBlobStore implements BlobStore {
     // The directory may have been unmounted since the first check.
     requireInitialized();
     return false;
+  }
+
+  @Override
+  public boolean isCollectionSuspended() throws IOException {
+    requireInitialized();
+    return CollectionLock.isHeld(root);
   }
 
   @Override

@@ -75,7 +75,8 @@ public final class GarbageCollector {
           .getContentBuilder()
           .setMinAgeMicros(TimeUnit.MICROSECONDS.convert(retention.plus(pins.getAge())));
       ContentReply page = client.execute(request).getContent();
-      if (page.getGarbageCount() == 0) {
+      // CollectionLock must be tested after the records are fetched.
+      if (page.getGarbageCount() == 0 || blobStore.isCollectionSuspended()) {
         return deletedCount;
       }
       request

@@ -1,10 +1,12 @@
-package io.spatefs.admin.source;
+package io.spatefs.admin.storage;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
@@ -18,7 +20,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
 /** A sorted map in a temporary directory, for data that exceeds memory. Thread-safe. */
-final class ScratchTable implements AutoCloseable {
+public final class ScratchTable implements AutoCloseable {
   static {
     RocksDB.loadLibrary();
   }
@@ -32,16 +34,29 @@ final class ScratchTable implements AutoCloseable {
   private final Path directory;
   private final RocksDB database;
 
-  ScratchTable(Path parentDirectory) throws IOException {
-    directory = Files.createTempDirectory(parentDirectory, "spate-import-");
+  /** Deletes the directory after SIGINT or SIGTERM, which skip {@link #close}. */
+  private final Thread shutdownHook = new Thread(this::deleteAtExit);
+
+  /** Uses {@code java.io.tmpdir}. */
+  public ScratchTable() {
+    this(Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  public ScratchTable(Path parentDirectory) {
+    try {
+      directory = Files.createTempDirectory(parentDirectory, "spate-scratch-");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     try {
       database = RocksDB.open(options, directory.toString());
     } catch (RocksDBException e) {
       throw createFailure(e);
     }
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  void putRow(ByteString key, ByteString value) {
+  public void putRow(ByteString key, ByteString value) {
     try {
       database.put(writeOptions, key.toByteArray(), value.toByteArray());
     } catch (RocksDBException e) {
@@ -49,7 +64,7 @@ final class ScratchTable implements AutoCloseable {
     }
   }
 
-  @Nullable ByteString findValue(ByteString key) {
+  public @Nullable ByteString findValue(ByteString key) {
     try {
       byte[] value = database.get(key.toByteArray());
       return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
@@ -59,7 +74,7 @@ final class ScratchTable implements AutoCloseable {
   }
 
   /** Visits the rows that existed at the time of the call and whose keys have {@code prefix}. */
-  void scanPrefix(ByteString prefix, BiConsumer<ByteString, ByteString> visitor) {
+  public void scanPrefix(ByteString prefix, BiConsumer<ByteString, ByteString> visitor) {
     try (RocksIterator iterator = database.newIterator()) {
       for (iterator.seek(prefix.toByteArray()); iterator.isValid(); iterator.next()) {
         ByteString key = UnsafeByteOperations.unsafeWrap(iterator.key());
@@ -79,8 +94,18 @@ final class ScratchTable implements AutoCloseable {
         "cannot use temporary directory " + directory + ": " + cause.getMessage(), cause);
   }
 
+  private void deleteAtExit() {
+    try {
+      // RocksDB goes on creating files under the old path, which fails after the rename.
+      DurableFiles.deleteDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Override
   public void close() throws IOException {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
     database.close();
     writeOptions.close();
     options.close();

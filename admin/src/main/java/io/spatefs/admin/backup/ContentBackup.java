@@ -1,0 +1,45 @@
+package io.spatefs.admin.backup;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentCheck;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.StorageKeys;
+import io.spatefs.admin.task.ProgressMeter;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.Extent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Copies each blob or adopted source that the archive lacks. */
+record ContentBackup(
+    ContentDirectory directory,
+    BlobArchive archive,
+    Generation generation,
+    ProgressMeter copyProgress,
+    LongAdder copiedBytes)
+    implements FileScanner.StorageTask {
+
+  @Override
+  public void processStorage(long fileId, List<Extent> extents) throws IOException {
+    Extent extent = extents.getFirst();
+    ByteString key = StorageKeys.getKey(extent);
+    if (!generation.manifest().contents().includes(extent) || archive.hasObject(fileId, key)) {
+      return;
+    }
+    // No later backup would replace the copy of a damaged blob.
+    new ContentCheck(directory, true).processStorage(fileId, extents);
+    try (InputStream bytes =
+        ExtentMap.isExternal(extent)
+            ? directory.openSource(extent.getSource())
+            : Files.newInputStream(
+                directory.getBlobStore().getBlobPath(fileId, key), LinkOption.NOFOLLOW_LINKS)) {
+      copiedBytes.add(archive.addObject(fileId, key, bytes, generation.directory()));
+    }
+    copyProgress.addCount(1);
+  }
+}

@@ -1,0 +1,141 @@
+package io.spatefs.admin.backup;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentCheck;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.StorageKeys;
+import io.spatefs.admin.storage.ScratchTable;
+import io.spatefs.client.content.ContentException;
+import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.store.disk.DurableFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Copies blobs from the archive to the content directory. The copy of an adopted source becomes a
+ * blob, so that the restored file does not depend on the source, and the source is never written.
+ * What the archive lacks must already be where the file's entry says.
+ */
+final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
+  private static final int BLOB_MODE = 0444;
+
+  private final ContentDirectory directory;
+  private final BlobArchive archive;
+  private final ByteString keySeed;
+  private final Set<Path> changedDirectories = ConcurrentHashMap.newKeySet();
+
+  /** Maps the key of a source to the extent of the blob that replaces it. */
+  private final ScratchTable replacements = new ScratchTable();
+
+  ContentRestore(ContentDirectory directory, BlobArchive archive, ByteString keySeed) {
+    this.directory = directory;
+    this.archive = archive;
+    this.keySeed = keySeed;
+  }
+
+  @Override
+  public void processStorage(long fileId, List<Extent> extents) throws IOException {
+    Extent extent = extents.getFirst();
+    ByteString key = StorageKeys.getKey(extent);
+    ContentCheck check = new ContentCheck(directory, false);
+    if (!archive.hasObject(fileId, key)) {
+      check.processStorage(fileId, extents);
+    } else if (ExtentMap.isExternal(extent)) {
+      replaceSource(fileId, key);
+    } else if (!extent.hasSeal() || !isIntact(fileId, extents)) {
+      copyBlob(fileId, key);
+      check.processStorage(fileId, extents);
+    }
+  }
+
+  /** Finds the blobs that an interrupted restore has copied. */
+  private boolean isIntact(long fileId, List<Extent> extents) throws IOException {
+    try {
+      new ContentCheck(directory, true).processStorage(fileId, extents);
+      // The interrupted restore may not have synced the directory.
+      noteChange(directory.getBlobStore().getBlobPath(fileId, extents.getFirst().getBlobKey()));
+      return true;
+    } catch (ContentException _) {
+      return false;
+    }
+  }
+
+  private void copyBlob(long fileId, ByteString key) throws IOException {
+    Path path = openBlobStore().getBlobPath(fileId, key);
+    try (InputStream bytes = archive.openObject(fileId, key);
+        StagedFile blob = new StagedFile(Path.of(path + DurableFiles.TEMPORARY_SUFFIX), path)) {
+      blob.appendAll(bytes);
+      blob.publish(BLOB_MODE);
+    }
+    noteChange(path);
+  }
+
+  private void replaceSource(long fileId, ByteString sourceKey) throws IOException {
+    DerivedBlobs blobs = new DerivedBlobs(openBlobStore(), keySeed);
+    try (InputStream bytes = archive.openObject(fileId, sourceKey)) {
+      try {
+        replacements.putRow(
+            sourceKey, blobs.writeBlob(fileId, sourceKey, bytes).getExtents(0).toByteString());
+      } catch (ContentException e) {
+        throw e;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private DirectoryBlobStore openBlobStore() {
+    DirectoryBlobStore store = directory.getBlobStore();
+    try {
+      store.requireInitialized();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return store;
+  }
+
+  private void noteChange(Path blob) {
+    changedDirectories.add(blob.resolveSibling(""));
+  }
+
+  void syncDirectories() throws IOException {
+    for (Path changed : changedDirectories) {
+      DurableFiles.syncPath(changed);
+    }
+  }
+
+  /** Returns {@code extent} as the restored cluster stores it. Valid after all files' tasks. */
+  Extent convertExtent(Extent extent) {
+    if (!ExtentMap.isExternal(extent)) {
+      return extent;
+    }
+    ByteString replacement = replacements.findValue(StorageKeys.getKey(extent));
+    if (replacement == null) {
+      // The original cluster may still use the source.
+      return extent.toBuilder().setSource(extent.getSource().toBuilder().clearOwned()).build();
+    }
+    Extent blob = Messages.parse(Extent.parser(), replacement);
+    // The path goes on locating the extent's item in FileContent.reference_counts.
+    return extent.toBuilder()
+        .setSource(ExternalSource.newBuilder().setPath(extent.getSource().getPath()))
+        .setBlobKey(blob.getBlobKey())
+        .setSeal(blob.getSeal())
+        .build();
+  }
+
+  @Override
+  public void close() throws IOException {
+    replacements.close();
+  }
+}

@@ -1,0 +1,131 @@
+package io.spatefs.admin.backup;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.StoredEntry;
+import io.spatefs.admin.content.UnreadableFiles;
+import io.spatefs.admin.storage.ScratchTable;
+import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.StoreCut;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata of a cluster at one instant: a manifest and its segments. */
+record Generation(Path directory, Manifest manifest) {
+  private static final int PARTITIONS_PER_SEGMENT = 32;
+
+  /** Writes all rows of {@code cut} to {@code directory}, and returns the segments' checksums. */
+  static List<String> writeSegments(
+      Path directory, StoreCut cut, int threadCount, LongConsumer rowCounter) {
+    int partitionCount = cut.getLayout().partitionCount();
+    String[] checksums = new String[Math.ceilDiv(partitionCount, PARTITIONS_PER_SEGMENT)];
+    runSegments(
+        threadCount,
+        checksums.length,
+        index ->
+            checksums[index] =
+                Segment.locate(directory, index, checksums.length, partitionCount)
+                    .writePartitions(cut, rowCounter));
+    return List.of(checksums);
+  }
+
+  /** Verifies each segment, and passes its partitions to {@code visitor} on several threads. */
+  void readPartitions(int threadCount, Segment.PartitionVisitor visitor) {
+    List<String> checksums = manifest.segmentChecksums();
+    runSegments(
+        threadCount,
+        checksums.size(),
+        index -> {
+          Segment segment =
+              Segment.locate(directory, index, checksums.size(), manifest.partitionCount());
+          segment.verifyChecksum(checksums.get(index));
+          segment.readPartitions(visitor);
+        });
+  }
+
+  /** Runs {@code task} for every blob and adopted source of the generation's files. */
+  ScanResult scanFiles(int threadCount, int maxExamples, FileScanner.StorageTask task)
+      throws IOException {
+    LongAdder sizeOnlyCount = new LongAdder();
+    try (UnreadableFiles unreadable = new UnreadableFiles();
+        PageIndex pages = new PageIndex(this, threadCount)) {
+      var scanner = new FileScanner(threadCount, pages, task, unreadable::addFiles);
+      readPartitions(
+          threadCount,
+          (_, _, rows) -> {
+            try (FileScanner.Scan scan = scanner.openScan()) {
+              visitEntries(rows, entry -> scan.addEntry(entry.attributes()));
+              sizeOnlyCount.add(scan.getSizeOnlyCount());
+            }
+          });
+      return new ScanResult(
+          unreadable.listProblems(
+              visitor -> readPartitions(threadCount, (_, _, rows) -> visitEntries(rows, visitor)),
+              maxExamples),
+          sizeOnlyCount.sum());
+    }
+  }
+
+  private static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
+    while (rows.hasNext()) {
+      Mutation row = rows.next();
+      StoredEntry entry =
+          row.getTable() == Table.NAMESPACE
+              ? StoredEntry.decodeRow(row.getKey(), row.getValue())
+              : null;
+      if (entry != null) {
+        visitor.accept(entry);
+      }
+    }
+  }
+
+  private static void runSegments(int threadCount, int segmentCount, TaskForker.IndexedTask task) {
+    List<Integer> order = Segment.shuffleIndexes(segmentCount);
+    TaskForker.runRange(threadCount, 0, segmentCount, position -> task.run(order.get(position)));
+  }
+
+  /** A page may be in any segment, so all are copied to a table when the first one is needed. */
+  private static final class PageIndex implements FileScanner.PageRows, AutoCloseable {
+    private final Generation generation;
+    private final int threadCount;
+    private @Nullable ScratchTable table;
+
+    PageIndex(Generation generation, int threadCount) {
+      this.generation = generation;
+      this.threadCount = threadCount;
+    }
+
+    @Override
+    public synchronized @Nullable ByteString readRow(int partition, ByteString key) {
+      if (table == null) {
+        ScratchTable pages = new ScratchTable();
+        table = pages;
+        generation.readPartitions(
+            threadCount, (_, _, rows) -> rows.forEachRemaining(row -> addPage(row, pages)));
+      }
+      return table.findValue(key);
+    }
+
+    private static void addPage(Mutation row, ScratchTable pages) {
+      if (row.getTable() == Table.NAMESPACE && row.getKey().byteAt(0) == RecordKeys.PAGE_TAG) {
+        pages.putRow(row.getKey(), row.getValue());
+      }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+      if (table != null) {
+        table.close();
+      }
+    }
+  }
+}

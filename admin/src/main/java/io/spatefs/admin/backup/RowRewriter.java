@@ -1,0 +1,119 @@
+package io.spatefs.admin.backup;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Table;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Detaches a backup's rows from the original cluster, which went on after the cut.
+ *
+ * <p>A writer may since have published the blobs that it had reserved, so they are not the restored
+ * cluster's to reclaim. It may also still run, and must not publish blobs that were never restored.
+ * Its registration stays under an unknown token, and expires as that of a dead writer does.
+ */
+record RowRewriter(
+    UnaryOperator<Extent> extentConverter, UnaryOperator<ByteString> tokenConverter) {
+  /** Makes a row of the backup equal to its restored form, whichever sources were replaced. */
+  static final RowRewriter NORMALIZER =
+      new RowRewriter(
+          extent ->
+              extent.hasSource()
+                  ? extent.toBuilder().clearSource().clearBlobKey().clearSeal().build()
+                  : extent,
+          _ -> ByteString.EMPTY);
+
+  RowRewriter(UnaryOperator<Extent> extentConverter) {
+    this(extentConverter, RowRewriter::hashToken);
+  }
+
+  /** A malformed row stays as it is, for fsck to report. */
+  ByteString rewriteValue(Mutation row) {
+    try {
+      return row.getTable() == Table.NAMESPACE
+          ? rewriteValue(row.getKey().byteAt(0), row.getValue())
+          : row.getValue();
+    } catch (InvalidProtocolBufferException _) {
+      return row.getValue();
+    }
+  }
+
+  private ByteString rewriteValue(byte tag, ByteString value)
+      throws InvalidProtocolBufferException {
+    return switch (tag) {
+      case RecordKeys.ENTRY_TAG -> {
+        Attributes entry = Attributes.parseFrom(value);
+        yield entry.hasContent() ? rewriteEntry(entry).toByteString() : value;
+      }
+      case RecordKeys.PENDING_TAG -> {
+        PendingRecord record = PendingRecord.parseFrom(value);
+        yield record.hasIntent()
+            ? record.toBuilder().setIntent(rewriteIntent(record.getIntent())).build().toByteString()
+            : value;
+      }
+      case RecordKeys.PAGE_TAG -> {
+        ExtentPage page = ExtentPage.parseFrom(value);
+        yield page.toBuilder()
+            .clearExtents()
+            .addAllExtents(convertExtents(page.getExtentsList()))
+            .build()
+            .toByteString();
+      }
+      case RecordKeys.GARBAGE_TAG ->
+          Garbage.parseFrom(value).toBuilder().clearOwnedSources().build().toByteString();
+      default -> value;
+    };
+  }
+
+  private Intent.Builder rewriteIntent(Intent intent) {
+    Intent.Builder rewritten =
+        intent.toBuilder().setAttributes(rewriteEntry(intent.getAttributes()));
+    return intent.hasReplaced()
+        ? rewritten.setReplaced(rewriteEntry(intent.getReplaced()))
+        : rewritten;
+  }
+
+  private Attributes rewriteEntry(Attributes entry) {
+    if (!entry.hasContent()) {
+      return entry;
+    }
+    FileContent content = entry.getContent();
+    return entry.toBuilder()
+        .setContent(
+            content.toBuilder()
+                .clearExtents()
+                .addAllExtents(convertExtents(content.getExtentsList()))
+                .clearWriters()
+                .addAllWriters(content.getWritersList().stream().map(this::revokeWriter).toList()))
+        .build();
+  }
+
+  private List<Extent> convertExtents(List<Extent> extents) {
+    return extents.stream().map(extentConverter).toList();
+  }
+
+  private ContentWriter revokeWriter(ContentWriter writer) {
+    return writer.toBuilder()
+        .clearReservedKeys()
+        .setToken(tokenConverter.apply(writer.getToken()))
+        .build();
+  }
+
+  private static ByteString hashToken(ByteString token) {
+    byte[] hash = Hashing.sha256().hashBytes(token.asReadOnlyByteBuffer()).asBytes();
+    return ByteString.copyFrom(hash, 0, ExtentMap.KEY_BYTES);
+  }
+}

@@ -1,0 +1,106 @@
+package io.spatefs.admin.backup;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.OfflineStore;
+import io.spatefs.admin.task.ProgressMeter;
+import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
+import io.spatefs.store.RestoreMarker;
+import io.spatefs.store.StoreCut;
+import java.util.Iterator;
+
+/** Loads the rows of a generation into a store. */
+record StoreRestore(OfflineStore store, Generation generation, int threadCount) {
+  /** These threads only wait for the store. */
+  private static final int MARKER_THREAD_COUNT = 64;
+
+  /** Verifies all segments, and that the store has nothing but rows of theirs. Writes nothing. */
+  void verifyPartitions(ProgressMeter progress) {
+    try (StoreCut cut = store.openCut()) {
+      generation.readPartitions(
+          threadCount,
+          (partition, header, rows) -> {
+            requireNoOtherData(cut, partition, header, rows);
+            progress.addCount(1);
+          });
+    }
+  }
+
+  /** Makes the store unusable until {@link #loadPartitions} returns: every path needs the root. */
+  void markIncomplete() {
+    commitMarker(Partitioning.ROOT_PARTITION, true);
+  }
+
+  void loadPartitions(RowRewriter rewriter, ProgressMeter progress) {
+    generation.readPartitions(
+        threadCount,
+        (partition, header, rows) -> {
+          try (PartitionLoader loader = store.claimPartition(partition)) {
+            // The marker stops the partition's background work, such as aborting a rename whose
+            // decision is not restored yet.
+            loader.setHeader(RestoreMarker.setMarker(header, true));
+            while (rows.hasNext()) {
+              Mutation row = rows.next();
+              loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
+              progress.addCount(1);
+            }
+            loader.commitHeader(loader.getHeader());
+          }
+        });
+    TaskForker.runRange(
+        MARKER_THREAD_COUNT,
+        Partitioning.ROOT_PARTITION + 1,
+        generation.manifest().partitionCount(),
+        partition -> commitMarker(partition, false));
+    commitMarker(Partitioning.ROOT_PARTITION, false);
+  }
+
+  private void commitMarker(int partition, boolean incomplete) {
+    try (PartitionLoader loader = store.claimPartition(partition)) {
+      loader.commitHeader(RestoreMarker.setMarker(loader.getHeader(), incomplete));
+    }
+  }
+
+  /** Accepts an empty partition, and the prefix of the backup that an interrupted restore left. */
+  private static void requireNoOtherData(
+      StoreCut cut, int partition, ByteString header, Iterator<Mutation> rows) {
+    Runnable refusal =
+        () -> {
+          throw new IllegalStateException(
+              "the store is not empty: partition "
+                  + partition
+                  + " has writes that are not in the backup");
+        };
+    if (decodeIdCount(cut.readState(partition).getHeader()) > decodeIdCount(header)) {
+      refusal.run();
+    }
+    for (Table table : Segment.TABLES) {
+      cut.scanTable(
+          partition,
+          table,
+          (key, value) -> {
+            if (!rows.hasNext()
+                || !isRestoredFrom(Segment.createRow(table, key, value), rows.next())) {
+              refusal.run();
+            }
+          });
+    }
+  }
+
+  private static boolean isRestoredFrom(Mutation stored, Mutation saved) {
+    return stored.getTable() == saved.getTable()
+        && stored.getKey().equals(saved.getKey())
+        && RowRewriter.NORMALIZER
+            .rewriteValue(stored)
+            .equals(RowRewriter.NORMALIZER.rewriteValue(saved));
+  }
+
+  private static long decodeIdCount(ByteString header) {
+    return Messages.parse(PartitionHeader.parser(), header).getIdCount();
+  }
+}

@@ -1,0 +1,29 @@
+package io.spatefs.admin.content;
+
+import io.spatefs.client.content.BlobStore;
+import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.Extent;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Checks that a blob exists and is long enough, or that an adopted source is unchanged.
+ *
+ * @param verifiesChecksums whether to read every byte that has a checksum, too
+ */
+public record ContentCheck(ContentDirectory directory, boolean verifiesChecksums)
+    implements FileScanner.StorageTask {
+  @Override
+  public void processStorage(long fileId, List<Extent> extents) throws IOException {
+    Extent first = extents.getFirst();
+    BlobStore store = directory.getBlobStore(first);
+    if (ExtentMap.isExternal(first) || (first.hasSeal() && !verifiesChecksums)) {
+      StoredContents.checkExtent(store, fileId, first);
+      return;
+    }
+    for (Extent extent : extents) {
+      StoredContents.verifyExtent(store, fileId, extent);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.spatefs.admin.content;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.spatefs.client.content.CollectionLock;
+import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+
+/** The {@code content.directory} of a cluster, which needs none as long as it has no blobs. */
+public final class ContentDirectory {
+  private final boolean configured;
+  private final Path root;
+  private final DirectoryBlobStore store;
+  private final boolean mounted;
+
+  public ContentDirectory(Settings settings) {
+    configured = settings.isSet(Setting.CONTENT_DIRECTORY);
+    root = configured ? settings.getPath(Setting.CONTENT_DIRECTORY) : Path.of("");
+    store = new DirectoryBlobStore(root);
+    mounted = configured && store.hasLayout();
+  }
+
+  /** Throws {@link IllegalStateException} if the directory is not configured or not mounted. */
+  public DirectoryBlobStore getBlobStore() {
+    checkState(configured, "content.directory is not set; set it, or pass --metadata-only");
+    checkState(
+        mounted,
+        "content.directory %s has no blob subdirectories: mount it, run 'spate collector --init' if it is new, or pass --metadata-only",
+        root);
+    return store;
+  }
+
+  /** Returns a store that can open {@code extent}. An adopted source needs no directory. */
+  public DirectoryBlobStore getBlobStore(Extent extent) {
+    return ExtentMap.isExternal(extent) ? store : getBlobStore();
+  }
+
+  /** Returns all bytes of {@code source}. Reading fails if it has changed. */
+  public InputStream openSource(ExternalSource source) throws IOException {
+    return StoredContents.openExtent(
+        store, 0, Extent.newBuilder().setLength(source.getSize()).setSource(source).build());
+  }
+
+  /** Returns a text that a copy of the directory does not share, or an empty one if unmounted. */
+  public String readIdentity() throws IOException {
+    return mounted && store.isInitialized() ? store.readIdentity() : "";
+  }
+
+  /** Keeps all blobs of a cut that is opened afterwards, until the result is closed. */
+  public Closeable suspendCollection() throws IOException {
+    return mounted ? CollectionLock.acquireShared(root) : () -> {};
+  }
+}

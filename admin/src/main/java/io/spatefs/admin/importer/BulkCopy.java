@@ -1,0 +1,64 @@
+package io.spatefs.admin.importer;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ImportPlan;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
+
+/** The blobs of a bulk import with {@code --copy}. Their names follow from the plan. */
+final class BulkCopy {
+  private final ContentDirectory contents;
+  private final ImportPlan plan;
+  private final DerivedBlobs blobs;
+  private final int threadCount;
+  private final TaskForker forker;
+
+  BulkCopy(ContentDirectory contents, ImportPlan plan, int threadCount) {
+    this.contents = contents;
+    this.plan = plan;
+    this.threadCount = threadCount;
+    blobs = new DerivedBlobs(contents.getBlobStore(), plan.getKeySeed());
+    forker = new TaskForker(threadCount, Thread.ofPlatform().factory());
+  }
+
+  /** Replaces the source of each adopted file among {@code entries} by a durable blob. */
+  void copyFiles(Collection<Attributes.Builder> entries) {
+    try (TaskForker.Group group = forker.openGroup()) {
+      for (Attributes.Builder entry : entries) {
+        if (entry.hasContent()) {
+          group.forkTask(() -> copyFile(entry));
+        }
+      }
+    }
+  }
+
+  void deleteBlobs() {
+    TaskForker.runRange(
+        threadCount,
+        0,
+        threadCount,
+        thread -> {
+          for (long index = thread; index < plan.getEntryCount(); index += threadCount) {
+            long id = BulkImport.computeId(plan, index);
+            blobs.deleteBlob(id, encodeLabel(id));
+          }
+        });
+  }
+
+  private void copyFile(Attributes.Builder file) throws IOException {
+    try (InputStream bytes = contents.openSource(file.getContent().getExtents(0).getSource())) {
+      file.setContent(blobs.writeBlob(file.getId(), encodeLabel(file.getId()), bytes));
+    }
+  }
+
+  /** The plan names one version of the source, so an id always comes with the same bytes. */
+  private static ByteString encodeLabel(long fileId) {
+    return ByteString.copyFrom(Longs.toByteArray(fileId));
+  }
+}

@@ -1,0 +1,142 @@
+package io.spatefs.admin.importer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.spatefs.admin.source.Adoption;
+import io.spatefs.admin.source.DirectoryReader;
+import io.spatefs.admin.source.EntryReader;
+import io.spatefs.admin.source.ListedFiles;
+import io.spatefs.admin.source.ListingReader;
+import io.spatefs.admin.source.SourceTree;
+import io.spatefs.admin.source.StagedTree;
+import io.spatefs.admin.source.SyntheticTree;
+import io.spatefs.admin.task.ProgressMeter;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.SyntheticNamespace;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The picocli mixin that says what to import, and what becomes of its files' bytes. */
+final class SourceOptions {
+  @Option(names = "--tree", paramLabel = "DIRECTORY", description = "A local directory tree.")
+  private @Nullable Path tree;
+
+  @Option(
+      names = "--listing",
+      paramLabel = "FILE",
+      description =
+          "The output of: find DIRECTORY -printf '%%y\\t%%m\\t%%u\\t%%g\\t%%s\\t%%T@\\t%%P\\0%%l\\0'")
+  private @Nullable Path listing;
+
+  @Option(
+      names = "--synthetic",
+      paramLabel = "SPEC",
+      description = "A generated namespace: files=N[,directories=N][,seed=N].")
+  private @Nullable String synthetic;
+
+  @Option(
+      names = "--source",
+      paramLabel = "DIRECTORY",
+      description = "With --listing: the listed directory. Without it, files cannot be read.")
+  private @Nullable Path listedDirectory;
+
+  @Option(
+      names = "--copy",
+      description =
+          "Copies the bytes to content.directory, so that the source is no longer needed.")
+  private boolean copy;
+
+  @Option(
+      names = "--own-source",
+      description = "Lets Spate delete a source file once its entry is deleted or overwritten.")
+  private boolean ownSource;
+
+  @Option(names = "--metadata-only", description = "Gives files a size, and no bytes to read.")
+  private boolean metadataOnly;
+
+  @Option(
+      names = "--temp-dir",
+      paramLabel = "DIRECTORY",
+      description = "Where a tree or a listing is sorted. Default: ${DEFAULT-VALUE}.")
+  private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  long countSources() {
+    return Stream.of(tree, listing, synthetic).filter(Objects::nonNull).count();
+  }
+
+  boolean isCopied() {
+    return copy;
+  }
+
+  void validateOptions(Settings settings) throws IOException {
+    checkArgument(countSources() == 1, "expected one of --tree, --listing and --synthetic");
+    checkArgument(listedDirectory == null || listing != null, "--source needs --listing");
+    checkArgument(
+        Stream.of(copy, ownSource, metadataOnly).filter(set -> set).count() <= 1,
+        "expected at most one of --copy, --own-source and --metadata-only");
+    Path directory = getSourceDirectory();
+    checkArgument(
+        directory != null || !(copy || ownSource),
+        "--copy and --own-source need --tree, or --listing with --source");
+    if (ownSource && directory != null && settings.isSet(Setting.CONTENT_DIRECTORY)) {
+      Path contents = settings.getPath(Setting.CONTENT_DIRECTORY);
+      checkArgument(
+          !Files.exists(contents)
+              || !(contents.toRealPath().startsWith(directory.toRealPath())
+                  || directory.toRealPath().startsWith(contents.toRealPath())),
+          "--own-source would delete blobs: %s overlaps content.directory",
+          directory);
+    }
+  }
+
+  SourceTree openSource(SpatePath destination, int threadCount, ProgressMeter progress)
+      throws IOException {
+    if (synthetic != null) {
+      return new SyntheticTree(SyntheticNamespace.parse(synthetic), !metadataOnly);
+    }
+    Adoption adoption = getAdoption();
+    EntryReader reader =
+        tree != null
+            ? new DirectoryReader(tree, adoption, threadCount, progress::printMessage)
+            : new ListingReader(
+                Objects.requireNonNull(listing),
+                listedDirectory == null || metadataOnly
+                    ? null
+                    : new ListedFiles(listedDirectory, adoption),
+                progress::printMessage);
+    return StagedTree.stageEntries(reader, destination, temporaryDirectory, progress::addCount);
+  }
+
+  /** Tells the operator what the imported files depend on. */
+  String describeContents() {
+    if (synthetic != null && !metadataOnly) {
+      return "the files read as zeros";
+    }
+    Path directory = getSourceDirectory();
+    if (metadataOnly || directory == null) {
+      return "the files have sizes but no contents, and cannot be read"
+          + (metadataOnly ? "" : "; to adopt their bytes, import with --source DIRECTORY");
+    }
+    return copy
+        ? "the files are copies, and do not need " + directory
+        : "the files' bytes stay in %s: do not change, move or delete it".formatted(directory);
+  }
+
+  private Adoption getAdoption() {
+    if (metadataOnly) {
+      return Adoption.NONE;
+    }
+    return ownSource ? Adoption.OWNED : Adoption.READ_ONLY;
+  }
+
+  private @Nullable Path getSourceDirectory() {
+    return tree != null ? tree : listedDirectory;
+  }
+}

@@ -1,0 +1,94 @@
+package io.spatefs.admin.importer;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.admin.storage.OfflineStore;
+import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.ImportPlan;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
+import io.spatefs.store.StoreCut;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** Finds and removes the bulk imports that were never published. Needs all partitions. */
+record UnfinishedImports(OfflineStore store, ContentDirectory contents, int threadCount) {
+  List<ImportPlan> listPlans() {
+    List<ImportPlan> plans = new CopyOnWriteArrayList<>();
+    try (StoreCut cut = store.openCut()) {
+      NamespaceRows rows = new CutRows(cut);
+      TaskForker.runRange(
+          threadCount,
+          0,
+          rows.getPartitionCount(),
+          partition ->
+              rows.scanRows(
+                  partition,
+                  KeyRange.ofTag(RecordKeys.IMPORT_PLAN_TAG),
+                  (_, value) -> plans.add(Messages.parse(ImportPlan.parser(), value))));
+    }
+    return plans.stream().filter(plan -> !plan.getPublished()).toList();
+  }
+
+  /** Deletes the plan last, so that an interrupted removal can be repeated. */
+  void removeImport(ImportPlan plan) {
+    long topId = plan.getTop().getId();
+    int planPartition = Math.floorMod(topId, Partitioning.MAX_PARTITION_COUNT);
+    BulkCopy copy = plan.getKeySeed().isEmpty() ? null : new BulkCopy(contents, plan, threadCount);
+    commitChanges(
+        planPartition,
+        loader -> BulkImport.addPlanRow(loader, plan.toBuilder().setAbandoned(true).build()));
+    if (copy != null) {
+      copy.deleteBlobs();
+    }
+    try (StoreCut cut = store.openCut()) {
+      TaskForker.runRange(
+          threadCount,
+          0,
+          store.getEndPartition(),
+          partition ->
+              commitChanges(partition, loader -> deleteRows(cut, partition, plan, loader)));
+    }
+    commitChanges(
+        planPartition,
+        loader ->
+            loader.deleteRow(
+                Table.NAMESPACE, RecordKeys.encodeImportKey(RecordKeys.IMPORT_PLAN_TAG, topId)));
+  }
+
+  private static void deleteRows(
+      StoreCut cut, int partition, ImportPlan plan, PartitionLoader loader) {
+    long topId = plan.getTop().getId();
+    cut.scanRange(
+        partition,
+        Table.NAMESPACE,
+        encodeFirstKey(topId),
+        encodeFirstKey(BulkImport.computeId(plan, plan.getEntryCount())),
+        (key, _) -> {
+          // The ids of other partitions' counters lie between those of the plan.
+          if ((RecordKeys.decodeDirectoryId(key) - topId) % Partitioning.MAX_PARTITION_COUNT == 0) {
+            loader.deleteRow(Table.NAMESPACE, key);
+          }
+        });
+    loader.deleteRow(
+        Table.NAMESPACE, RecordKeys.encodeImportKey(RecordKeys.IMPORT_MARKER_TAG, topId));
+  }
+
+  private static ByteString encodeFirstKey(long directoryId) {
+    return RecordKeys.encodeEntryKey(directoryId, new byte[0]);
+  }
+
+  private void commitChanges(int partition, Consumer<PartitionLoader> changes) {
+    try (PartitionLoader loader = store.claimPartition(partition)) {
+      changes.accept(loader);
+      loader.commitHeader(loader.getHeader());
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.fsck.FsckCommand;
+import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.wire.Attributes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source cluster has the same three files twice: as blobs, and as owned sources. */
+class BackupContentsTest {
+  private static final String LARGE_TEXT = "0123456789".repeat(30_000) + "\0".repeat(300_000);
+
+  @TempDir Path directory = Path.of("");
+  private Path tree;
+  private Path backup;
+  private TestStore source;
+
+  @BeforeEach
+  void importFiles() throws Exception {
+    tree = Files.createDirectory(directory.resolve("tree"));
+    backup = directory.resolve("backup");
+    Files.writeString(tree.resolve("a"), "first");
+    Files.writeString(tree.resolve("b\n"), "second");
+    Files.writeString(tree.resolve("large"), LARGE_TEXT);
+    source = new TestStore(directory.resolve("source"));
+    source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/copied");
+    source.runCommand(new ImportCommand(), "--bulk", "--own-source", "--tree", tree, "/adopted");
+  }
+
+  @AfterEach
+  void stopStore() {
+    source.close();
+  }
+
+  private TestStore startTarget() throws IOException {
+    return new TestStore(directory.resolve("target"));
+  }
+
+  @Test
+  void restoresBlobsAndAdoptedFilesWithoutTheOriginals() throws Exception {
+    assertThat(source.runCommand(new BackupCommand(), backup)).contains("6 new blobs copied");
+    source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/later");
+    // What a killed backup leaves.
+    Files.writeString(
+        Files.createDirectory(backup.resolve("generation-000002")).resolve("segment-000.gz"), "x");
+    assertThat(source.runCommand(new RestoreCommand(), "--verify-only", backup))
+        .contains("is intact, with all contents");
+    assertThat(source.runCommand(new BackupCommand(), backup)).contains("3 new blobs copied");
+    MoreFiles.deleteRecursively(tree);
+    MoreFiles.deleteRecursively(directory.resolve("source/content"));
+
+    try (TestStore target = startTarget()) {
+      assertThatThrownBy(() -> target.runCommand(new BackupCommand(), backup))
+          .hasMessageContaining("a cluster with another secret");
+      target.runCommand(new RestoreCommand(), "--generation=1", backup);
+      target.runCommand(new RestoreCommand(), "--generation=1", backup);
+      assertThat(target.readNamespace()).doesNotContainKey("/later");
+      for (String top : new String[] {"/copied", "/adopted"}) {
+        assertThat(target.readFile(top + "/a")).isEqualTo("first");
+        assertThat(target.readFile(top + "/large")).isEqualTo(LARGE_TEXT);
+      }
+      assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(6);
+      assertThat(target.runCommand(new FsckCommand(), "--checksums")).endsWith("fsck: clean\n");
+
+      // The restored cluster goes on in the same directory. Its adopted files are new blobs.
+      assertThat(target.runCommand(new BackupCommand(), "--keep=1", backup))
+          .contains("3 new blobs copied", "deleted 2 generations and 6 blobs");
+      assertThat(target.runCommand(new RestoreCommand(), "--verify-only", backup))
+          .contains("is intact");
+    }
+  }
+
+  @Test
+  void restoreNamesTheFilesThatTheBackupLacks() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    TestStore.flipFirstBit(findCopy("/copied/a"));
+    TestStore.flipFirstBit(findCopy("/adopted/a"));
+    Files.delete(findCopy("/copied/b\n"));
+    String[] expectedFragments = {
+      "DAMAGED_CONTENTS", "/copied/a: ", "/adopted/a: ", "MISSING_CONTENTS", "/copied/b\\x0a: "
+    };
+    assertThat(source.runCommand(1, new RestoreCommand(), "--verify-only", backup))
+        .contains(expectedFragments)
+        .doesNotContain("intact");
+    try (TestStore target = startTarget()) {
+      assertThat(target.runCommand(1, new RestoreCommand(), backup))
+          .contains(expectedFragments)
+          .endsWith("lacks the bytes of 3 files\n");
+      assertThat(target.readFile("/copied/large")).isEqualTo(LARGE_TEXT);
+      assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(3);
+      assertThat(target.runCommand(1, new FsckCommand())).contains("problems found: 2");
+    }
+  }
+
+  private Path findCopy(String path) throws IOException {
+    String prefix = "/" + Objects.requireNonNull(source.readNamespace().get(path)).getId() + "-";
+    return TestStore.listBlobs(backup).stream()
+        .filter(copy -> copy.toString().contains(prefix))
+        .findAny()
+        .orElseThrow();
+  }
+
+  @Test
+  void metadataOnlyBackupNeverSharesBytesWithTheOriginal() throws Exception {
+    source.runCommand(new BackupCommand(), "--metadata-only", backup);
+    assertThat(TestStore.listBlobs(backup)).isEmpty();
+    try (TestStore target = startTarget()) {
+      String sharedDirectory = "--set=content.directory=" + directory.resolve("source/content");
+      assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), sharedDirectory, backup))
+          .hasMessageContaining("belongs to the original cluster");
+      assertThat(target.runCommand(1, new RestoreCommand(), backup))
+          .contains("/copied/a: ", "lacks the bytes of 3 files");
+      target.runCommand(new RestoreCommand(), sharedDirectory, "--take-over-contents", backup);
+      assertThat(target.readFile("/adopted/a")).isEqualTo("first");
+      assertThat(isOwned(source)).isTrue();
+      assertThat(isOwned(target)).isFalse();
+    }
+  }
+
+  private static boolean isOwned(TestStore store) {
+    Attributes file = Objects.requireNonNull(store.readNamespace().get("/adopted/a"));
+    return file.getContent().getExtents(0).getSource().getOwned();
+  }
+
+  @Test
+  void fsckAndBackupNameUnreadableFiles() throws Exception {
+    TestStore.flipFirstBit(source.findBlob("/copied/large"));
+    assertThat(source.runCommand(new FsckCommand())).endsWith("fsck: clean\n");
+    assertThat(source.runCommand(1, new FsckCommand(), "--checksums"))
+        .contains("DAMAGED_CONTENTS", "/copied/large: ");
+
+    Files.delete(source.findBlob("/copied/a"));
+    Files.delete(tree.resolve("a"));
+    Files.writeString(tree.resolve("large"), "changed");
+    String[] expectedFragments = {
+      "MISSING_CONTENTS", "/copied/a: ", "/adopted/a: ", "CHANGED_SOURCE", "/adopted/large: "
+    };
+    assertThat(source.runCommand(1, new FsckCommand())).contains(expectedFragments);
+    assertThat(runFsckInTwoShares()).contains(expectedFragments).endsWith("problems found: 3\n");
+    source.runCommand(new FsckCommand(), "--metadata-only");
+    assertThat(source.runCommand(1, new BackupCommand(), backup))
+        .contains(expectedFragments)
+        .endsWith("lacks the bytes of 4 files\n");
+    assertThat(TestStore.listBlobs(backup)).hasSize(2);
+
+    String unmounted = "--set=content.directory=" + Files.createDirectory(directory.resolve("mnt"));
+    assertThatThrownBy(() -> source.runCommand(new FsckCommand(), unmounted))
+        .hasMessageContaining("mount it");
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), unmounted, backup))
+        .hasMessageContaining("mount it");
+  }
+
+  private String runFsckInTwoShares() throws Exception {
+    String merge = "--merge=" + TestStore.findFreeAddresses(1).getFirst();
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      var second =
+          executor.submit(() -> source.runCommand(new FsckCommand(), "--shard=1/2", merge));
+      String output = source.runCommand(1, new FsckCommand(), "--shard=0/2", merge);
+      second.get();
+      return output;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.spatefs.admin.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Table;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RowRewriterTest {
+  private static final ByteString KEY = ByteString.fromHex("01".repeat(16));
+
+  private static ByteString rewriteRow(ByteString key, Message value) {
+    return new RowRewriter(extent -> extent)
+        .rewriteValue(Segment.createRow(Table.NAMESPACE, key, value.toByteString()));
+  }
+
+  @Test
+  void writersCanNeitherPublishNorHaveTheirBlobsReclaimed() throws InvalidProtocolBufferException {
+    ContentWriter writer =
+        ContentWriter.newBuilder().setToken(KEY).addReservedKeys(KEY).setTemporaryName(KEY).build();
+    Attributes file =
+        Attributes.newBuilder().setContent(FileContent.newBuilder().addWriters(writer)).build();
+    PendingRecord record =
+        PendingRecord.newBuilder()
+            .setIntent(Intent.newBuilder().setAttributes(file).setReplaced(file))
+            .build();
+    Intent intent =
+        PendingRecord.parseFrom(rewriteRow(RecordKeys.encodePendingKey(record), record))
+            .getIntent();
+    Attributes entry =
+        Attributes.parseFrom(rewriteRow(RecordKeys.encodeEntryKey(1, new byte[] {'f'}), file));
+    for (Attributes restored : List.of(entry, intent.getAttributes(), intent.getReplaced())) {
+      ContentWriter revoked = restored.getContent().getWriters(0);
+      assertThat(revoked.getToken()).isNotEqualTo(KEY).hasSize(KEY.size());
+      assertThat(revoked.getReservedKeysList()).isEmpty();
+      assertThat(revoked.getTemporaryName()).isEqualTo(KEY);
+    }
+  }
+
+  @Test
+  void garbageNamesNoSource() throws InvalidProtocolBufferException {
+    Garbage blobs = Garbage.newBuilder().addBlobKeys(KEY).build();
+    Garbage garbage =
+        blobs.toBuilder().addOwnedSources(ExternalSource.newBuilder().setOwned(true)).build();
+    assertThat(Garbage.parseFrom(rewriteRow(RecordKeys.encodeGarbageKey(0), garbage)))
+        .isEqualTo(blobs);
+  }
+}
