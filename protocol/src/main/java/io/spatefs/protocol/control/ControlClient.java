@@ -115,14 +115,14 @@ public final class ControlClient implements AutoCloseable {
   }
 
   /**
-   * Asks the coordinators in turn. A slow one's call stays open, so its late reply still counts.
+   * Asks the coordinators in turn. A slow one's call stays open, so its late reply still counts. It
+   * is asked again too, because a coordinator that has just started drops requests.
    */
   private final class Search {
     private final CoordinatorMessage request;
     private final CompletableFuture<Optional<CoordinatorMessage>> result =
         new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
-    private final BitSet pendingIndexes = new BitSet();
 
     /** The coordinators whose last connection was refused or closed. */
     private final BitSet failedIndexes = new BitSet();
@@ -143,17 +143,12 @@ public final class ControlClient implements AutoCloseable {
       if (result.isDone()) {
         return;
       }
-      Runnable next = () -> sendRequest((index + 1) % addresses.size());
-      if (pendingIndexes.get(index)) {
-        runtime.schedule(RETRY_DELAY, next);
-        return;
-      }
-      pendingIndexes.set(index);
+
       AtomicBoolean continued = new AtomicBoolean();
       Runnable nextOnce =
           () -> {
             if (!continued.getAndSet(true)) {
-              next.run();
+              sendRequest((index + 1) % addresses.size());
             }
           };
       runtime.schedule(SLOW_REPLY_DELAY, nextOnce);
@@ -162,7 +157,6 @@ public final class ControlClient implements AutoCloseable {
           Envelope.newBuilder().setCoordinator(request),
           timeout,
           reply -> {
-            pendingIndexes.clear(index);
             failedIndexes.set(index, reply == null);
             if (reply == null || reply.getCoordinator().getNotAssigner()) {
               runtime.schedule(RETRY_DELAY, nextOnce);

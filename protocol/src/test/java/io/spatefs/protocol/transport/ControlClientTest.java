@@ -14,10 +14,12 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ControlClientTest extends TransportFixture {
-  private static final Duration REPLY_DELAY = ControlClient.SHORT_TIMEOUT.plusMillis(100);
+  private static final Duration REPLY_DELAY = Duration.ofMillis(3_100);
+
+  private boolean droppedRequest;
 
   @Test
-  void waitsForAnAssignerThatIsSlow() throws IOException {
+  void waitsForASlowAssignerThatDropsTheFirstRequest() throws IOException {
     startServer(Settings.DEFAULTS);
     Settings settings =
         Settings.DEFAULTS
@@ -31,6 +33,10 @@ class ControlClientTest extends TransportFixture {
 
   @Override
   void handleMessage(Connection connection, Envelope request) {
+    if (!droppedRequest) {
+      droppedRequest = true;
+      return;
+    }
     var status = CoordinatorMessage.newBuilder().setStatus(FleetStatus.newBuilder().setReady(true));
     server.schedule(
         REPLY_DELAY,
