@@ -4,6 +4,7 @@ import pathlib
 import random
 import sys
 import tempfile
+import time
 import urllib.parse
 
 CONTENT = random.Random(1).randbytes(300_000)
@@ -25,6 +26,10 @@ def check_fsspec(url, token, directory):
     assert fs.cat_file(f"{directory}/b", 5, 9) == CONTENT[5:9]
     assert fs.info(f"{directory}/b")["permission"] == "640"
     assert fs.content_summary(directory)["length"] == len(CONTENT)
+    fs.cp_file(f"{directory}/b", f"{directory}/copy")
+    assert fs.ukey(f"{directory}/b") == fs.ukey(f"{directory}/copy")
+    fs.set_replication(f"{directory}/b", 3)
+    assert fs.renew_delegation_token(fs.get_delegation_token()) > time.time() * 1000
     paths = [f"{directory}/names/{name}" for name in NAMES]
     for path in paths:
         fs.pipe_file(path, path.encode())
@@ -56,6 +61,13 @@ def check_hdfs(url, token, directory):
     assert (status["modificationTime"], status["group"]) == (1234, "lab")
     with client.read(f"{directory}/b", offset=10) as reader:
         assert reader.read() == CONTENT[10:] + b"end"
+    assert client.checksum(f"{directory}/b")["algorithm"] == "COMPOSITE-CRC32C"
+    client.set_replication(f"{directory}/b", 3)
+    client.set_acl(f"{directory}/b", "user::rw-,group::r--,other::---")
+    client.remove_acl(f"{directory}/b")
+    assert client.acl_status(f"{directory}/b")["permission"] == "640"
+    assert client.delete(f"{directory}/b", skip_trash=False)
+    assert any("b" in files for _, _, files in client.walk(".Trash"))
     assert client.delete(directory, recursive=True)
     assert client.status(directory, strict=False) is None
 

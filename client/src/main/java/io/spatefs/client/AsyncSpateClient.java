@@ -1,9 +1,9 @@
 package io.spatefs.client;
 
-import io.spatefs.client.core.Call;
-import io.spatefs.client.core.ClientCore;
-import io.spatefs.client.core.ClientMode;
-import io.spatefs.client.core.Session;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
@@ -19,7 +19,6 @@ import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,34 +28,27 @@ import org.jspecify.annotations.Nullable;
  * with a {@link SpateException} and complete on the event loop, so their callbacks must not block.
  */
 public final class AsyncSpateClient implements AutoCloseable {
-  private final NettyRuntime runtime;
-  private final boolean ownsRuntime;
-  private final Supplier<Credentials> credentials;
-  private final ClientCore core;
-  private final Session session;
-  private boolean closed;
+  private final ClientSession session;
+  private final Supplier<MountPoints> mountPoints;
+  private final boolean followsSymlinks;
+  private final boolean fetchesDirectoryTimes;
 
   private AsyncSpateClient(
-      NettyRuntime runtime,
-      boolean ownsRuntime,
-      Settings settings,
-      Supplier<Credentials> credentials) {
-    this.credentials = credentials;
-    this.runtime = runtime;
-    this.ownsRuntime = ownsRuntime;
-    ClientMode mode = ClientMode.getConfigured(settings);
-    ClientCore newCore =
-        runtime.callAndWait(
-            () -> new ClientCore(runtime, runtime.createNetwork(credentials), settings));
-    core = newCore;
-    session = runtime.callAndWait(() -> newCore.openSession(mode));
+      ClientSession session,
+      Supplier<MountPoints> mountPoints,
+      boolean followsSymlinks,
+      boolean fetchesDirectoryTimes) {
+    this.session = session;
+    this.mountPoints = mountPoints;
+    this.followsSymlinks = followsSymlinks;
+    this.fetchesDirectoryTimes = fetchesDirectoryTimes;
   }
 
   /** Creates a client with its own thread. Connections are opened by the first operation. */
   public static AsyncSpateClient connect(Settings settings) {
     NettyRuntime runtime = NettyRuntime.createClient(settings);
     try {
-      return new AsyncSpateClient(runtime, true, settings, runtime::getCredentials);
+      return createClient(runtime, true, settings, runtime::getCredentials);
     } catch (RuntimeException e) {
       runtime.close();
       throw e;
@@ -65,33 +57,63 @@ public final class AsyncSpateClient implements AutoCloseable {
 
   /** Creates a client on a shared {@code runtime}, which must stay open as long as the client. */
   public static AsyncSpateClient connect(Settings settings, NettyRuntime runtime) {
-    return new AsyncSpateClient(runtime, false, settings, runtime::getCredentials);
+    return createClient(runtime, false, settings, runtime::getCredentials);
   }
 
   /** Like {@link #connect(Settings, NettyRuntime)}, as the user of {@code token}. */
   public static AsyncSpateClient connect(Settings settings, NettyRuntime runtime, Token token) {
-    return new AsyncSpateClient(runtime, false, settings, () -> token);
+    return createClient(runtime, false, settings, () -> token);
+  }
+
+  private static AsyncSpateClient createClient(
+      NettyRuntime runtime,
+      boolean ownsRuntime,
+      Settings settings,
+      Supplier<Credentials> credentials) {
+    Supplier<MountPoints> mountPoints = MountPoints.watch(settings);
+    return new AsyncSpateClient(
+        new ClientSession(runtime, ownsRuntime, settings, credentials), mountPoints, false, true);
+  }
+
+  public AsyncSpateClient withSymlinksFollowed() {
+    return new AsyncSpateClient(session, mountPoints, true, fetchesDirectoryTimes);
+  }
+
+  public AsyncSpateClient withoutDirectoryTimes() {
+    return new AsyncSpateClient(session, mountPoints, followsSymlinks, false);
   }
 
   /** Returns the identity that this client's credentials claim, without contacting a server. */
   public Principal getPrincipal() {
-    return credentials.get().getPrincipal();
+    return session.getPrincipal();
   }
 
   public CompletableFuture<Attributes> stat(String path) {
-    return requestAttributes(path, Requests::stat);
+    return executeOnPath(path, parsed -> statEntry(parsed, followsSymlinks));
+  }
+
+  public CompletableFuture<Attributes> statLink(String path) {
+    return executeOnPath(path, parsed -> statEntry(parsed, false));
   }
 
   public CompletableFuture<ListingPage> listPage(
       String directory, int limit, @Nullable ListingPage previous) {
     return executeOnPath(
-            directory,
-            parsed ->
-                execute(
-                    previous == null
-                        ? Requests.list(parsed, limit)
-                        : Requests.listAfter(parsed, limit, previous)))
-        .thenApply(reply -> Messages.parse(ListingPage.parser(), reply.getPage()));
+        directory,
+        parsed ->
+            fetchPage(
+                previous == null
+                    ? Requests.list(parsed, limit)
+                    : Requests.listAfter(parsed, limit, previous)));
+  }
+
+  public CompletableFuture<ListingPage> listPageAfter(
+      String directory, int limit, String previousName) {
+    return executeOnPath(
+        directory,
+        parsed ->
+            fetchPage(
+                Requests.list(parsed, limit).setStartAfter(ByteString.copyFromUtf8(previousName))));
   }
 
   public CompletableFuture<Attributes> create(String path, int mode, boolean replace) {
@@ -104,39 +126,42 @@ public final class AsyncSpateClient implements AutoCloseable {
 
   public CompletableFuture<Attributes> mkdirs(String path, int mode) {
     return executeOnPath(
-            path,
-            parsed ->
-                submit(
-                    result ->
-                        session.mkdirs(
-                            parsed,
-                            mode,
-                            reply ->
-                                completeFuture(
-                                    result,
-                                    reply,
-                                    () -> SpateException.create("mkdirs " + path, reply, null)))))
-        .thenApply(AsyncSpateClient::decodeAttributes);
+        path,
+        parsed ->
+            (followsSymlinks
+                    ? new SymlinkFollower(session, mountPoints).mkdirs(parsed, mode)
+                    : session.mkdirs(parsed, mode))
+                .thenCompose(
+                    reply ->
+                        reply.getExisted()
+                            ? completeTimes(parsed, reply)
+                            : completedFuture(decodeAttributes(reply.getAttributes()))));
   }
 
   public CompletableFuture<Attributes> createSymlink(String path, String target) {
-    return requestAttributes(path, parsed -> Requests.createSymlink(parsed, target));
+    return requestAttributes(
+        path, parsed -> Requests.createSymlink(parsed, target, mountPoints.get()));
   }
 
   public CompletableFuture<String> readSymlink(String path) {
-    return stat(path)
+    return requestAttributes(path, parsed -> Requests.stat(parsed).setFollowSymlink(false))
         .thenCompose(
             attributes ->
                 attributes.getType() == EntryType.SYMLINK
-                    ? CompletableFuture.completedFuture(attributes.getSymlinkTarget())
-                    : CompletableFuture.failedFuture(
+                    ? completedFuture(attributes.getSymlinkTarget())
+                    : failedFuture(
                         new OperationFailedException(
                             Status.INVALID_ARGUMENT, path + " is not a symbolic link")));
   }
 
   public CompletableFuture<Attributes> rename(String source, String destination, boolean replace) {
-    return requestAttributes(
-        source, parsed -> Requests.rename(parsed, SpatePath.parse(destination), replace));
+    return executeOnPath(
+        source,
+        parsed -> {
+          SpatePath newPath = SpatePath.parse(destination);
+          return sendRequest(Requests.rename(parsed, newPath, replace).build(), false)
+              .thenCompose(reply -> completeTimes(newPath, reply));
+        });
   }
 
   public CompletableFuture<Attributes> delete(String path, boolean recursive) {
@@ -144,7 +169,11 @@ public final class AsyncSpateClient implements AutoCloseable {
   }
 
   public CompletableFuture<Attributes> setAttributes(String path, AttributeChanges changes) {
-    return requestAttributes(path, changes::createRequest);
+    return executeOnPath(
+        path,
+        parsed ->
+            sendRequest(changes.createRequest(parsed).build(), false)
+                .thenCompose(reply -> completeTimes(parsed, reply)));
   }
 
   public CompletableFuture<Long> getChildChangeMicros(String directory) {
@@ -153,98 +182,99 @@ public final class AsyncSpateClient implements AutoCloseable {
   }
 
   public CompletableFuture<ClientReply> execute(ClientRequest.Builder request) {
-    ClientRequest.Builder copy = request.clone();
-    return submitCall(callback -> session.execute(copy, callback));
+    OperationType type = request.getType();
+    return sendRequest(request.build(), false)
+        .thenApply(reply -> DirectoryTimes.hideStoredTimes(type, reply));
   }
 
   public CompletableFuture<ClientReply> resume(ClientRequest request) {
-    return submitCall(callback -> session.resume(request, callback));
+    return sendRequest(request, true)
+        .thenApply(reply -> DirectoryTimes.hideStoredTimes(request.getType(), reply));
   }
 
-  /** Fails the unfinished operations and closes the connections. */
+  /** Fails the unfinished operations and closes the connections, for all views of this client. */
   @Override
   public void close() {
-    synchronized (this) {
-      closed = true;
-      runtime.execute(core::close);
-    }
-    if (ownsRuntime) {
-      runtime.close();
-    }
+    session.close();
   }
 
   boolean isInEventLoop() {
-    return runtime.isInEventLoop();
+    return session.isInEventLoop();
+  }
+
+  private CompletableFuture<ClientReply> sendRequest(ClientRequest request, boolean resumed) {
+    if (!followsSymlinks) {
+      return resumed ? session.resume(request) : session.execute(request);
+    }
+    return new SymlinkFollower(session, mountPoints)
+        .execute(
+            request.hasFollowSymlink()
+                ? request
+                : request.toBuilder().setFollowSymlink(true).build(),
+            resumed);
+  }
+
+  private CompletableFuture<Attributes> statEntry(SpatePath path, boolean followLastName) {
+    return execute(Requests.stat(path).setFollowSymlink(followLastName))
+        .thenCompose(
+            reply -> {
+              if (!needsTimes(reply)) {
+                return completedFuture(decodeAttributes(reply.getAttributes()));
+              }
+              // The second reply is a whole stat by itself, unless the directory was replaced.
+              ClientRequest query =
+                  Requests.getChildChangeTime(Requests.getResolvedPath(path, reply)).build();
+              return Futures.recover(
+                  session.execute(query).thenApply(DirectoryTimes::decode),
+                  failure ->
+                      failure.getStatus() == Status.NOT_DIRECTORY
+                          ? statEntry(path, followLastName)
+                          : failedFuture(failure));
+            });
+  }
+
+  /** The mutation has succeeded, so a failure to read the times only omits them. */
+  private CompletableFuture<Attributes> completeTimes(SpatePath path, ClientReply reply) {
+    Attributes stored = decodeAttributes(reply.getAttributes());
+    Attributes untimed = decodeAttributes(DirectoryTimes.omitTimes(reply.getAttributes()));
+    if (!needsTimes(reply)) {
+      return completedFuture(untimed);
+    }
+    return completedFuture(Requests.getChildChangeTime(path).setExpectedId(untimed.getId()))
+        .thenCompose(this::execute)
+        .handle(
+            (timed, failure) ->
+                failure == null
+                    ? DirectoryTimes.apply(stored, timed.getChildChangeMicros())
+                    : untimed);
+  }
+
+  private boolean needsTimes(ClientReply reply) {
+    return fetchesDirectoryTimes && DirectoryTimes.isDirectory(reply.getAttributes());
+  }
+
+  private CompletableFuture<ListingPage> fetchPage(ClientRequest.Builder builder) {
+    ClientRequest request = builder.build();
+    return fetchesDirectoryTimes
+        ? new TimedListing(
+                session, SpatePath.decode(request.getPath()), () -> sendRequest(request, false))
+            .fetchPage()
+        : execute(builder)
+            .thenApply(reply -> Messages.parse(ListingPage.parser(), reply.getPage()));
   }
 
   private CompletableFuture<Attributes> requestAttributes(
       String path, Function<SpatePath, ClientRequest.Builder> requestFactory) {
     return executeOnPath(path, parsed -> execute(requestFactory.apply(parsed)))
-        .thenApply(AsyncSpateClient::decodeAttributes);
+        .thenApply(reply -> decodeAttributes(reply.getAttributes()));
   }
 
-  private static Attributes decodeAttributes(ClientReply reply) {
-    return Messages.parse(Attributes.parser(), reply.getAttributes());
+  private static Attributes decodeAttributes(ByteString encoded) {
+    return Messages.parse(Attributes.parser(), encoded);
   }
 
-  private static CompletableFuture<ClientReply> executeOnPath(
-      String path, Function<SpatePath, CompletableFuture<ClientReply>> operation) {
-    try {
-      return operation.apply(SpatePath.parse(path));
-    } catch (IllegalArgumentException e) {
-      return CompletableFuture.failedFuture(createInvalidPathException(e));
-    }
-  }
-
-  private static SpateException createInvalidPathException(IllegalArgumentException cause) {
-    return new OperationFailedException(Status.INVALID_PATH, "invalid path: " + cause.getMessage());
-  }
-
-  private CompletableFuture<ClientReply> submitCall(Function<Consumer<ClientReply>, Call> starter) {
-    return submit(
-        result -> {
-          Call[] call = new Call[1];
-          call[0] =
-              starter.apply(
-                  reply ->
-                      completeFuture(
-                          result, reply, () -> createException(call[0].getRequest(), reply)));
-        });
-  }
-
-  private static SpateException createException(ClientRequest request, ClientReply reply) {
-    String subject =
-        SpateException.formatConstant(request.getType()) + " " + request.getPath().toStringUtf8();
-    if (request.getType() == OperationType.RENAME) {
-      subject += " to " + request.getDestination().toStringUtf8();
-    }
-    return SpateException.create(subject, reply, request);
-  }
-
-  private static void completeFuture(
-      CompletableFuture<ClientReply> result, ClientReply reply, Supplier<SpateException> failure) {
-    if (reply.getStatus() == Status.OK) {
-      result.complete(reply);
-    } else {
-      result.completeExceptionally(failure.get());
-    }
-  }
-
-  /** Synchronized with {@link #close}, so that no task is queued behind the end of the loop. */
-  private synchronized CompletableFuture<ClientReply> submit(
-      Consumer<CompletableFuture<ClientReply>> operation) {
-    if (closed) {
-      throw new IllegalStateException("the client is closed");
-    }
-    var result = new CompletableFuture<ClientReply>();
-    runtime.execute(
-        () -> {
-          try {
-            operation.accept(result);
-          } catch (IllegalArgumentException e) {
-            result.completeExceptionally(createInvalidPathException(e));
-          }
-        });
-    return result;
+  private static <T> CompletableFuture<T> executeOnPath(
+      String path, Function<SpatePath, CompletableFuture<T>> operation) {
+    return Futures.catchInvalidPath(() -> operation.apply(SpatePath.parse(path)));
   }
 }

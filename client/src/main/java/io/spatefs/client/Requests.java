@@ -2,6 +2,7 @@ package io.spatefs.client;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
@@ -59,6 +60,14 @@ public final class Requests {
         .setDestination(ByteString.copyFromUtf8(target));
   }
 
+  /** Also records the path in the namespace for which a target below a mount point stands. */
+  public static ClientRequest.Builder createSymlink(
+      SpatePath path, String target, MountPoints mountPoints) {
+    String translated = mountPoints.translateTarget(target);
+    return createSymlink(path, target)
+        .setNamespaceTarget(translated.equals(target) ? "" : translated);
+  }
+
   public static ClientRequest.Builder rename(
       SpatePath source, SpatePath destination, boolean replace) {
     return createBuilder(OperationType.RENAME, source)
@@ -106,6 +115,15 @@ public final class Requests {
       request.getContentBuilder().getEditBuilder().setTruncatedSize(0);
     }
     return request;
+  }
+
+  /** Returns where a request for {@code path} ran, after any symbolic links were followed. */
+  public static SpatePath getResolvedPath(SpatePath path, ClientReply reply) {
+    return reply.getResolvedPath().isEmpty() ? path : SpatePath.decode(reply.getResolvedPath());
+  }
+
+  public static SpatePath getResolvedPath(ClientRequest.Builder request, ClientReply reply) {
+    return getResolvedPath(SpatePath.decode(request.getPath()), reply);
   }
 
   private static ClientRequest.Builder createBuilder(OperationType type, SpatePath path) {

@@ -8,14 +8,13 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The thread-safe blocking client. Every operation is linearizable, and is retried until {@code
- * client.deadline} without taking effect twice. Symbolic links are never followed. An interrupt
- * does not end a call, because that would discard its outcome.
+ * client.deadline} without taking effect twice. Symbolic links are followed only by the view {@link
+ * #withSymlinksFollowed}. An interrupt does not end a call, because that would discard its outcome.
  */
 public final class SpateClient implements AutoCloseable {
   private final AsyncSpateClient async;
@@ -40,6 +39,19 @@ public final class SpateClient implements AutoCloseable {
     return async;
   }
 
+  /**
+   * Returns a view of this client that follows symbolic links as the system calls of POSIX do. Each
+   * link costs a round trip, and is read before the operation at its target takes effect.
+   */
+  public SpateClient withSymlinksFollowed() {
+    return new SpateClient(async.withSymlinksFollowed());
+  }
+
+  /** Returns a view that saves a request per directory by omitting its mtime and ctime as 0. */
+  public SpateClient withoutDirectoryTimes() {
+    return new SpateClient(async.withoutDirectoryTimes());
+  }
+
   /** Returns the identity that this client's credentials claim, without contacting a server. */
   public Principal getPrincipal() {
     return async.getPrincipal();
@@ -47,6 +59,20 @@ public final class SpateClient implements AutoCloseable {
 
   public Attributes stat(String path) throws SpateException {
     return waitFor(() -> async.stat(path));
+  }
+
+  /** As {@code lstat}: in every view, a link at the last name is described and not followed. */
+  public Attributes statLink(String path) throws SpateException {
+    return waitFor(() -> async.statLink(path));
+  }
+
+  /** As {@link #stat}, except that a link that cannot be followed is described itself. */
+  public Attributes statTargetOrLink(String path) throws SpateException {
+    try {
+      return stat(path);
+    } catch (OperationFailedException e) {
+      return statLink(path);
+    }
   }
 
   /** Fetches the first page now, and each later page when iteration reaches it. */
@@ -62,6 +88,12 @@ public final class SpateClient implements AutoCloseable {
   public ListingPage listPage(String directory, int limit, @Nullable ListingPage previous)
       throws SpateException {
     return waitFor(() -> async.listPage(directory, limit, previous));
+  }
+
+  /** Returns the page of the names after {@code previousName}, or the first page if it is empty. */
+  public ListingPage listPageAfter(String directory, int limit, String previousName)
+      throws SpateException {
+    return waitFor(() -> async.listPageAfter(directory, limit, previousName));
   }
 
   /** Creates a file with mode 644; {@code ALREADY_EXISTS} if the name is in use. */
@@ -111,7 +143,10 @@ public final class SpateClient implements AutoCloseable {
     return waitFor(() -> async.rename(source, destination, replace));
   }
 
-  /** Deletes a file, a symbolic link or an empty directory, and returns its last attributes. */
+  /**
+   * Deletes a file, a symbolic link or an empty directory, and returns its last attributes. The
+   * times of a directory are omitted.
+   */
   public Attributes delete(String path) throws SpateException {
     return delete(path, false);
   }
@@ -130,7 +165,10 @@ public final class SpateClient implements AutoCloseable {
     return waitFor(() -> async.getChildChangeMicros(directory));
   }
 
-  /** Runs any request, such as one from {@link Requests}, and returns its {@code OK} reply. */
+  /**
+   * Runs any request, such as one from {@link Requests}, and returns its {@code OK} reply. Only
+   * {@code MKDIR} and {@code GET_CHILD_CHANGE_TIME} return a directory's times; others omit them.
+   */
   public ClientReply execute(ClientRequest.Builder request) throws SpateException {
     return waitFor(() -> async.execute(request));
   }
@@ -155,15 +193,6 @@ public final class SpateClient implements AutoCloseable {
     if (async.isInEventLoop()) {
       throw new IllegalStateException("a blocking call on the client's event loop would deadlock");
     }
-    try {
-      return operation.get().join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof SpateException failure) {
-        // The caller's stack is more useful than that of the event loop.
-        failure.fillInStackTrace();
-        throw failure;
-      }
-      throw e;
-    }
+    return Futures.join(operation.get());
   }
 }

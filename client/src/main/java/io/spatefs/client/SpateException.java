@@ -31,6 +31,12 @@ public abstract sealed class SpateException extends IOException
     if (status == Status.OUTCOME_UNKNOWN) {
       return new OutcomeUnknownException(message, request);
     }
+    if (reply.hasSymlink()) {
+      return new OperationFailedException(
+          status,
+          message + ": " + reply.getSymlink().getPath() + " is a symbolic link",
+          reply.getSymlink());
+    }
     return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
         : new OperationFailedException(status, message);

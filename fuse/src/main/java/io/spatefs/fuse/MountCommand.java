@@ -1,6 +1,7 @@
 package io.spatefs.fuse;
 
 import com.google.common.base.Suppliers;
+import io.spatefs.client.MountPoints;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
@@ -76,13 +77,14 @@ public final class MountCommand implements Callable<Integer> {
       MountState mount = new MountState(contents, timeouts);
       List<Object> handlers =
           List.of(
-              new NamespaceCallbacks(mount),
+              new NamespaceCallbacks(mount, MountPoints.watch(settings)),
               new AttributeCallbacks(mount),
               new FileCallbacks(mount),
               new XattrCallbacks(mount),
               new DirectoryCallbacks(mount));
       try (FuseSession session =
           new FuseSession(
+              MountPoints.getSourceName(settings),
               mountPoint.toRealPath(),
               handlers,
               MountCommand::mapError,

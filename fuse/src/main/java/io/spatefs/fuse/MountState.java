@@ -1,6 +1,7 @@
 package io.spatefs.fuse;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.spatefs.client.DirectoryTimes;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateException;
@@ -209,13 +210,6 @@ final class MountState {
   private Stat fetchDirectoryStat(Caller caller, Inode inode) throws IOException {
     ClientReply reply = executeOnInode(caller, inode, Requests::getChildChangeTime);
     inode.updateSnapshot(FileSnapshot.decode(reply));
-    Attributes.Builder attributes = inode.getAttributes().toBuilder();
-    long changeMicros = reply.getChildChangeMicros();
-    if (changeMicros > attributes.getMtimeSetMicros()) {
-      Timestamps.setMtime(attributes, Timestamps.toInstant(changeMicros, 0));
-    }
-    return createStat(
-        inode,
-        attributes.setCtimeMicros(Math.max(changeMicros, attributes.getCtimeMicros())).build());
+    return createStat(inode, DirectoryTimes.decode(reply));
   }
 }

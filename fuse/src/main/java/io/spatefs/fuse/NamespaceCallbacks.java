@@ -1,5 +1,6 @@
 package io.spatefs.fuse;
 
+import io.spatefs.client.MountPoints;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.Callback;
@@ -17,14 +18,17 @@ import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The requests that look up, add, remove and move names. */
 final class NamespaceCallbacks {
   private static final int RENAME_NOREPLACE = 1;
 
   private final MountState mount;
+  private final Supplier<MountPoints> mountPoints;
 
-  NamespaceCallbacks(MountState mount) {
+  NamespaceCallbacks(MountState mount, Supplier<MountPoints> mountPoints) {
+    this.mountPoints = mountPoints;
     this.mount = mount;
   }
 
@@ -63,7 +67,8 @@ final class NamespaceCallbacks {
   @Callback(Member.SYMLINK)
   void createSymlink(Request request, String target, long parentId, String name)
       throws IOException {
-    createEntry(request, parentId, name, path -> Requests.createSymlink(path, target));
+    createEntry(
+        request, parentId, name, path -> Requests.createSymlink(path, target, mountPoints.get()));
   }
 
   @Callback(Member.READLINK)

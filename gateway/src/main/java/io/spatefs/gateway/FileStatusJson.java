@@ -2,7 +2,8 @@ package io.spatefs.gateway;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.spatefs.client.DirectoryEntry;
-import io.spatefs.client.hdfs.HdfsOperations;
+import io.spatefs.client.hdfs.HdfsReader;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +23,32 @@ record FileStatusJson(
     long blockSize,
     int replication,
     @Nullable String symlink) {
+  /** Anything but a directory is a file. */
   static FileStatusJson fromEntry(DirectoryEntry entry) {
+    return create(
+        entry, entry.attributes().getType() == EntryType.DIRECTORY ? "DIRECTORY" : "FILE");
+  }
+
+  /** For {@code GETFILELINKSTATUS}, the one operation that reports the type of a link. */
+  static FileStatusJson fromLink(Attributes attributes) {
+    DirectoryEntry entry = new DirectoryEntry("", attributes);
+    return attributes.getType() == EntryType.SYMLINK ? create(entry, "SYMLINK") : fromEntry(entry);
+  }
+
+  private static FileStatusJson create(DirectoryEntry entry, String type) {
     Attributes attributes = entry.attributes();
-    boolean file = attributes.getType() == EntryType.FILE;
-    long mtimeMillis = HdfsOperations.getMtimeMillis(attributes);
+    boolean file = type.equals("FILE");
     return new FileStatusJson(
         entry.name(),
-        attributes.getType().name(),
+        type,
         attributes.getId(),
         file ? attributes.getSize() : 0,
         attributes.getOwner(),
         attributes.getGroup(),
         Integer.toOctalString(attributes.getMode()),
-        mtimeMillis,
-        mtimeMillis,
-        file ? HdfsOperations.BLOCK_SIZE : 0,
+        Timestamps.getAtime(attributes).toEpochMilli(),
+        Timestamps.getMtime(attributes).toEpochMilli(),
+        file ? HdfsReader.BLOCK_SIZE : 0,
         file ? 1 : 0,
         attributes.getType() == EntryType.SYMLINK ? attributes.getSymlinkTarget() : null);
   }

@@ -11,16 +11,12 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A stateless WebHDFS server, with a virtual thread per request. */
 public final class Gateway implements AutoCloseable {
   private static final int BACKLOG = 1024;
-  private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
 
   private final UserClients clients;
   private final HttpServer server;
@@ -67,7 +63,7 @@ public final class Gateway implements AutoCloseable {
     WebHdfsResponse response = new WebHdfsResponse(exchange);
     try {
       WebHdfsRequest request = new WebHdfsRequest(exchange);
-      String token = getToken(request);
+      String token = request.getToken();
       try (UserClients.UserClient client = clients.borrowClient(token)) {
         executeAsUser(request, response, client, IdempotencyKey.parseHeader(request, token));
       }
@@ -97,7 +93,8 @@ public final class Gateway implements AutoCloseable {
               response,
               key == null
                   ? contents
-                  : contents.withRequestIds(key.sessionId(), key.timestampMicros()))
+                  : contents.withRequestIds(
+                      key.sessionId(), key.timestampMicros(), request::getBodyFingerprint))
           .execute();
     } catch (OperationFailedException e) {
       if (e.getStatus() == Status.PERMISSION_DENIED) {
@@ -107,19 +104,5 @@ public final class Gateway implements AutoCloseable {
       request.getBody().transferTo(OutputStream.nullOutputStream());
       throw e;
     }
-  }
-
-  private static String getToken(WebHdfsRequest request) {
-    if (request.findString("doas") != null) {
-      throw new UnsupportedOperationException("doas is not supported; use that user's token");
-    }
-    Matcher bearer =
-        BEARER.matcher(Objects.requireNonNullElse(request.findHeader("Authorization"), ""));
-    String token = bearer.matches() ? bearer.group(1) : request.findString("delegation");
-    if (token == null) {
-      throw new SecurityException(
-          "send a token as 'Authorization: Bearer TOKEN' or as the parameter delegation");
-    }
-    return token.strip();
   }
 }

@@ -3,6 +3,7 @@ package io.spatefs.gateway;
 import com.google.common.net.HostAndPort;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -35,6 +36,11 @@ public final class GatewayCommand implements Callable<Integer> {
           "Serves HTTPS with this PKCS #12 file. Its password is SPATE_KEY_STORE_PASSWORD.")
   @Nullable Path keyStoreFile;
 
+  @Option(
+      names = "--allow-http",
+      description = "Serves plain HTTP beyond loopback, where tokens and data can be intercepted.")
+  boolean allowHttp;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     HostAndPort address = HostAndPort.fromString(listenAddress).withDefaultPort(DEFAULT_PORT);
@@ -42,12 +48,16 @@ public final class GatewayCommand implements Callable<Integer> {
     if (address.getHost().matches("\\d*")) {
       throw new IllegalArgumentException("--listen is '" + listenAddress + "'; expected HOST:PORT");
     }
+    var socketAddress =
+        new InetSocketAddress(InetAddress.getByName(address.getHost()), address.getPort());
+    if (keyStoreFile == null && !allowHttp && !socketAddress.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "--listen is '"
+              + listenAddress
+              + "', where plain HTTP would expose tokens; pass --key-store, or --allow-http behind a TLS proxy");
+    }
     SSLContext tlsContext = keyStoreFile == null ? null : loadTlsContext(keyStoreFile);
-    try (Gateway gateway =
-        new Gateway(
-            config.loadSettings(),
-            new InetSocketAddress(address.getHost(), address.getPort()),
-            tlsContext)) {
+    try (Gateway gateway = new Gateway(config.loadSettings(), socketAddress, tlsContext)) {
       System.out.println(
           "serving "
               + (tlsContext == null ? "http://" : "https://")

@@ -36,13 +36,7 @@ record IdempotencyKey(long sessionId, long timestampMicros) {
               + "'; expected the Unix time of the first attempt in seconds, a hyphen and a unique string");
     }
     // Keyed by the token, so that another user who guesses the header cannot fetch the outcome.
-    String scope =
-        String.join(
-            "\0",
-            matcher.group(2),
-            request.getOperation(),
-            request.getPath().toString(),
-            String.valueOf(request.findString("destination")));
+    String scope = matcher.group(2) + "\0" + request.getCanonicalForm();
     return new IdempotencyKey(
         Hashing.hmacSha256(token.getBytes(UTF_8)).hashString(scope, UTF_8).asLong(),
         TimeUnit.SECONDS.toMicros(Long.parseLong(matcher.group(1))));

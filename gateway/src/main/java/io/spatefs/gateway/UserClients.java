@@ -40,7 +40,10 @@ final class UserClients implements AutoCloseable {
       this.token = token;
       contents =
           new FileContents(
-              new SpateClient(AsyncSpateClient.connect(settings, runtime, decoded)), blobStore);
+              new SpateClient(AsyncSpateClient.connect(settings, runtime, decoded))
+                  .withSymlinksFollowed(),
+              blobStore,
+              settings);
     }
 
     FileContents getContents() {
@@ -52,7 +55,7 @@ final class UserClients implements AutoCloseable {
      */
     void verifyToken() throws SpateException {
       try {
-        contents.getClient().stat("/");
+        contents.getClient().withoutDirectoryTimes().stat("/");
         verified = true;
       } catch (OperationFailedException e) {
         verified = false;

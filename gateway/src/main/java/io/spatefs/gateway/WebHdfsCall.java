@@ -3,24 +3,23 @@ package io.spatefs.gateway;
 import static java.net.HttpURLConnection.HTTP_CREATED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.client.DirectoryEntry;
-import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.content.Upload;
 import io.spatefs.client.hdfs.HdfsOperations;
+import io.spatefs.client.hdfs.HdfsReader;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.security.Token;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.OptionalInt;
 
 /** Executes one authenticated request. */
 final class WebHdfsCall {
@@ -29,6 +28,7 @@ final class WebHdfsCall {
   private final FileContents contents;
   private final SpateClient client;
   private final HdfsOperations operations;
+  private final HdfsReader reader;
   private final SpatePath path;
 
   WebHdfsCall(WebHdfsRequest request, WebHdfsResponse response, FileContents contents) {
@@ -37,23 +37,41 @@ final class WebHdfsCall {
     this.contents = contents;
     client = contents.getClient();
     operations = new HdfsOperations(contents);
+    reader = new HdfsReader(contents);
     path = request.getPath();
   }
 
   void execute() throws IOException {
     switch (request.getOperation()) {
-      case "GET GETFILESTATUS", "GET GETFILELINKSTATUS" ->
+      case "GET GETFILELINKSTATUS" ->
+          response.sendJson(
+              "FileStatus", FileStatusJson.fromLink(client.statLink(path.toString())));
+      case "GET GETFILESTATUS" ->
           response.sendJson(
               "FileStatus",
               FileStatusJson.fromEntry(new DirectoryEntry("", client.stat(path.toString()))));
       case "GET LISTSTATUS" ->
           response.streamJson(
-              "FileStatuses", wrapStatuses(operations.list(path, FileStatusJson::fromEntry)));
+              "FileStatuses", wrapStatuses(reader.list(path, FileStatusJson::fromEntry)));
       case "GET LISTSTATUS_BATCH" -> sendListingPage();
       case "GET GETCONTENTSUMMARY" -> sendContentSummary();
       case "GET GETHOMEDIRECTORY" ->
-          response.sendJson("Path", "/user/" + client.getPrincipal().user());
+          response.sendJson("Path", operations.getHomeDirectory().toString());
+      case "GET GETTRASHROOT" -> response.sendJson("Path", operations.getTrashRoot().toString());
+      case "GET GETFILECHECKSUM" -> sendChecksum();
+      case "GET GETACLSTATUS" ->
+          response.sendJson("AclStatus", Acls.createStatus(client.stat(path.toString())));
+      case "GET CHECKACCESS" -> {
+        reader.requireAccess(path, Acls.parseAccess(request.getString("fsaction")));
+        response.sendEmpty(HTTP_OK);
+      }
       case "GET GETLINKTARGET" -> response.sendJson("Path", client.readSymlink(path.toString()));
+      // A caller's token is the only kind, and the operator sets its lifetime.
+      case "GET GETDELEGATIONTOKEN" ->
+          response.sendJson("Token", Map.of("urlString", request.getToken()));
+      case "PUT RENEWDELEGATIONTOKEN" ->
+          response.sendJson(
+              "long", Token.decode(request.getString("token")).getClaims().getExpiryMillis());
       case "GET OPEN" -> downloadFile();
       case "PUT CREATE" -> uploadFile(true);
       case "POST APPEND" -> uploadFile(false);
@@ -61,25 +79,41 @@ final class WebHdfsCall {
       case "DELETE DELETE" ->
           response.sendJson("boolean", operations.delete(path, request.getBoolean("recursive")));
       case "PUT MKDIRS" -> {
-        operations.mkdirs(path, request.getPermission("755"));
+        operations.mkdirs(
+            path, request.getPermission("755"), request.getBoolean("createparent", true));
         response.sendJson("boolean", true);
       }
       case "POST TRUNCATE" -> {
         operations.truncate(path, request.getLong("newlength", -1, 0));
         response.sendJson("boolean", true);
       }
-      case "PUT CREATESYMLINK" ->
-          executeMutation(Requests.createSymlink(path, request.getString("destination")));
+      case "PUT CREATESYMLINK" -> {
+        operations.createSymlink(
+            path, request.getString("destination"), request.getBoolean("createparent"));
+        response.sendEmpty(HTTP_OK);
+      }
       case "PUT SETPERMISSION" ->
-          executeMutation(
-              Requests.setAttributes(path)
-                  .setMode(request.getPermission(request.getString("permission"))));
+          setPermission(request.getPermission(request.getString("permission")));
+      case "PUT SETACL", "PUT MODIFYACLENTRIES" ->
+          setPermission(
+              Acls.applyEntries(
+                  request.getString("aclspec"), client.stat(path.toString()).getMode()));
+      case "PUT REMOVEACL", "PUT REMOVEDEFAULTACL", "PUT REMOVEACLENTRIES" -> {
+        // An entry has only the base entries, which these operations keep.
+        client.stat(path.toString());
+        response.sendEmpty(HTTP_OK);
+      }
+      // The file system that holds the contents replicates them.
+      case "PUT SETREPLICATION" -> response.sendJson("boolean", reader.isFile(path));
       case "PUT SETOWNER" -> {
         operations.setOwner(path, request.findString("owner"), request.findString("group"));
         response.sendEmpty(HTTP_OK);
       }
       case "PUT SETTIMES" -> {
-        operations.setMtime(path, request.getLong("modificationtime", -1, -1));
+        operations.setTimes(
+            path,
+            request.getLong("modificationtime", -1, -1),
+            request.getLong("accesstime", -1, -1));
         response.sendEmpty(HTTP_OK);
       }
       default ->
@@ -87,55 +121,52 @@ final class WebHdfsCall {
     }
   }
 
-  private void executeMutation(ClientRequest.Builder mutation) throws IOException {
-    contents.executeMutation(mutation);
+  private void setPermission(int mode) throws IOException {
+    operations.setPermission(path, mode);
     response.sendEmpty(HTTP_OK);
+  }
+
+  private void sendChecksum() throws IOException {
+    if (request.getBoolean("noredirect") && !request.hasData()) {
+      sendDataUrl();
+      return;
+    }
+    String bytes = HexFormat.of().toHexDigits(reader.computeChecksum(path, Long.MAX_VALUE));
+    response.sendJson(
+        "FileChecksum",
+        Map.of("algorithm", "COMPOSITE-CRC32C", "bytes", bytes, "length", Integer.BYTES));
   }
 
   private void renameEntry() throws IOException {
     SpatePath destination = SpatePath.parse(request.getString("destination"));
     String options =
-        request.getMatching("renameoptions", "", "(?i)|NONE|OVERWRITE", "NONE or OVERWRITE");
+        request.getMatching(
+            "renameoptions", "", "(?i)|NONE|OVERWRITE|TO_TRASH", "NONE, OVERWRITE or TO_TRASH");
     if (options.isEmpty()) {
       response.sendJson("boolean", operations.rename(path, destination));
     } else {
-      executeMutation(Requests.rename(path, destination, options.equalsIgnoreCase("OVERWRITE")));
+      contents.executeMutation(
+          Requests.rename(path, destination, options.equalsIgnoreCase("OVERWRITE")));
+      response.sendEmpty(HTTP_OK);
     }
   }
 
   private void sendListingPage() throws IOException {
-    ByteString startAfter =
-        ByteString.copyFromUtf8(Objects.requireNonNullElse(request.findString("startafter"), ""));
-    List<DirectoryEntry> entries;
-    boolean hasMore = false;
-    try {
-      ListingPage page =
-          ListingPage.parseFrom(
-              client
-                  .execute(
-                      Requests.list(path, Requests.DEFAULT_PAGE_SIZE).setStartAfter(startAfter))
-                  .getPage());
-      entries =
-          IntStream.range(0, page.getNamesCount())
-              .mapToObj(index -> DirectoryEntry.decode(page, index))
-              .toList();
-      hasMore = page.getHasMore();
-    } catch (OperationFailedException e) {
-      entries = List.of(operations.getFileEntry(path, e));
-    }
+    HdfsReader.Page page =
+        reader.listPage(path, Objects.requireNonNullElse(request.findString("startafter"), ""));
     response.sendJson(
         "DirectoryListing",
         Map.of(
             "partialListing",
             Map.of(
                 "FileStatuses",
-                wrapStatuses(entries.stream().map(FileStatusJson::fromEntry).iterator())),
+                wrapStatuses(page.entries().stream().map(FileStatusJson::fromEntry).iterator())),
             "remainingEntries",
-            hasMore ? 1 : 0));
+            page.hasMore() ? 1 : 0));
   }
 
   private void sendContentSummary() throws IOException {
-    HdfsOperations.Summary summary = operations.summarize(path);
+    HdfsReader.Summary summary = reader.summarize(path);
     response.sendJson(
         "ContentSummary",
         Map.of(
@@ -174,16 +205,23 @@ final class WebHdfsCall {
       sendDataUrl();
       return;
     }
-    OpenFile file =
-        create
-            ? operations.create(
-                path,
-                request.getPermission("644"),
-                request.getBoolean("overwrite"),
-                Requests.DEFAULT_DIRECTORY_MODE)
-            : contents.openForWrite(path.toString());
-    ContentStreams.appendAndClose(request.getBody(), file);
+    if (create) {
+      startUpload().complete(request.getBody());
+    } else {
+      ContentStreams.appendAndClose(request.getBody(), contents.openForWrite(path.toString()));
+    }
     response.sendEmpty(create ? HTTP_CREATED : HTTP_OK);
+  }
+
+  private Upload startUpload() throws IOException {
+    return operations.create(
+        path,
+        request.getPermission("644"),
+        request.getBoolean("overwrite"),
+        request.getBoolean("createparent", true)
+            ? OptionalInt.of(Requests.DEFAULT_DIRECTORY_MODE)
+            : OptionalInt.empty(),
+        creation -> new Upload(contents, creation));
   }
 
   private void sendDataUrl() throws IOException {

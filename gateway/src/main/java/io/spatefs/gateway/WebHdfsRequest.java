@@ -1,9 +1,9 @@
 package io.spatefs.gateway;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import java.io.InputStream;
 import java.net.URI;
@@ -13,14 +13,22 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded path and parameters of a request. Invalid values throw IllegalArgumentException. */
 final class WebHdfsRequest {
   private static final String PATH_PREFIX = "/webhdfs/v1";
+  private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
 
   private final HttpExchange exchange;
   private final SpatePath path;
+  private final CRC32C bodyChecksum = new CRC32C();
 
   /** By lower-case name: WebHDFS ignores the case of names. */
   private final Map<String, String> parameters = new HashMap<>();
@@ -54,6 +62,26 @@ final class WebHdfsRequest {
     return exchange.getRequestMethod() + " " + getString("op").toUpperCase(Locale.ROOT);
   }
 
+  String getToken() {
+    if (findString("doas") != null) {
+      throw new UnsupportedOperationException("doas is not supported; use that user's token");
+    }
+    Matcher bearer = BEARER.matcher(Objects.requireNonNullElse(findHeader("Authorization"), ""));
+    String token = bearer.matches() ? bearer.group(1) : findString("delegation");
+    if (token == null) {
+      throw new SecurityException(
+          "send a token as 'Authorization: Bearer TOKEN' or as the parameter delegation");
+    }
+    return token.strip();
+  }
+
+  /** Returns the operation, path and parameters, which are equal in both steps of an upload. */
+  String getCanonicalForm() {
+    Map<String, String> arguments = new TreeMap<>(parameters);
+    arguments.keySet().removeAll(Set.of("op", "data", "noredirect", "delegation"));
+    return getOperation() + "\0" + path + "\0" + arguments;
+  }
+
   @Nullable String findHeader(String name) {
     return exchange.getRequestHeaders().getFirst(name);
   }
@@ -71,7 +99,12 @@ final class WebHdfsRequest {
   }
 
   boolean getBoolean(String name) {
-    return Boolean.parseBoolean(getMatching(name, "false", "(?i)true|false", "true or false"));
+    return getBoolean(name, false);
+  }
+
+  boolean getBoolean(String name, boolean defaultValue) {
+    return Boolean.parseBoolean(
+        getMatching(name, Boolean.toString(defaultValue), "(?i)true|false", "true or false"));
   }
 
   int getPermission(String defaultValue) {
@@ -88,7 +121,12 @@ final class WebHdfsRequest {
   }
 
   InputStream getBody() {
-    return exchange.getRequestBody();
+    return new CheckedInputStream(exchange.getRequestBody(), bodyChecksum);
+  }
+
+  /** Returns a hash of the bytes of the body that have been read, which is never 0. */
+  long getBodyFingerprint() {
+    return 1L << Integer.SIZE | bodyChecksum.getValue();
   }
 
   /** Returns false for the first of the two steps of an upload. */
@@ -129,12 +167,8 @@ final class WebHdfsRequest {
 
   /** Decodes to bytes first, because decoding as UTF-8 would replace invalid ones. */
   private static String decodeComponent(String encoded) {
-    ByteString bytes =
-        ByteString.copyFrom(
-            URLDecoder.decode(encoded, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
-    if (!bytes.isValidUtf8()) {
-      throw new IllegalArgumentException("the URL is not valid UTF-8");
-    }
-    return bytes.toStringUtf8();
+    return FileNames.escape(
+        URLDecoder.decode(encoded, StandardCharsets.ISO_8859_1)
+            .getBytes(StandardCharsets.ISO_8859_1));
   }
 }

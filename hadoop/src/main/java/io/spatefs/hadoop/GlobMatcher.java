@@ -53,7 +53,7 @@ final class GlobMatcher {
   private void addMatches(SpatePath path, List<String> components) throws IOException {
     try {
       if (components.isEmpty()) {
-        addMatch(fileSystem.getFileStatus(fileSystem.toHadoopPath(path)));
+        addMatch(fileSystem.getListedStatus(fileSystem.toHadoopPath(path)));
       } else {
         addChildMatches(path, components.get(0), components.subList(1, components.size()));
       }
@@ -77,7 +77,7 @@ final class GlobMatcher {
       }
       if (rest.isEmpty()) {
         addMatch(child);
-      } else if (child.isDirectory()) {
+      } else if (child.isDirectory() || child instanceof FileStatuses.UnfollowedLink) {
         addMatches(directory.resolve(child.getPath().getName()), rest);
       }
     }

@@ -32,12 +32,7 @@ final class HadoopErrors {
   }
 
   static void runTranslated(Path path, Action action) throws IOException {
-    callTranslated(
-        path,
-        () -> {
-          action.run();
-          return true;
-        });
+    callTranslated(path, toCallable(action));
   }
 
   /** For an operation that adds an entry, where a file among the ancestors is a distinct error. */
@@ -51,6 +46,17 @@ final class HadoopErrors {
         default -> translateFailure(path, e);
       };
     }
+  }
+
+  static void runCreating(Path path, Action action) throws IOException {
+    callCreating(path, toCallable(action));
+  }
+
+  private static CallableRaisingIOE<Boolean> toCallable(Action action) {
+    return () -> {
+      action.run();
+      return true;
+    };
   }
 
   private static IOException translateFailure(Path path, IOException failure) {

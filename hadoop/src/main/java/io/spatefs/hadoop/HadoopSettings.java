@@ -2,11 +2,14 @@ package io.spatefs.hadoop;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Principal;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /** Derives Spate's settings from a URI and a Hadoop configuration. */
 final class HadoopSettings {
@@ -39,5 +42,16 @@ final class HadoopSettings {
       throw new IOException(uri + " needs " + key + " to name a client.properties file");
     }
     return settings;
+  }
+
+  /** A service that impersonates a user would otherwise lend that user the rights of its token. */
+  static void requireNoImpersonation(Principal tokenUser) throws IOException {
+    UserGroupInformation user = UserGroupInformation.getCurrentUser();
+    if (user.getRealUser() != null && !user.getShortUserName().equals(tokenUser.user())) {
+      throw new AccessControlException(
+          "cannot act as the proxy user %s with the token of %s; set %s%s to that user's token"
+              .formatted(
+                  user.getShortUserName(), tokenUser.user(), PREFIX, Setting.TOKEN_FILE.getKey()));
+    }
   }
 }

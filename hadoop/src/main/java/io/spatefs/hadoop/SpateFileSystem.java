@@ -2,9 +2,9 @@ package io.spatefs.hadoop;
 
 import static io.spatefs.hadoop.HadoopErrors.callCreating;
 import static io.spatefs.hadoop.HadoopErrors.callTranslated;
+import static io.spatefs.hadoop.HadoopErrors.runCreating;
 import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.BlobStore;
@@ -12,27 +12,32 @@ import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.client.hdfs.HdfsOperations;
+import io.spatefs.client.hdfs.HdfsReader;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BufferedFSInputStream;
 import org.apache.hadoop.fs.CommonPathCapabilities;
+import org.apache.hadoop.fs.CompositeCrcFileChecksum;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
@@ -44,8 +49,9 @@ import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
 
@@ -57,15 +63,32 @@ public final class SpateFileSystem extends FileSystem {
   private static final Set<String> CAPABILITIES =
       Set.of(
           CommonPathCapabilities.FS_APPEND,
+          CommonPathCapabilities.FS_CHECKSUMS,
           CommonPathCapabilities.FS_PERMISSIONS,
           CommonPathCapabilities.FS_TRUNCATE);
   private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
 
+  /** The default of HDFS. It does not affect the value of a composite checksum. */
+  private static final int BYTES_PER_CHECKSUM = 512;
+
+  /** A {@code FileContext} is never closed, so all with equal settings share one client. */
+  private static final Map<Settings, SpateClient> SHARED_CLIENTS = new ConcurrentHashMap<>();
+
+  private final boolean sharesClient;
   private URI uri;
   private Path workingDirectory;
   private SpateClient client;
   private FileContents contents;
   private HdfsOperations operations;
+  private HdfsReader reader;
+
+  public SpateFileSystem() {
+    this(false);
+  }
+
+  SpateFileSystem(boolean sharesClient) {
+    this.sharesClient = sharesClient;
+  }
 
   @Override
   public void initialize(URI name, Configuration configuration) throws IOException {
@@ -75,12 +98,23 @@ public final class SpateFileSystem extends FileSystem {
     try {
       Settings settings = HadoopSettings.load(uri, configuration);
       BlobStore blobStore = new DirectoryBlobStore(settings);
-      client = SpateClient.connect(settings);
-      contents = new FileContents(client, blobStore);
+      client =
+          (sharesClient
+                  ? SHARED_CLIENTS.computeIfAbsent(settings, SpateClient::connect)
+                  : SpateClient.connect(settings))
+              .withSymlinksFollowed();
+      contents = new FileContents(client, blobStore, settings);
     } catch (ConfigurationException e) {
       throw new IOException(e.getMessage(), e);
     }
+    try {
+      HadoopSettings.requireNoImpersonation(client.getPrincipal());
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
     operations = new HdfsOperations(contents);
+    reader = new HdfsReader(contents);
     workingDirectory = getHomeDirectory();
   }
 
@@ -102,7 +136,7 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public Path getHomeDirectory() {
-    return toHadoopPath(SpatePath.parse("/user/" + client.getPrincipal().user()));
+    return toHadoopPath(operations.getHomeDirectory());
   }
 
   @Override
@@ -117,7 +151,7 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public long getDefaultBlockSize() {
-    return HdfsOperations.BLOCK_SIZE;
+    return HdfsReader.BLOCK_SIZE;
   }
 
   @Override
@@ -134,10 +168,63 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public FileStatus getFileStatus(Path path) throws IOException {
-    SpatePath target = toSpatePath(path);
-    return createStatus(
-        toHadoopPath(target), callTranslated(path, () -> client.stat(target.toString())));
+    return fetchStatus(path, target -> client.stat(target.toString()));
   }
+
+  @Override
+  public FileStatus getFileLinkStatus(Path path) throws IOException {
+    SpatePath link = toSpatePath(path);
+    Attributes attributes = callTranslated(path, () -> client.statLink(link.toString()));
+    FileStatus status = FileStatuses.create(toHadoopPath(link), attributes);
+    if (attributes.getType() == EntryType.SYMLINK) {
+      status.setSymlink(
+          new Path(null, null, attributes.getSymlinkTarget())
+              .makeQualified(uri, toHadoopPath(link.getParent())));
+    }
+    return status;
+  }
+
+  /** Unlike {@link #getFileStatus}, finds a link that cannot be followed, as a listing does. */
+  FileStatus getListedStatus(Path path) throws IOException {
+    return fetchStatus(path, target -> client.statTargetOrLink(target.toString()));
+  }
+
+  /** Resolves no link: the trash would otherwise move a link's target in place of the link. */
+  @Override
+  public Path resolvePath(Path path) throws IOException {
+    return getFileLinkStatus(path).getPath();
+  }
+
+  @Override
+  public boolean supportsSymlinks() {
+    return true;
+  }
+
+  @Override
+  public Path getLinkTarget(Path path) throws IOException {
+    return new Path(
+        null, null, callTranslated(path, () -> client.readSymlink(toSpatePath(path).toString())));
+  }
+
+  @Override
+  public void createSymlink(Path target, Path link, boolean createParent) throws IOException {
+    checkPath(target);
+    runCreating(
+        link,
+        () -> operations.createSymlink(toSpatePath(link), target.toUri().getPath(), createParent));
+  }
+
+  @Override
+  public FileChecksum getFileChecksum(Path path, long length) throws IOException {
+    return new CompositeCrcFileChecksum(
+        callTranslated(path, () -> reader.computeChecksum(toSpatePath(path), length)),
+        DataChecksum.Type.CRC32C,
+        BYTES_PER_CHECKSUM);
+  }
+
+  /** Does nothing: no metadata is cached. */
+  @Override
+  public void msync() {}
 
   @Override
   public FileStatus[] listStatus(Path path) throws IOException {
@@ -147,11 +234,9 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
     SpatePath directory = toSpatePath(path);
-    URI base = URI.create(toHadoopPath(directory).toUri() + (directory.isRoot() ? "" : "/"));
-    Function<DirectoryEntry, FileStatus> converter =
-        entry -> createStatus(resolveChild(directory, base, entry.name()), entry.attributes());
     Iterator<FileStatus> statuses =
-        callTranslated(path, () -> operations.list(directory, converter));
+        callTranslated(
+            path, () -> reader.list(directory, FileStatuses.createConverter(uri, directory)));
     return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
@@ -190,8 +275,7 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public ContentSummary getContentSummary(Path path) throws IOException {
-    HdfsOperations.Summary summary =
-        callTranslated(path, () -> operations.summarize(toSpatePath(path)));
+    HdfsReader.Summary summary = callTranslated(path, () -> reader.summarize(toSpatePath(path)));
     return new ContentSummary.Builder()
         .directoryCount(summary.directoryCount())
         .fileCount(summary.fileCount())
@@ -203,10 +287,7 @@ public final class SpateFileSystem extends FileSystem {
   /** Checks the token's identity, where the inherited method would check the local user's. */
   @Override
   public void access(Path path, FsAction action) throws IOException {
-    Attributes attributes = callTranslated(path, () -> client.stat(toSpatePath(path).toString()));
-    if (!client.getPrincipal().hasAccess(attributes, action.ordinal())) {
-      throw new AccessControlException(action.SYMBOL + " on " + path + ": permission denied");
-    }
+    runTranslated(path, () -> reader.requireAccess(toSpatePath(path), action.ordinal()));
   }
 
   @Override
@@ -227,16 +308,13 @@ public final class SpateFileSystem extends FileSystem {
       long blockSize,
       Progressable progress)
       throws IOException {
-    return createStream(
+    return createFile(
         path,
-        callCreating(
-            path,
-            () ->
-                operations.create(
-                    toSpatePath(path),
-                    applyUmask(permission, 0666),
-                    overwrite,
-                    applyUmask(null, 0777))));
+        applyUmask(permission, 0666),
+        overwrite
+            ? EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE)
+            : EnumSet.of(CreateFlag.CREATE),
+        true);
   }
 
   @Override
@@ -250,16 +328,7 @@ public final class SpateFileSystem extends FileSystem {
       Progressable progress,
       Options.ChecksumOpt checksum)
       throws IOException {
-    return flags.contains(CreateFlag.APPEND) && (exists(path) || !flags.contains(CreateFlag.CREATE))
-        ? append(path)
-        : create(
-            path,
-            permission,
-            flags.contains(CreateFlag.OVERWRITE),
-            bufferSize,
-            replication,
-            blockSize,
-            progress);
+    return createFile(path, applyUmask(permission, 0666), flags, true);
   }
 
   @Override
@@ -272,10 +341,33 @@ public final class SpateFileSystem extends FileSystem {
       long blockSize,
       Progressable progress)
       throws IOException {
-    ClientRequest.Builder request =
-        Requests.create(
-            toSpatePath(path), applyUmask(permission, 0666), flags.contains(CreateFlag.OVERWRITE));
-    return createStream(path, callCreating(path, () -> contents.openForWrite(request)));
+    return createFile(path, applyUmask(permission, 0666), flags, false);
+  }
+
+  /** No umask is applied to {@code mode}. */
+  FSDataOutputStream createFile(Path path, int mode, Set<CreateFlag> flags, boolean createParent)
+      throws IOException {
+    boolean append = flags.contains(CreateFlag.APPEND);
+    if (append && !flags.contains(CreateFlag.CREATE)) {
+      return append(path);
+    }
+    boolean overwrite = !append && flags.contains(CreateFlag.OVERWRITE);
+    SpatePath file = toSpatePath(path);
+    OptionalInt ancestorMode =
+        createParent ? OptionalInt.of(applyUmask(null, 0777)) : OptionalInt.empty();
+    try {
+      return createStream(
+          path,
+          callCreating(
+              path,
+              () ->
+                  operations.create(file, mode, overwrite, ancestorMode, contents::openForWrite)));
+    } catch (FileAlreadyExistsException e) {
+      if (!append) {
+        throw e;
+      }
+      return append(path);
+    }
   }
 
   @Override
@@ -293,12 +385,13 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public boolean mkdirs(Path path, @Nullable FsPermission permission) throws IOException {
-    return callCreating(
-        path,
-        () -> {
-          operations.mkdirs(toSpatePath(path), applyUmask(permission, 0777));
-          return true;
-        });
+    createDirectory(path, applyUmask(permission, 0777), true);
+    return true;
+  }
+
+  /** No umask is applied to {@code mode}. */
+  void createDirectory(Path path, int mode, boolean createParent) throws IOException {
+    runCreating(path, () -> operations.mkdirs(toSpatePath(path), mode, createParent));
   }
 
   @Override
@@ -327,11 +420,13 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public void setPermission(Path path, FsPermission permission) throws IOException {
-    callTranslated(
-        path,
-        () ->
-            client.execute(
-                Requests.setAttributes(toSpatePath(path)).setMode(permission.toShort())));
+    runTranslated(path, () -> operations.setPermission(toSpatePath(path), permission.toShort()));
+  }
+
+  /** Changes nothing: the file system that holds the contents replicates them. */
+  @Override
+  public boolean setReplication(Path path, short replication) throws IOException {
+    return callTranslated(path, () -> reader.isFile(toSpatePath(path)));
   }
 
   @Override
@@ -342,32 +437,20 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public void setTimes(Path path, long mtimeMillis, long atimeMillis) throws IOException {
-    runTranslated(path, () -> operations.setMtime(toSpatePath(path), mtimeMillis));
+    runTranslated(path, () -> operations.setTimes(toSpatePath(path), mtimeMillis, atimeMillis));
   }
 
   @Override
   public void close() throws IOException {
     // Either is null if initialize failed.
-    try (SpateClient unusedClient = client;
+    try (SpateClient unusedClient = sharesClient ? null : client;
         FileContents unusedContents = contents) {
       super.close();
     }
   }
 
   Path toHadoopPath(SpatePath path) {
-    return new Path(SCHEME, uri.getAuthority(), path.toString());
-  }
-
-  /** For a name that needs no escapes, this costs a third of {@link #toHadoopPath}. */
-  private Path resolveChild(SpatePath directory, URI base, String name) {
-    boolean plain = !name.isEmpty();
-    for (int index = 0; plain && index < name.length(); index++) {
-      char character = name.charAt(index);
-      plain =
-          (character < 128 && Character.isLetterOrDigit(character))
-              || "-_.=".indexOf(character) >= 0;
-    }
-    return plain ? new Path(base.resolve(name)) : toHadoopPath(directory.resolve(name));
+    return FileStatuses.toHadoopPath(uri, path);
   }
 
   private SpatePath toSpatePath(Path path) {
@@ -379,23 +462,11 @@ public final class SpateFileSystem extends FileSystem {
     }
   }
 
-  private FileStatus createStatus(Path path, Attributes attributes) {
-    boolean file = attributes.getType() == EntryType.FILE;
-    long mtimeMillis = HdfsOperations.getMtimeMillis(attributes);
-    return new FileStatus(
-        file ? attributes.getSize() : 0,
-        attributes.getType() == EntryType.DIRECTORY,
-        file ? 1 : 0,
-        file ? HdfsOperations.BLOCK_SIZE : 0,
-        mtimeMillis,
-        mtimeMillis,
-        new FsPermission((short) attributes.getMode()),
-        attributes.getOwner(),
-        attributes.getGroup(),
-        attributes.getType() == EntryType.SYMLINK
-            ? new Path(null, null, attributes.getSymlinkTarget())
-            : null,
-        path);
+  private FileStatus fetchStatus(Path path, FunctionRaisingIOE<SpatePath, Attributes> stat)
+      throws IOException {
+    SpatePath target = toSpatePath(path);
+    return FileStatuses.create(
+        toHadoopPath(target), callTranslated(path, () -> stat.apply(target)));
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {

@@ -2,6 +2,7 @@ package io.spatefs.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.protocol.security.ClusterSecret;
@@ -59,18 +60,27 @@ class GatewayIT {
 
   @Test
   void completesInterruptedUploadOnRetry() throws IOException {
-    URI root = URI.create(first.rootUrl());
-    try (Socket socket = new Socket(root.getHost(), root.getPort())) {
-      String request =
-          "POST %s?op=APPEND HTTP/1.1\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: 400000\r\n\r\n%s"
-              .formatted(root.getPath() + path, first.token(), key, "b".repeat(300_000));
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-      socket.shutdownOutput();
-      socket.getInputStream().readAllBytes();
-    }
+    interruptUpload("POST", "APPEND", "Idempotency-Key: " + key);
     assertThat(first.getSize(path)).isEqualTo(1);
     assertThat(sendWithKey(second, "POST", "APPEND", "b".repeat(400_000))).isEqualTo("200 ");
     assertThat(first.getSize(path)).isEqualTo(400_001);
+  }
+
+  @Test
+  void keepsOldFileWhenOverwriteIsInterrupted() throws IOException {
+    interruptUpload("PUT", "CREATE&overwrite=true", "Accept: */*");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+    assertThat(first.listNames(directory)).containsExactly("f");
+  }
+
+  @Test
+  void refusesKeyThatIsReusedWithAnotherBody() throws IOException {
+    assertThat(sendWithKey(first, "POST", "APPEND", "b")).isEqualTo("200 ");
+    assertThat(sendWithKey(second, "POST", "APPEND", "c"))
+        .startsWith("400 ")
+        .contains("other data");
+    assertThat(sendWithKey(second, "PUT", "CREATE", "d")).startsWith("400 ");
+    assertThat(first.readFile(path)).isEqualTo("ab".getBytes(UTF_8));
   }
 
   @Test
@@ -106,8 +116,7 @@ class GatewayIT {
   void refusesInvalidRequests() throws IOException {
     for (String target :
         List.of(
-            "/%FF?op=MKDIRS",
-            "/%ED%A0%80?op=MKDIRS",
+            "/%00FF%0041?op=MKDIRS",
             "/a%00?op=MKDIRS",
             "/%2E%2E/a?op=MKDIRS",
             "/" + "x".repeat(256) + "?op=MKDIRS",
@@ -117,6 +126,65 @@ class GatewayIT {
       assertThat(first.sendRequest("PUT", directory + target)).as("%s", target).startsWith("400 ");
     }
     assertThat(first.listNames(directory)).containsExactly("f");
+  }
+
+  @Test
+  void tellsRequestsWithOneKeyApartByTheirParameters() throws IOException {
+    sendWithKey(first, "PUT", "SETPERMISSION&permission=666", "");
+    sendWithKey(first, "PUT", "SETPERMISSION&permission=600", "");
+    assertThat(first.sendRequest("GET", path + "?op=GETFILESTATUS")).contains("\"600\"");
+  }
+
+  @Test
+  void createsParentsOnlyIfAsked() throws IOException {
+    for (String operation :
+        List.of(
+            "CREATE&createParent=false",
+            "MKDIRS&createParent=false",
+            "CREATESYMLINK&destination=f")) {
+      assertThat(first.sendRequest("PUT", directory + "/a/b?op=" + operation, null, new byte[1]))
+          .startsWith("404 ");
+    }
+    assertThat(first.listNames(directory)).containsExactly("f");
+    assertThat(
+            first.sendRequest(
+                "PUT", directory + "/a/b?op=CREATESYMLINK&destination=f&createParent=true"))
+        .isEqualTo("200 ");
+  }
+
+  @Test
+  void servesChecksumTrashAndBaseAcl() throws IOException {
+    first.writeFile(path + "2", "123456789".getBytes(UTF_8));
+    assertThat(first.sendRequest("GET", path + "2?op=GETFILECHECKSUM")).contains("\"e3069283\"");
+    assertThat(first.sendRequest("GET", path + "?op=GETTRASHROOT")).contains("/user/alice/.Trash");
+    first.sendRequest("PUT", "/user/alice/.Trash/Current?op=MKDIRS");
+    assertThat(first.sendRequest("GET", "/user/alice/.Trash?op=GETFILESTATUS")).contains("\"700\"");
+    assertThat(first.sendRequest("PUT", path + "?op=SETACL&aclspec=other::---,user:bob:r--"))
+        .startsWith("400 ");
+    first.sendRequest("PUT", path + "?op=MODIFYACLENTRIES&aclspec=group::rw-");
+    assertThat(first.sendRequest("GET", path + "?op=GETACLSTATUS")).contains("\"664\"");
+  }
+
+  @Test
+  void keepsSetgidBitOfDirectory() throws IOException {
+    first.sendRequest("PUT", directory + "?op=SETOWNER&group=lab");
+    first.sendRequest("PUT", directory + "?op=SETPERMISSION&permission=2775");
+    first.sendRequest("PUT", directory + "?op=SETPERMISSION&permission=770");
+    assertThat(first.sendRequest("GET", directory + "?op=GETFILESTATUS")).contains("\"2770\"");
+  }
+
+  @Test
+  void namesOneFileByRawAndEscapedByte() throws IOException {
+    assertThat(first.sendRequest("PUT", directory + "/%E9?op=MKDIRS")).isEqualTo(TRUE_REPLY);
+    assertThat(first.sendRequest("DELETE", directory + "/%00E9?op=DELETE")).isEqualTo(TRUE_REPLY);
+  }
+
+  @Test
+  void refusesPlainHttpBeyondLoopback() {
+    assertThatThrownBy(
+            () ->
+                TestCluster.runSpate(cluster.getOperatorConfig(), "gateway", "--listen=0.0.0.0:0"))
+        .hasMessageContaining("--key-store");
   }
 
   @Test
@@ -150,6 +218,24 @@ class GatewayIT {
                 first.token(),
                 directory + "/python"))
         .endsWith("passed\n");
+  }
+
+  private void interruptUpload(String method, String operation, String header) throws IOException {
+    URI root = URI.create(first.rootUrl());
+    try (Socket socket = new Socket(root.getHost(), root.getPort())) {
+      String request =
+          "%s %s?op=%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s\r\nContent-Length: 400000\r\n\r\n%s"
+              .formatted(
+                  method,
+                  root.getPath() + path,
+                  operation,
+                  first.token(),
+                  header,
+                  "b".repeat(300_000));
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
   }
 
   private String sendWithKey(WebHdfsDriver gateway, String method, String operation, String body)

@@ -13,7 +13,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
 final class HadoopDriver implements NamespaceDriver {
-  private final FileSystem fileSystem;
+  final FileSystem fileSystem;
 
   HadoopDriver(String configFile) throws IOException {
     Configuration configuration = new Configuration();

@@ -50,10 +50,10 @@ final class ChmodCommand extends OperandCommand {
             int mode =
                 Modes.applyExpression(
                     expression, attributes.getMode(), Entries.isDirectory(attributes));
-            client.setAttributes(
-                path, new AttributeChanges().setMode(mode).setExpectedId(attributes.getId()));
-          } else if (path.equals(root)) {
-            throw new IllegalArgumentException(path + " is a symbolic link; name its target");
+            client
+                .withoutDirectoryTimes()
+                .setAttributes(
+                    path, new AttributeChanges().setMode(mode).setExpectedId(attributes.getId()));
           }
         });
   }

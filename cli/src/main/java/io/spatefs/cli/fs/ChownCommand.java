@@ -2,6 +2,8 @@ package io.spatefs.cli.fs;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,9 @@ final class ChownCommand extends OperandCommand {
       names = {"-R", "--recursive"},
       description = "Changes descendants too, one at a time.")
   boolean recursive;
+
+  @Option(names = "--no-dereference", description = "Changes a link itself, not its target.")
+  boolean noDereference;
 
   @Parameters(index = "0", paramLabel = "[OWNER][:GROUP]")
   String ownership = "";
@@ -40,8 +45,15 @@ final class ChownCommand extends OperandCommand {
     visitTree(
         client,
         root,
-        client.stat(root),
+        noDereference ? client.statLink(root) : client.stat(root),
         recursive,
-        (path, _) -> client.setAttributes(path, changes));
+        (path, attributes) ->
+            // A link below the operand is changed itself. The id stops a link that replaces a
+            // directory.
+            client.execute(
+                changes
+                    .createRequest(SpatePath.parse(path))
+                    .setExpectedId(attributes.getId())
+                    .setFollowSymlink(attributes.getType() != EntryType.SYMLINK)));
   }
 }

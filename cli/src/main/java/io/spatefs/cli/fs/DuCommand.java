@@ -56,7 +56,7 @@ final class DuCommand extends OperandCommand {
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
-    sumTree(client, path, client.stat(path), 0);
+    sumTree(client, path, Entries.statOperand(client, path), 0);
   }
 
   private void sumTree(SpateClient client, String path, Attributes attributes, int depth)

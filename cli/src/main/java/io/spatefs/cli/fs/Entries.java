@@ -20,9 +20,15 @@ final class Entries {
     return directory.endsWith("/") ? directory + name : directory + "/" + name;
   }
 
+  /** Describes a link itself unless, as in POSIX, a trailing slash asks for its target. */
+  static Attributes statOperand(SpateClient client, String path) throws SpateException {
+    return path.endsWith("/") ? client.stat(path) : client.statLink(path);
+  }
+
+  /** Follows a link, but describes one that cannot be followed, because its name is in use. */
   static Optional<Attributes> findEntry(SpateClient client, String path) throws SpateException {
     try {
-      return Optional.of(client.stat(path));
+      return Optional.of(client.statTargetOrLink(path));
     } catch (OperationFailedException e) {
       ignoreStatus(e, Status.NOT_FOUND);
       return Optional.empty();

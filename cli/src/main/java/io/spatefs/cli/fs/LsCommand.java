@@ -49,9 +49,12 @@ final class LsCommand extends OperandCommand {
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
-    Attributes attributes = client.stat(path);
+    Attributes attributes =
+        longFormat || directoryItself
+            ? Entries.statOperand(client, path)
+            : client.statTargetOrLink(path);
     if (Entries.isDirectory(attributes) && !directoryItself) {
-      printDirectory(client, path);
+      printDirectory(longFormat ? client : client.withoutDirectoryTimes(), path);
     } else {
       printEntry(path, attributes);
       firstSection = false;

@@ -1,6 +1,9 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -47,7 +50,7 @@ final class MvCommand extends OperandCommand {
         noTargetDirectory ? target : Entries.resolveDestination(client, source, target);
     if (destination.equals(target)
         && (paths.size() > 2
-            || (target.endsWith("/") && !Entries.isDirectory(client.stat(source))))) {
+            || (target.endsWith("/") && !Entries.isDirectory(client.statLink(source))))) {
       throw new IllegalArgumentException(
           "cannot move " + source + ": " + target + " is not a directory");
     }
@@ -55,7 +58,21 @@ final class MvCommand extends OperandCommand {
       throw new IllegalArgumentException(
           "cannot move " + source + ": an earlier source was moved to " + destination);
     }
-    client.rename(source, destination, !noClobber);
+    if (isLinkTo(client, source, destination)) {
+      throw new IllegalArgumentException(source + " and " + destination + " are the same file");
+    }
+    client.withoutDirectoryTimes().rename(source, destination, !noClobber);
     createdPaths.add(destination);
+  }
+
+  /** Moving a link over its own target would destroy the file, so {@code mv} refuses that too. */
+  private static boolean isLinkTo(SpateClient client, String source, String destination)
+      throws SpateException {
+    try {
+      return client.statLink(source).getType() == EntryType.SYMLINK
+          && client.stat(source).getId() == client.statLink(destination).getId();
+    } catch (OperationFailedException e) {
+      return false;
+    }
   }
 }

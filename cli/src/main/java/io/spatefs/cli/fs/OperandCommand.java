@@ -48,7 +48,7 @@ abstract class OperandCommand implements Callable<Integer> {
       // The library's default suits a pipeline; a person should learn sooner of a stopped cluster.
       settings = settings.with(Setting.CLIENT_DEADLINE, "30s");
     }
-    try (SpateClient client = SpateClient.connect(settings)) {
+    try (SpateClient client = SpateClient.connect(settings).withSymlinksFollowed()) {
       for (String operand : operands) {
         runStep(() -> processOperand(client, operand));
       }
@@ -83,7 +83,7 @@ abstract class OperandCommand implements Callable<Integer> {
       throws IOException {
     runStep(
         () -> {
-          for (DirectoryEntry child : client.list(directory)) {
+          for (DirectoryEntry child : client.withoutDirectoryTimes().list(directory)) {
             visitor.visitEntry(Entries.joinPath(directory, child.name()), child.attributes());
           }
         });

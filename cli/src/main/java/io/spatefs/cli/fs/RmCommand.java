@@ -27,7 +27,7 @@ final class RmCommand extends PathsCommand {
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
     try {
-      boolean directory = Entries.isDirectory(client.stat(path));
+      boolean directory = Entries.isDirectory(client.statLink(path));
       if (directory && !recursive && !emptyDirectory) {
         throw new IllegalArgumentException(path + " is a directory; pass -r or -d");
       }

@@ -21,8 +21,15 @@ final class StatCommand extends PathsCommand {
       Change: %z\
       """;
 
+  @Option(
+      names = {"-L", "--dereference"},
+      description = "Describes the target of a link.")
+  boolean dereference;
+
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
-    printLine(EntryFormat.formatEntry(format, path, client.stat(path)));
+    printLine(
+        EntryFormat.formatEntry(
+            format, path, dereference ? client.stat(path) : Entries.statOperand(client, path)));
   }
 }

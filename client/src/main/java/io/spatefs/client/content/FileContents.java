@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,15 @@ public final class FileContents implements AutoCloseable {
    * once.
    */
   public FileContents withRequestIds(long sessionId, long timestampMicros) {
+    return withRequestIds(sessionId, timestampMicros, () -> 0);
+  }
+
+  /**
+   * Like {@link #withRequestIds(long, long)}, but a repeated mutation fails with {@code
+   * INVALID_ARGUMENT} unless {@code fingerprint}, a hash of the data so far, has its earlier value.
+   */
+  public FileContents withRequestIds(
+      long sessionId, long timestampMicros, LongSupplier fingerprint) {
     AtomicLong sequence = new AtomicLong();
     RequestExecutor executor =
         request ->
@@ -58,6 +68,7 @@ public final class FileContents implements AutoCloseable {
                     .setSessionId(sessionId)
                     .setSequence(sequence.incrementAndGet())
                     .setTimestampMicros(timestampMicros)
+                    .setFingerprint(fingerprint.getAsLong())
                     .build());
     return new FileContents(client, blobStore, executor, leases);
   }

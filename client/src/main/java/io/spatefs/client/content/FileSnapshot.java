@@ -29,7 +29,7 @@ public record FileSnapshot(Attributes attributes, ContentReply reply) {
     }
     if (attributes.getType() == EntryType.SYMLINK) {
       throw new OperationFailedException(
-          Status.INVALID_ARGUMENT, path + " is a symbolic link, which only a mount follows");
+          Status.INVALID_ARGUMENT, path + " is a symbolic link, and this client follows none");
     }
     if (EntryTypes.isSpecial(attributes.getType())) {
       throw new OperationFailedException(

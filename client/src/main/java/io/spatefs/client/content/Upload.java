@@ -32,7 +32,7 @@ public final class Upload {
     WriterRegistration writer = contents.registerWriter(create);
     ClientReply reply = writer.getInitialReply();
     file = new OpenFile(contents, FileSnapshot.decode(reply), writer);
-    SpatePath destination = SpatePath.decode(create.getPath());
+    SpatePath destination = Requests.getResolvedPath(create, reply);
     // Under a repeated request id, the name is that of the first execution.
     temporaryPath =
         destination.getParent().resolve(reply.getContent().getLocator().getName().toStringUtf8());

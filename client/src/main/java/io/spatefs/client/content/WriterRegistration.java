@@ -3,6 +3,7 @@ package io.spatefs.client.content;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
@@ -63,7 +64,7 @@ final class WriterRegistration {
     commitTemplate =
         ClientRequest.newBuilder()
             .setType(OperationType.COMMIT_CONTENT)
-            .setPath(request.getPath())
+            .setPath(Requests.getResolvedPath(request, initialReply).encode())
             .setExpectedId(FileSnapshot.decode(initialReply).attributes().getId());
     if (request.hasActingUser()) {
       commitTemplate.setActingUser(request.getActingUser());

@@ -86,7 +86,7 @@ final class RecursiveMkdir {
               .setMessage("the entry is not a directory")
               .build());
     } else {
-      completeOrContinueAt(depth, reply);
+      completeOrContinueAt(depth, reply.toBuilder().setExisted(true).build());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.client.hdfs;
 
 import io.spatefs.client.DirectoryEntry;
+import io.spatefs.client.Futures;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * A listing whose pages are converted on other threads while the next ones are fetched. Converting
@@ -35,14 +35,22 @@ final class ConvertedListing<T> implements Iterator<T> {
     this.directory = directory;
     this.converter = converter;
     lastPage = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, null);
-    entries = convertPage(lastPage).iterator();
+    entries =
+        convertEntries(Futures.join(ListedLinks.decodePage(client, directory, lastPage)))
+            .iterator();
   }
 
   @Override
   public boolean hasNext() {
-    while (!entries.hasNext() && (lastPage.getHasMore() || !pendingPages.isEmpty())) {
-      fetchPages();
-      entries = pendingPages.remove().join().iterator();
+    try {
+      while (!entries.hasNext() && (lastPage.getHasMore() || !pendingPages.isEmpty())) {
+        fetchPages();
+        // A failed page stays first, so that a caller who tries again cannot skip it.
+        entries = Futures.join(pendingPages.element()).iterator();
+        var unused = pendingPages.remove();
+      }
+    } catch (SpateException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
     }
     return entries.hasNext();
   }
@@ -55,21 +63,18 @@ final class ConvertedListing<T> implements Iterator<T> {
     return entries.next();
   }
 
-  private void fetchPages() {
-    try {
-      while (lastPage.getHasMore() && pendingPages.size() < MAX_PENDING_PAGES) {
-        ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
-        pendingPages.add(CompletableFuture.supplyAsync(() -> convertPage(page)));
-        lastPage = page;
-      }
-    } catch (SpateException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
+  private void fetchPages() throws SpateException {
+    while (lastPage.getHasMore() && pendingPages.size() < MAX_PENDING_PAGES) {
+      ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
+      pendingPages.add(
+          CompletableFuture.completedFuture(page)
+              .thenComposeAsync(fetched -> ListedLinks.decodePage(client, directory, fetched))
+              .thenApplyAsync(this::convertEntries));
+      lastPage = page;
     }
   }
 
-  private List<T> convertPage(ListingPage page) {
-    return IntStream.range(0, page.getNamesCount())
-        .mapToObj(index -> converter.apply(DirectoryEntry.decode(page, index)))
-        .toList();
+  private List<T> convertEntries(List<DirectoryEntry> decoded) {
+    return decoded.stream().map(converter).toList();
   }
 }

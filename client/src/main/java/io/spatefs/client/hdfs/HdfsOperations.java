@@ -1,6 +1,6 @@
 package io.spatefs.client.hdfs;
 
-import io.spatefs.client.DirectoryEntry;
+import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -13,75 +13,72 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The semantics of HDFS, which the Hadoop file system and the WebHDFS gateway share. Which mutation
+ * The mutations of HDFS, which the Hadoop file system and the WebHDFS gateway share. Which mutation
  * comes next depends only on the outcomes of earlier ones, never on a read, so that a call can be
  * repeated under {@link FileContents#withRequestIds}.
  */
 public final class HdfsOperations {
-  /** Spate has no blocks, but readers derive their split size from this. */
-  public static final long BLOCK_SIZE = 128 << 20;
+  private static final int OWNER_ONLY_MODE = 0700;
+  private static final int SET_GROUP_ID = 02000;
 
   private final FileContents contents;
   private final SpateClient client;
 
-  /** The totals of a subtree. */
-  public record Summary(long directoryCount, long fileCount, long length) {}
-
+  /** The client of {@code contents} must follow symbolic links. */
   public HdfsOperations(FileContents contents) {
     this.contents = contents;
-    this.client = contents.getClient();
+    this.client = contents.getClient().withoutDirectoryTimes();
   }
 
-  public static long getMtimeMillis(Attributes attributes) {
-    return Math.floorDiv(attributes.getMtimeMicros(), 1000);
+  public SpatePath getHomeDirectory() {
+    return SpatePath.HOME_ROOT.resolve(client.getPrincipal().user());
   }
 
-  /** Lists a directory, or a file as one entry with an empty name. */
-  public <T> Iterator<T> list(SpatePath path, Function<DirectoryEntry, T> converter)
+  public SpatePath getTrashRoot() {
+    return getHomeDirectory().resolve(".Trash");
+  }
+
+  /** Starts to write a file, given the {@code CREATE} request that makes the checks of HDFS. */
+  public interface FileCreator<T> {
+    T createFile(ClientRequest.Builder request) throws SpateException;
+  }
+
+  /** Creates a file and, unless {@code ancestorMode} is empty, its missing ancestors. */
+  public <T> T create(
+      SpatePath path, int mode, boolean overwrite, OptionalInt ancestorMode, FileCreator<T> creator)
       throws SpateException {
+    ClientRequest.Builder request =
+        Requests.create(path, mode, overwrite).setInheritGroup(true).setRequireWritable(true);
     try {
-      return new ConvertedListing<>(client, path.toString(), converter);
-    } catch (OperationFailedException e) {
-      return List.of(converter.apply(getFileEntry(path, e))).iterator();
-    }
-  }
-
-  /** Returns the entry with which to answer a listing that failed, or throws. */
-  public DirectoryEntry getFileEntry(SpatePath path, SpateException listingFailure)
-      throws SpateException {
-    requireStatus(listingFailure, Status.NOT_DIRECTORY);
-    Attributes attributes = client.stat(path.toString());
-    if (attributes.getType() != EntryType.FILE) {
-      throw new OperationFailedException(
-          Status.INVALID_ARGUMENT,
-          path + " is a symbolic link, or was replaced during the listing");
-    }
-    return new DirectoryEntry("", attributes);
-  }
-
-  /** Creates a file and its missing ancestors. */
-  public OpenFile create(SpatePath path, int mode, boolean overwrite, int ancestorMode)
-      throws SpateException {
-    try {
-      return contents.openForWrite(Requests.create(path, mode, overwrite));
+      return creator.createFile(request.clone());
     } catch (OperationFailedException e) {
       requireStatus(e, Status.NOT_FOUND);
-      createDirectories(path.getParent(), ancestorMode | 0300);
-      return contents.openForWrite(Requests.create(path, mode, overwrite));
+      createAncestors(path, ancestorMode.orElseThrow(() -> e));
+      return creator.createFile(request);
     }
   }
 
-  public void mkdirs(SpatePath path, int mode) throws SpateException {
-    if (!createDirectories(path, mode)
+  public void createSymlink(SpatePath path, String target, boolean createParent)
+      throws SpateException {
+    if (createParent) {
+      createAncestors(path, Requests.DEFAULT_DIRECTORY_MODE);
+    }
+    contents.executeMutation(Requests.createSymlink(path, target).setInheritGroup(true));
+  }
+
+  /** Succeeds if the directory exists. Without {@code createParent}, its parent must. */
+  public void mkdirs(SpatePath path, int mode, boolean createParent) throws SpateException {
+    if (createParent && path.startsWith(getTrashRoot())) {
+      createTrashRoot();
+    }
+    if (!(createParent ? createDirectories(path, mode, false) : createDirectory(path, mode, false))
         && client.stat(path.toString()).getType() != EntryType.DIRECTORY) {
       throw new OperationFailedException(
           Status.ALREADY_EXISTS, path + " exists and is not a directory");
@@ -95,7 +92,7 @@ public final class HdfsOperations {
     }
     try {
       if (source.equals(destination) || source.getParent().equals(destination)) {
-        return client.stat(source.toString()).getType() != EntryType.DIRECTORY
+        return client.statLink(source.toString()).getType() != EntryType.DIRECTORY
             || !source.equals(destination);
       }
       return (!destination.isRoot()
@@ -148,46 +145,68 @@ public final class HdfsOperations {
     contents.executeMutation(request);
   }
 
-  /** An {@code mtimeMillis} of -1 changes nothing. */
-  public void setMtime(SpatePath path, long mtimeMillis) throws SpateException {
-    if (mtimeMillis == -1) {
+  /** A time of -1 is left unchanged. */
+  public void setTimes(SpatePath path, long mtimeMillis, long atimeMillis) throws SpateException {
+    if (mtimeMillis == -1 && atimeMillis == -1) {
       client.stat(path.toString());
-    } else {
-      contents.executeMutation(
-          Requests.setAttributes(path).setMtimeMicros(TimeUnit.MILLISECONDS.toMicros(mtimeMillis)));
+      return;
+    }
+    AttributeChanges changes = new AttributeChanges();
+    if (mtimeMillis != -1) {
+      changes.setMtime(Instant.ofEpochMilli(mtimeMillis));
+    }
+    if (atimeMillis != -1) {
+      changes.setAtime(Instant.ofEpochMilli(atimeMillis));
+    }
+    contents.executeMutation(changes.createRequest(path));
+  }
+
+  /** HDFS has no setgid bit, so a directory keeps its own, as with {@code chmod} of coreutils. */
+  public void setPermission(SpatePath path, int mode) throws SpateException {
+    int keptBits = 0;
+    try {
+      Attributes current = client.stat(path.toString());
+      keptBits = current.getType() == EntryType.DIRECTORY ? current.getMode() & SET_GROUP_ID : 0;
+    } catch (OperationFailedException ignored) {
+      // The mutation reports the error, or the outcome of its first execution.
+    }
+    contents.executeMutation(Requests.setAttributes(path).setMode(mode | keptBits));
+  }
+
+  /** A file in the trash has lost the protection of its directories, so the trash is private. */
+  private void createTrashRoot() throws SpateException {
+    createDirectories(getTrashRoot(), OWNER_ONLY_MODE, false);
+    String owner = client.statLink(getTrashRoot().toString()).getOwner();
+    if (!owner.equals(client.getPrincipal().user())) {
+      throw new OperationFailedException(
+          Status.PERMISSION_DENIED, "the trash " + getTrashRoot() + " belongs to " + owner);
     }
   }
 
-  /** Walks the subtree, so the totals are not a snapshot. */
-  public Summary summarize(SpatePath path) throws SpateException {
-    return summarize(path, client.stat(path.toString()));
-  }
-
-  private Summary summarize(SpatePath path, Attributes attributes) throws SpateException {
-    if (attributes.getType() != EntryType.DIRECTORY) {
-      return new Summary(0, 1, attributes.getType() == EntryType.FILE ? attributes.getSize() : 0);
-    }
-    Summary total = new Summary(1, 0, 0);
-    for (DirectoryEntry entry : client.list(path.toString())) {
-      Summary child = summarize(path.resolve(entry.name()), entry.attributes());
-      total =
-          new Summary(
-              total.directoryCount + child.directoryCount,
-              total.fileCount + child.fileCount,
-              total.length + child.length);
-    }
-    return total;
+  private void createAncestors(SpatePath path, int mode) throws SpateException {
+    createDirectories(path.getParent(), mode | 0300, true);
   }
 
   /** Returns false if {@code path} exists. Unlike the client's mkdirs, it uses this view's ids. */
-  private boolean createDirectories(SpatePath path, int mode) throws SpateException {
+  private boolean createDirectories(SpatePath path, int mode, boolean ancestor)
+      throws SpateException {
     try {
-      return !path.isRoot() && executeUnlessExists(Requests.mkdir(path, mode));
+      return createDirectory(path, mode, ancestor);
     } catch (OperationFailedException e) {
       requireStatus(e, Status.NOT_FOUND);
-      createDirectories(path.getParent(), mode | 0300);
-      return executeUnlessExists(Requests.mkdir(path, mode));
+      createAncestors(path, mode);
+      return createDirectory(path, mode, ancestor);
     }
+  }
+
+  private boolean createDirectory(SpatePath path, int mode, boolean ancestor)
+      throws SpateException {
+    // Only a superuser who names /user itself chooses its mode.
+    boolean homeRoot =
+        path.equals(SpatePath.HOME_ROOT) && (ancestor || !client.getPrincipal().superuser());
+    return !path.isRoot()
+        && executeUnlessExists(
+            Requests.mkdir(path, mode).setInheritGroup(true).setHomeRoot(homeRoot));
   }
 
   private boolean executeUnlessExists(ClientRequest.Builder request) throws SpateException {
@@ -200,8 +219,7 @@ public final class HdfsOperations {
     }
   }
 
-  private static void requireStatus(SpateException failure, Status... expected)
-      throws SpateException {
+  static void requireStatus(SpateException failure, Status... expected) throws SpateException {
     if (!Arrays.asList(expected).contains(failure.getStatus())) {
       throw failure;
     }

@@ -45,11 +45,13 @@ public final class FuseSession implements AutoCloseable {
   /**
    * Mounts a file system. Requests wait until {@link #serveRequests} runs.
    *
+   * @param sourceName names the cluster in the mount table
    * @param handlers objects with {@link Callback} methods
    * @param errorMapper gives the reply to a request whose method threw
    * @param shared whether other users than the one who mounts are served
    */
   public FuseSession(
+      String sourceName,
       Path mountPoint,
       List<Object> handlers,
       Function<Throwable, Errno> errorMapper,
@@ -68,7 +70,9 @@ public final class FuseSession implements AutoCloseable {
       // Without allow_other, the kernel refuses every user but the one who mounted. With it, only
       // default_permissions protects FIFOs and sockets, which the kernel opens without a request.
       String options =
-          "-ofsname=spate,subtype=spate,noatime,nosuid,nodev"
+          "-ofsname="
+              + sourceName
+              + ",subtype=spate,noatime,nosuid,nodev"
               + (shared ? ",allow_other,default_permissions" : "");
       MemorySegment arguments = encodeArguments(arena, "spate", options);
       session =

@@ -65,6 +65,8 @@ public enum Setting {
   CLIENT_DEADLINE("client.deadline", "2m", "How long a client retries one operation."),
 
   // Adapters.
+  MOUNT_POINTS(
+      "mount.points", null, "Host paths in link targets: /MOUNT or /SOURCE=/PATH, with commas."),
   CONTENT_DIRECTORY("content.directory", null, "Shared directory that holds the bytes of files."),
   CONTENT_RETENTION("content.retention", "10m", "How long the bytes of a deleted file are kept."),
   CONTENT_LEASE_TIMEOUT(

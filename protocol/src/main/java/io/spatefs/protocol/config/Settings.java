@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable values of {@link Setting}s. Getters throw {@link ConfigurationException}. */
 public final class Settings {
@@ -195,6 +196,18 @@ public final class Settings {
       properties.store(writer, null);
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Settings settings
+        && values.equals(settings.values)
+        && baseDirectory.equals(settings.baseDirectory);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(values, baseDirectory);
   }
 
   private static ConfigurationException createError(String name, String text, String expected) {

@@ -1,0 +1,191 @@
+package io.spatefs.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Symlink;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Runs one request, and repeats it at the target of each symbolic link that a namenode reports. A
+ * path without links therefore costs nothing extra. The link is part of a mutation's stored
+ * outcome, so a resumed mutation takes the same steps again even if the link has changed since.
+ */
+final class SymlinkFollower {
+  /** The limit of Linux. */
+  private static final int MAX_LINK_COUNT = 40;
+
+  /** Makes a resumed mutation's next id a function of its last. Redirects use the bits above. */
+  private static final long SEQUENCE_STEP = 1L << 40;
+
+  private final ClientSession session;
+  private final Supplier<MountPoints> mountPoints;
+  private int linkCount;
+
+  SymlinkFollower(ClientSession session, Supplier<MountPoints> mountPoints) {
+    this.session = session;
+    this.mountPoints = mountPoints;
+  }
+
+  /** If a link was followed, the reply has {@code resolved_path}. */
+  CompletableFuture<ClientReply> execute(ClientRequest request, boolean resumed) {
+    return Futures.recover(
+        resumed ? session.resume(request) : session.execute(request),
+        failure ->
+            failure.getSymlink() == null
+                ? failedFuture(failure)
+                : followLink(request, resumed, failure.getSymlink()));
+  }
+
+  /** As {@code mkdir -p}, which accepts a link to a directory but never creates a link's target. */
+  CompletableFuture<ClientReply> mkdirs(SpatePath path, int mode) {
+    return Futures.recover(
+        session.mkdirs(path, mode),
+        failure -> {
+          Symlink link = failure.getSymlink();
+          if (link != null) {
+            return resolveDirectory(SpatePath.parse(link.getPath()))
+                .thenCompose(
+                    directory ->
+                        Futures.catchInvalidPath(
+                            () -> mkdirs(replacePrefix(path, link, directory), mode)));
+          }
+          return failure.getStatus() == Status.ALREADY_EXISTS
+              ? Futures.recover(
+                  execute(Requests.getChildChangeTime(path).build(), false)
+                      .thenApply(reply -> reply.toBuilder().setExisted(true).build()),
+                  unused -> failedFuture(failure))
+              : failedFuture(failure);
+        });
+  }
+
+  private CompletableFuture<ClientReply> followLink(
+      ClientRequest request, boolean resumed, Symlink link) {
+    if (++linkCount > MAX_LINK_COUNT) {
+      return failedFuture(
+          new OperationFailedException(
+              Status.INVALID_PATH, link.getPath() + ": too many levels of symbolic links"));
+    }
+    if (!mayFollow(request, link)) {
+      return failedFuture(
+          new OperationFailedException(
+              Status.PERMISSION_DENIED,
+              ("%s is a symbolic link of %s; a superuser changes no mode or owner through"
+                      + " another user's link, so name its target")
+                  .formatted(link.getPath(), link.getOwner())));
+    }
+    boolean firstLink = linkCount == 1;
+    String target =
+        link.getNamespaceTarget().isEmpty() && link.getTarget().startsWith("/")
+            ? mountPoints.get().translateTarget(link.getTarget())
+            : link.getNamespaceTarget().isEmpty() ? link.getTarget() : link.getNamespaceTarget();
+    CompletableFuture<ClientReply> result =
+        resolveNames(
+                target.startsWith("/")
+                    ? SpatePath.ROOT
+                    : SpatePath.parse(link.getPath()).getParent(),
+                true,
+                List.of(target.split("/", -1)))
+            .thenCompose(
+                targetPath ->
+                    Futures.catchInvalidPath(
+                        () -> executeAtTarget(request, resumed, link, targetPath)));
+    return firstLink ? Futures.recover(result, failure -> describeLink(failure, link)) : result;
+  }
+
+  /** Otherwise a user could direct a superuser's {@code chown -R} at any file. */
+  private boolean mayFollow(ClientRequest request, Symlink link) {
+    Principal caller = session.getPrincipal();
+    return !caller.superuser()
+        || caller.user().equals(link.getOwner())
+        || request.getType() != OperationType.SET_ATTRIBUTES
+        || !(request.hasMode() || request.hasOwner() || request.hasGroup());
+  }
+
+  private CompletableFuture<ClientReply> executeAtTarget(
+      ClientRequest request, boolean resumed, Symlink link, SpatePath target) {
+    ClientRequest.Builder next = request.toBuilder();
+    SpatePath linkPath = SpatePath.parse(link.getPath());
+    SpatePath path = SpatePath.decode(request.getPath());
+    if (request.getType() == OperationType.RENAME) {
+      // A rename acts on the last names themselves, and the link may be one of those too.
+      SpatePath destination = SpatePath.decode(request.getDestination());
+      if (destination.getParent().startsWith(linkPath)) {
+        next.setDestination(replacePrefix(destination, link, target).encode());
+      }
+    }
+    if (request.getType() != OperationType.RENAME || path.getParent().startsWith(linkPath)) {
+      next.setPath(replacePrefix(path, link, target).encode());
+    }
+    if (resumed) {
+      next.setSequence(request.getSequence() + SEQUENCE_STEP).setAttempt(0);
+    }
+    ByteString resolvedPath = next.getPath();
+    return execute(next.build(), resumed)
+        .thenApply(
+            reply ->
+                reply.getResolvedPath().isEmpty()
+                    ? reply.toBuilder().setResolvedPath(resolvedPath).build()
+                    : reply);
+  }
+
+  /**
+   * Appends the {@code names} of a link's target to {@code base}. A name before {@code ..}, or
+   * before a trailing slash, may be a link itself and must be a directory, so it is resolved first.
+   *
+   * @param resolved {@code base} is known to be a directory with no link on its path
+   */
+  private CompletableFuture<SpatePath> resolveNames(
+      SpatePath base, boolean resolved, List<String> names) {
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      boolean sameDirectory = name.isEmpty() || name.equals(".");
+      if (!resolved && (name.equals("..") || (sameDirectory && index == names.size() - 1))) {
+        List<String> rest = names.subList(index, names.size());
+        return resolveDirectory(base).thenCompose(directory -> resolveNames(directory, true, rest));
+      }
+      if (name.equals("..") && base.isRoot()) {
+        return failedFuture(
+            new OperationFailedException(Status.NOT_FOUND, "the target is outside the namespace"));
+      }
+      if (name.equals("..")) {
+        base = base.getParent();
+      } else if (!sameDirectory) {
+        try {
+          base = base.resolve(name);
+        } catch (IllegalArgumentException e) {
+          return failedFuture(Futures.createInvalidPathException(e));
+        }
+        resolved = false;
+      }
+    }
+    return completedFuture(base);
+  }
+
+  private CompletableFuture<SpatePath> resolveDirectory(SpatePath path) {
+    return execute(Requests.getChildChangeTime(path).build(), false)
+        .thenApply(reply -> Requests.getResolvedPath(path, reply));
+  }
+
+  private static SpatePath replacePrefix(SpatePath path, Symlink link, SpatePath target) {
+    return target.resolve(path.toString().substring(link.getPath().length()));
+  }
+
+  private static CompletableFuture<ClientReply> describeLink(
+      OperationFailedException failure, Symlink link) {
+    return failedFuture(
+        new OperationFailedException(
+            failure.getStatus(),
+            "%s (followed the symbolic link %s -> %s)"
+                .formatted(failure.getMessage(), link.getPath(), link.getTarget())));
+  }
+}

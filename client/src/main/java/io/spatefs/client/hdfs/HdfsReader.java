@@ -1,0 +1,161 @@
+package io.spatefs.client.hdfs;
+
+import static io.spatefs.client.hdfs.HdfsOperations.requireStatus;
+import static java.util.Objects.requireNonNull;
+
+import io.spatefs.client.DirectoryEntry;
+import io.spatefs.client.Futures;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.Requests;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.client.content.ContentStreams;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * The reads of HDFS, which the Hadoop file system and the WebHDFS gateway share. A listed entry is
+ * a symbolic link only if it cannot be followed. Both show it as a file that is not empty, because
+ * Spark and Arrow skip anything else silently, while opening the file reports the cause.
+ */
+public final class HdfsReader {
+  /** Spate has no blocks, but readers derive their split size from this. */
+  public static final long BLOCK_SIZE = 128 << 20;
+
+  private final FileContents contents;
+  private final SpateClient client;
+  private final SpateClient untimedClient;
+
+  /** The totals of a subtree. */
+  public record Summary(long directoryCount, long fileCount, long length) {}
+
+  /** One page of a listing. */
+  public record Page(List<DirectoryEntry> entries, boolean hasMore) {}
+
+  /** The client of {@code contents} must follow symbolic links. */
+  public HdfsReader(FileContents contents) {
+    this.contents = contents;
+    client = contents.getClient();
+    untimedClient = client.withoutDirectoryTimes();
+  }
+
+  /** Lists a directory, or a file as one entry with an empty name. */
+  public <T> Iterator<T> list(SpatePath path, Function<DirectoryEntry, T> converter)
+      throws SpateException {
+    try {
+      return new ConvertedListing<>(client, path.toString(), converter);
+    } catch (OperationFailedException e) {
+      return List.of(converter.apply(getFileEntry(path, e))).iterator();
+    }
+  }
+
+  /** Like {@link #list}, for one page of the names after {@code previousName}. */
+  public Page listPage(SpatePath path, String previousName) throws SpateException {
+    try {
+      ListingPage page =
+          client.listPageAfter(path.toString(), Requests.DEFAULT_PAGE_SIZE, previousName);
+      return new Page(
+          Futures.join(ListedLinks.decodePage(client, path.toString(), page)), page.getHasMore());
+    } catch (OperationFailedException e) {
+      return new Page(List.of(getFileEntry(path, e)), false);
+    }
+  }
+
+  public boolean isFile(SpatePath path) throws SpateException {
+    try {
+      return untimedClient.stat(path.toString()).getType() != EntryType.DIRECTORY;
+    } catch (OperationFailedException e) {
+      requireStatus(e, Status.NOT_FOUND, Status.NOT_DIRECTORY);
+      return false;
+    }
+  }
+
+  /** Checks the token's user. {@code access} is a sum of 4 (read), 2 (write) and 1. */
+  public void requireAccess(SpatePath path, int access) throws SpateException {
+    if (!client.getPrincipal().hasAccess(untimedClient.stat(path.toString()), access)) {
+      throw new OperationFailedException(
+          Status.PERMISSION_DENIED, "access " + path + ": permission denied");
+    }
+  }
+
+  /** Returns the CRC-32C of up to {@code maxLength} bytes: the composite checksum of HDFS. */
+  public int computeChecksum(SpatePath path, long maxLength) throws IOException {
+    CRC32C checksum = new CRC32C();
+    try (OpenFile file = contents.openForRead(path.toString())) {
+      ContentStreams.copyRange(
+          file,
+          0,
+          Math.min(maxLength, file.getSize()),
+          new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    }
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * Walks the subtree, so the totals are not a snapshot. A directory that links make reachable more
+   * than once is counted once.
+   */
+  public Summary summarize(SpatePath path) throws SpateException {
+    return summarize(path, untimedClient.stat(path.toString()), new HashSet<>());
+  }
+
+  private Summary summarize(SpatePath path, Attributes attributes, Set<Long> visitedIds)
+      throws SpateException {
+    if (attributes.getType() != EntryType.DIRECTORY) {
+      return new Summary(0, 1, attributes.getSize());
+    }
+    if (!visitedIds.add(attributes.getId())) {
+      return new Summary(0, 0, 0);
+    }
+    Summary total = new Summary(1, 0, 0);
+    try {
+      var entries = new ConvertedListing<>(untimedClient, path.toString(), Function.identity());
+      while (entries.hasNext()) {
+        DirectoryEntry entry = entries.next();
+        Summary child = summarize(path.resolve(entry.name()), entry.attributes(), visitedIds);
+        total =
+            new Summary(
+                total.directoryCount + child.directoryCount,
+                total.fileCount + child.fileCount,
+                total.length + child.length);
+      }
+    } catch (UncheckedIOException e) {
+      requireRemoved((SpateException) requireNonNull(e.getCause()));
+    } catch (OperationFailedException e) {
+      requireRemoved(e);
+    }
+    return total;
+  }
+
+  /** A directory that is removed during a walk does not fail it. */
+  private static void requireRemoved(SpateException failure) throws SpateException {
+    requireStatus(failure, Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.ID_MISMATCH);
+  }
+
+  /** Returns the entry with which to answer a listing that failed, or throws. */
+  private DirectoryEntry getFileEntry(SpatePath path, SpateException listingFailure)
+      throws SpateException {
+    requireStatus(listingFailure, Status.NOT_DIRECTORY);
+    Attributes attributes = untimedClient.stat(path.toString());
+    if (attributes.getType() == EntryType.DIRECTORY) {
+      throw new OperationFailedException(
+          Status.ID_MISMATCH, path + " was replaced during the listing");
+    }
+    return new DirectoryEntry("", attributes);
+  }
+}

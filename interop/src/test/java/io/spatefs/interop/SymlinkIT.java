@@ -1,0 +1,192 @@
+package io.spatefs.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.SpatePath;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Hadoop, WebHDFS and {@code spate fs} follow symbolic links as a mount does. */
+class SymlinkIT {
+  private static final byte[] ROWS = "1\n2\n3\n".getBytes(UTF_8);
+
+  private final String root = "/links-" + UUID.randomUUID();
+  private TestCluster cluster;
+  private Path config;
+  private JavaDriver java;
+  private SpateClient client;
+  private HadoopDriver hadoop;
+  private WebHdfsDriver gateway;
+
+  @BeforeEach
+  void createTree() throws IOException {
+    cluster = TestCluster.getShared();
+    config = cluster.getUserConfig("alice");
+    java = new JavaDriver(config);
+    client = java.client;
+    hadoop = new HadoopDriver(config.toString());
+    gateway = new WebHdfsDriver(cluster.getGatewayUrl(0), cluster.getToken("alice"));
+    client.mkdirs(root + "/data/sub");
+    client.mkdir(root + "/staged");
+    java.writeFile(root + "/data/rows", ROWS);
+    client.createSymlink(root + "/staged/file", "../data/rows");
+    client.createSymlink(root + "/staged/directory", root + "/data/sub/");
+  }
+
+  @AfterEach
+  void closeClients() throws IOException {
+    hadoop.close();
+    java.close();
+  }
+
+  @Test
+  void readsThroughLinksAtAnyComponent() throws IOException {
+    client.createSymlink(root + "/chain", "./staged//file");
+    // The parent of a link's target, not that of the link.
+    client.createSymlink(root + "/physical", "staged/directory/../rows");
+    client.createSymlink(root + "/data/sub/up", "..");
+    for (NamespaceDriver driver : List.of(hadoop, gateway)) {
+      for (String name : List.of("staged/file", "chain", "physical", "staged/directory/up/rows")) {
+        assertThat(driver.readFile(root + "/" + name)).as(name).isEqualTo(ROWS);
+        assertThat(driver.getSize(root + "/" + name)).as(name).isEqualTo(ROWS.length);
+      }
+      assertThat(driver.listNames(root + "/staged/directory/up")).containsExactly("rows", "sub");
+    }
+    assertThat(TestCluster.runSpate(config, "fs", "cat", root + "/staged/directory/up/rows"))
+        .isEqualTo("1\n2\n3\n");
+    assertThatThrownBy(() -> client.stat(root + "/staged/directory/up"))
+        .hasMessageContaining(root + "/staged/directory is a symbolic link");
+  }
+
+  @Test
+  void listsTargetsAndBrokenLinksAsFilesThatFailToOpen() throws IOException {
+    client.createSymlink(root + "/staged/loop", "loop");
+    client.createSymlink(root + "/staged/missing", "../absent");
+    client.createSymlink(root + "/staged/outside", "../../.." + root + "/data/rows");
+    List<String> expected =
+        List.of("directory 0", "file 6", "file 4", "file 9", "file " + (18 + root.length()));
+    assertThat(hadoop.fileSystem.listStatus(new org.apache.hadoop.fs.Path(root + "/staged")))
+        .extracting(status -> (status.isFile() ? "file " : "directory ") + status.getLen())
+        .isEqualTo(expected);
+    assertThat(hadoop.fileSystem.globStatus(new org.apache.hadoop.fs.Path(root + "/s*/[fm]*")))
+        .extracting(status -> status.getLen())
+        .containsExactly(6L, 9L);
+    for (String operation : List.of("LISTSTATUS", "LISTSTATUS_BATCH")) {
+      assertThat(gateway.sendRequest("GET", root + "/staged?op=" + operation))
+          .containsSubsequence("DIRECTORY", "\"length\":6", "\"length\":4", "\"length\":9")
+          .doesNotContain("SYMLINK");
+    }
+    assertThat(gateway.sendRequest("GET", root + "/staged/file?op=GETFILELINKSTATUS"))
+        .contains("SYMLINK", "../data/rows");
+    assertThatThrownBy(() -> hadoop.readFile(root + "/staged/loop"))
+        .hasMessageContaining("too many levels of symbolic links");
+    assertThatThrownBy(() -> hadoop.readFile(root + "/staged/missing"))
+        .isInstanceOf(FileNotFoundException.class)
+        .hasMessageContaining("/staged/missing -> ../absent");
+    assertThatThrownBy(() -> hadoop.getSize(root + "/staged/outside"))
+        .hasMessageContaining("outside the namespace");
+  }
+
+  @Test
+  void endsRecursiveListingAtLinkThatClosesCycle() throws IOException {
+    client.createSymlink(root + "/data/sub/top", "../..");
+    var files = hadoop.fileSystem.listFiles(new org.apache.hadoop.fs.Path(root + "/staged"), true);
+    assertThat(List.of(files.next(), files.next()))
+        .extracting(status -> status.getPath().toUri().getPath())
+        .containsExactlyInAnyOrder(root + "/staged/file", root + "/staged/directory/top");
+    assertThat(files.hasNext()).isFalse();
+    assertThat(
+            hadoop.fileSystem.globStatus(
+                new org.apache.hadoop.fs.Path(root + "/data/sub/*/data/r*")))
+        .hasSize(1);
+    assertThat(gateway.sendRequest("GET", root + "?op=GETCONTENTSUMMARY"))
+        .contains("\"directoryCount\":4", "\"fileCount\":3", "\"length\":17");
+  }
+
+  @Test
+  void writesThroughLinksButRenamesAndDeletesThem() throws IOException {
+    for (NamespaceDriver driver : List.of(hadoop, gateway)) {
+      driver.writeFile(root + "/staged/directory/a/new", ROWS);
+      driver.renameEntry(root + "/staged/directory/a/new", root + "/staged/directory/moved");
+      assertThat(java.readFile(root + "/data/sub/moved")).isEqualTo(ROWS);
+      driver.deleteEntry(root + "/staged/directory/moved");
+
+      client.createSymlink(root + "/link", "data/rows");
+      driver.renameEntry(root + "/link", root + "/renamed");
+      assertThat(client.readSymlink(root + "/renamed")).isEqualTo("data/rows");
+      driver.deleteEntry(root + "/renamed");
+    }
+    hadoop.writeFile(root + "/staged/file", new byte[2]);
+    gateway.sendRequest("POST", root + "/staged/file?op=APPEND", null, new byte[1]);
+    gateway.sendRequest("PUT", root + "/staged/file?op=SETPERMISSION&permission=600");
+    assertThat(java.readFile(root + "/data/rows")).hasSize(3);
+    assertThat(client.stat(root + "/data/rows").getMode()).isEqualTo(0600);
+    gateway.sendRequest("PUT", root + "/staged/file?op=CREATE&overwrite=true", null, new byte[5]);
+    assertThat(java.readFile(root + "/data/rows")).hasSize(5);
+    gateway.sendRequest("DELETE", root + "/staged/directory?op=DELETE&recursive=true");
+    assertThat(java.listNames(root + "/staged")).containsExactly("file");
+    assertThat(java.listNames(root + "/data/sub")).containsExactly("a");
+  }
+
+  @Test
+  void repeatsFirstOutcomeAfterLinkHasChanged() throws IOException {
+    String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
+    String target = root + "/staged/file?op=APPEND";
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
+    java.writeFile(root + "/staged/other", new byte[0]);
+    client.delete(root + "/staged/file");
+    client.createSymlink(root + "/staged/file", "other");
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
+    assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length + 1);
+    assertThat(java.getSize(root + "/staged/other")).isZero();
+  }
+
+  @Test
+  void refusesSuperuserAttributeChangeThroughForeignLink() throws IOException {
+    try (HadoopDriver superuser = new HadoopDriver(cluster.getOperatorConfig().toString())) {
+      var link = new org.apache.hadoop.fs.Path(root + "/staged/file");
+      assertThatThrownBy(() -> superuser.fileSystem.setOwner(link, "bob", null))
+          .hasMessageContaining("symbolic link of alice");
+    }
+    TestCluster.runSpate(cluster.getOperatorConfig(), "fs", "chown", "-R", "bob", root + "/staged");
+    assertThat(client.stat(root + "/staged/file").getOwner()).isEqualTo("bob");
+    assertThat(client.stat(root + "/data/rows").getOwner()).isEqualTo("alice");
+  }
+
+  @Test
+  void followsLinksInCommands() throws IOException {
+    TestCluster.runSpate(config, "fs", "mkdir", "-p", root + "/staged/directory/a/b");
+    TestCluster.runSpate(config, "fs", "mv", root + "/data/rows", root + "/staged/directory");
+    assertThat(TestCluster.runSpate(config, "fs", "ls", root + "/staged/directory"))
+        .isEqualTo("a\nrows\n");
+    TestCluster.runSpate(config, "fs", "rm", root + "/staged/directory", root + "/staged/file");
+    assertThat(java.listNames(root + "/staged")).isEmpty();
+    assertThat(java.listNames(root + "/data/sub/a")).containsExactly("b");
+  }
+
+  @Test
+  void followsAbsoluteTargetThroughMountPoint() throws IOException {
+    Path mount = cluster.getMount("alice", config);
+    Path target = Path.of(mount + root, "data/rows");
+    Files.createSymbolicLink(Path.of(mount + root, "recorded"), target);
+    // As a link of storage format 1, this one has no recorded path in the namespace.
+    client.execute(Requests.createSymlink(SpatePath.parse(root + "/plain"), target.toString()));
+
+    assertThat(client.stat(root + "/recorded").getNamespaceTarget()).isEqualTo(root + "/data/rows");
+    assertThat(client.readSymlink(root + "/recorded")).isEqualTo(target.toString());
+    assertThat(hadoop.readFile(root + "/recorded")).isEqualTo(ROWS);
+    assertThat(hadoop.readFile(root + "/plain")).isEqualTo(ROWS);
+  }
+}

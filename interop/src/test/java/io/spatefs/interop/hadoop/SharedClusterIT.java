@@ -1,0 +1,174 @@
+package io.spatefs.interop.hadoop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.interop.TestCluster;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.security.PrivilegedExceptionAction;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.Trash;
+import org.apache.hadoop.fs.permission.FsAction;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Several users of one cluster, with the permission rules of HDFS. */
+class SharedClusterIT {
+  private static final URI ROOT = URI.create("spate:///");
+  private static final FsPermission PUBLIC = new FsPermission((short) 0777);
+
+  private final Path directory = new Path("/shared-" + UUID.randomUUID());
+  private final Path file = new Path(directory, "file");
+  private final List<FileSystem> opened = new ArrayList<>();
+  private FileSystem operator;
+  private FileSystem alice;
+  private FileSystem bob;
+
+  @BeforeEach
+  void createSharedDirectory() throws IOException {
+    operator = openFileSystem(TestCluster.getShared().getOperatorConfig());
+    alice = openFileSystem(TestCluster.getShared().getUserConfig("alice"));
+    bob = openFileSystem(TestCluster.getShared().getUserConfig("bob"));
+    FileSystem.mkdirs(operator, directory, PUBLIC);
+    operator.setOwner(directory, null, "proj");
+  }
+
+  @AfterEach
+  void closeFileSystems() throws IOException {
+    for (FileSystem fileSystem : opened) {
+      fileSystem.close();
+    }
+  }
+
+  @Test
+  void givesNewEntriesTheParentsGroup() throws IOException {
+    Path nested = new Path(directory, "a/b/file");
+    alice.create(nested).close();
+    alice.createNonRecursive(file, false, 1, (short) 1, 1, null).close();
+    for (Path path : List.of(file, nested, nested.getParent())) {
+      assertThat(alice.getFileStatus(path).getGroup()).isEqualTo("proj");
+    }
+  }
+
+  @Test
+  void overwritesOnlyWritableFiles() throws IOException {
+    FileSystem.create(alice, file, new FsPermission((short) 0444)).close();
+    assertThatThrownBy(() -> bob.create(file, true)).isInstanceOf(AccessControlException.class);
+    assertThatThrownBy(() -> bob.createNonRecursive(file, true, 1, (short) 1, 1, null))
+        .isInstanceOf(AccessControlException.class);
+    assertThat(bob.getFileStatus(file).getOwner()).isEqualTo("alice");
+  }
+
+  @Test
+  void givesEachUserPrivateTrash() throws IOException {
+    operator.delete(new Path("/user"), true);
+    for (FileSystem user : List.of(alice, operator, bob)) {
+      user.create(file).close();
+      assertThat(new Trash(user, user.getConf()).moveToTrash(file)).isTrue();
+      assertThat(user.exists(new Path(user.getTrashRoot(file) + "/Current" + file))).isTrue();
+    }
+    assertThatThrownBy(() -> alice.listStatus(bob.getTrashRoot(file)))
+        .isInstanceOf(AccessControlException.class);
+    assertThatThrownBy(() -> alice.rename(bob.getHomeDirectory(), new Path("/user/taken")))
+        .isInstanceOf(AccessControlException.class);
+  }
+
+  @Test
+  void refusesTrashThatAnotherUserPrepared() throws IOException {
+    operator.delete(new Path("/user"), true);
+    FileSystem.mkdirs(alice, bob.getTrashRoot(file), PUBLIC);
+    bob.create(file).close();
+    assertThatThrownBy(() -> new Trash(bob, bob.getConf()).moveToTrash(file))
+        .hasStackTraceContaining("belongs to alice");
+    assertThat(bob.exists(file)).isTrue();
+    operator.delete(new Path("/user"), true);
+  }
+
+  @Test
+  void servesFileContextOnEveryKindOfUri() throws IOException {
+    Configuration configuration = bob.getConf();
+    String configFile = configuration.get("fs.spate.config");
+    configuration.set("fs.spate.config.prod", configFile);
+    String coordinator =
+        Settings.load(java.nio.file.Path.of(configFile))
+            .getAddress(Setting.COORDINATOR_ADDRESSES, 0);
+    FileSystem.create(alice, file, new FsPermission((short) 0600)).close();
+    Path colonPath = new Path(directory + "/t08:15");
+    for (String authority : List.of("", "prod", coordinator)) {
+      FileContext context =
+          FileContext.getFileContext(URI.create("spate://" + authority + "/"), configuration);
+      context.create(colonPath, EnumSet.of(CreateFlag.CREATE, CreateFlag.APPEND)).close();
+      Path listed = context.util().listStatus(directory)[1].getPath();
+      context.access(listed, FsAction.WRITE);
+      assertThatThrownBy(() -> context.access(file, FsAction.READ))
+          .isInstanceOf(AccessControlException.class);
+      assertThatThrownBy(() -> context.mkdir(new Path(directory, "a/b"), PUBLIC, false))
+          .isInstanceOf(FileNotFoundException.class);
+    }
+  }
+
+  @Test
+  void sharesOneClientAmongFileContexts() throws IOException {
+    FileContext.getFileContext(ROOT, bob.getConf()).getFileStatus(directory);
+    long threadCount = countClientThreads();
+    for (int index = 0; index < 20; index++) {
+      FileContext.getFileContext(ROOT, bob.getConf()).getFileStatus(directory);
+    }
+    assertThat(countClientThreads()).isLessThanOrEqualTo(threadCount);
+    assertThat(FileContext.getFileContext(ROOT, alice.getConf()).getHomeDirectory().getName())
+        .isEqualTo("alice");
+  }
+
+  @Test
+  void refusesProxyUserWithAnotherUsersToken() throws IOException {
+    var proxy = UserGroupInformation.createProxyUser("bob", UserGroupInformation.getCurrentUser());
+    PrivilegedExceptionAction<FileSystem> open =
+        () -> FileSystem.newInstance(ROOT, operator.getConf());
+    assertThatThrownBy(() -> proxy.doAs(open)).hasMessageContaining("proxy user bob");
+  }
+
+  @Test
+  void setsAccessTimeAndComputesChecksum() throws IOException {
+    try (var output = alice.create(file)) {
+      output.writeBytes("1234");
+      output.hsync();
+      output.writeBytes("56789");
+    }
+    alice.setTimes(file, 1_000, 2_000);
+    assertThat(alice.getFileStatus(file).getAccessTime()).isEqualTo(2_000);
+    // The published check value of CRC-32C.
+    assertThat(alice.getFileChecksum(file)).hasToString("COMPOSITE-CRC32C:0xe3069283");
+  }
+
+  private static long countClientThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("spate-loop"))
+        .count();
+  }
+
+  private FileSystem openFileSystem(java.nio.file.Path config) throws IOException {
+    Configuration configuration = new Configuration();
+    configuration.set("fs.spate.config", config.toString());
+    configuration.set("fs.AbstractFileSystem.spate.impl", "io.spatefs.hadoop.SpateFs");
+    configuration.setLong("fs.trash.interval", 60);
+    FileSystem fileSystem = FileSystem.newInstance(ROOT, configuration);
+    opened.add(fileSystem);
+    return fileSystem;
+  }
+}
