@@ -44,7 +44,7 @@ class ContentChangeTest {
     for (int step = 0; step < 300; step++) {
       ContentEdit.Builder edit = ContentEdit.newBuilder().setMinSize(span);
       if (random.nextInt(60) == 0) {
-        edit.setTruncatedSize(random.nextInt(3) * random.nextInt(span / 2));
+        edit.setTruncatedSize((long) random.nextInt(3) * random.nextInt(span / 2));
         expected.truncate(edit.getTruncatedSize());
       }
       Extent blob = createBlob(1 << 30);
