@@ -50,6 +50,8 @@ class OutlyingClockScenarioTest {
 
     assertTrueTimestampsFor(3);
     assertOnlyOutlier(source, days);
+    assertThat(listOutliers().getFirst().getAddress())
+        .startsWith(process.toString().replaceFirst("#.*", ""));
 
     process.stepWallClock(-TimeUnit.DAYS.toMicros(days));
     assertTrueTimestampsFor(source == Source.CLIENT ? 62 : 2);

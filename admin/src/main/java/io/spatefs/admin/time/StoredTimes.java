@@ -5,8 +5,10 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.PinSet;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -28,13 +30,18 @@ final class StoredTimes {
     return switch (key.byteAt(0)) {
       case RecordKeys.ENTRY_TAG -> {
         Attributes entry = Messages.parse(Attributes.parser(), value);
-        Attributes mapped = mapAttributes(entry, timestampMapper);
+        Attributes mapped = mapAttributes(entry, timestampMapper, delayStartMapper);
         yield mapped.equals(entry) ? value : mapped.toByteString();
       }
-      case RecordKeys.CHILD_CHANGE_TAG ->
-          ByteString.copyFrom(
-              Longs.toByteArray(
-                  timestampMapper.applyAsLong(Longs.fromByteArray(value.toByteArray()))));
+      case RecordKeys.CHILD_CHANGE_TAG -> mapLong(value, timestampMapper);
+      case RecordKeys.MAINTENANCE_TAG -> mapLong(value, delayStartMapper);
+      case RecordKeys.PIN_SET_TAG -> {
+        PinSet pins = Messages.parse(PinSet.parser(), value);
+        yield pins.toBuilder()
+            .setRenewalMicros(delayStartMapper.applyAsLong(pins.getRenewalMicros()))
+            .build()
+            .toByteString();
+      }
       case RecordKeys.GARBAGE_TAG -> {
         Garbage garbage = Messages.parse(Garbage.parser(), value);
         yield garbage.toBuilder()
@@ -46,7 +53,9 @@ final class StoredTimes {
         PendingRecord.Builder record = Messages.parse(PendingRecord.parser(), value).toBuilder();
         if (record.hasIntent()) {
           Attributes moved = record.getIntent().getAttributes();
-          record.getIntentBuilder().setAttributes(mapAttributes(moved, timestampMapper));
+          record
+              .getIntentBuilder()
+              .setAttributes(mapAttributes(moved, timestampMapper, delayStartMapper));
         }
         yield record.build().toByteString();
       }
@@ -54,7 +63,13 @@ final class StoredTimes {
     };
   }
 
-  private static Attributes mapAttributes(Attributes entry, LongUnaryOperator mapper) {
+  private static ByteString mapLong(ByteString value, LongUnaryOperator mapper) {
+    return ByteString.copyFrom(
+        Longs.toByteArray(mapper.applyAsLong(Longs.fromByteArray(value.toByteArray()))));
+  }
+
+  private static Attributes mapAttributes(
+      Attributes entry, LongUnaryOperator mapper, LongUnaryOperator delayStartMapper) {
     Attributes.Builder mapped =
         entry.toBuilder()
             .setCtimeMicros(mapper.applyAsLong(entry.getCtimeMicros()))
@@ -66,6 +81,11 @@ final class StoredTimes {
     }
     if (entry.hasAtimeMicros() && entry.getAtimeMicros() <= entry.getCtimeMicros()) {
       mapped.setAtimeMicros(mapper.applyAsLong(entry.getAtimeMicros()));
+    }
+    if (entry.getContent().getWritersCount() > 0) {
+      for (ContentWriter.Builder writer : mapped.getContentBuilder().getWritersBuilderList()) {
+        writer.setRenewalMicros(delayStartMapper.applyAsLong(writer.getRenewalMicros()));
+      }
     }
     return mapped.build();
   }

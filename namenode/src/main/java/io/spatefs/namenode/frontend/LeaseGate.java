@@ -206,6 +206,11 @@ public final class LeaseGate implements Network {
     }
 
     @Override
+    public String getRemoteHost() {
+      return getTransport().getRemoteHost();
+    }
+
+    @Override
     public @Nullable String getRefusal() {
       return getTransport().getRefusal();
     }

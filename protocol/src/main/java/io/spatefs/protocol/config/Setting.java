@@ -47,7 +47,10 @@ public enum Setting {
   LEASE_DURATION("lease.duration", "250ms", "Length of a namenode's lease."),
   DEPLOYMENT_COUNT("deployment.count", "10", "Number of deployments."),
   MIN_INSTANCES("autoscaler.instances.min", "10", "Smallest number of namenodes."),
-  MAX_INSTANCES("autoscaler.instances.max", "600", "Largest number of namenodes."),
+  MAX_INSTANCES(
+      "autoscaler.instances.max",
+      "600",
+      "Largest number of namenodes. Replacements may add a tenth, rounded up."),
   TARGET_RATE("autoscaler.target.rate", "20000", "Operations per second of one namenode."),
   TARGET_CPU_PERCENT("autoscaler.target.cpu.percent", "60", "Utilization of a namenode's core."),
   TARGET_CONNECTIONS("autoscaler.target.connections", "8000", "Connections of one namenode."),

@@ -46,6 +46,12 @@ class AuthenticationTest extends TransportFixture {
   }
 
   @Test
+  void reportsTheHostOfAClient() throws InterruptedException {
+    connect(secret).assertEchoes(REQUEST);
+    assertThat(accepted.remove().getRemoteHost()).isEqualTo("127.0.0.1");
+  }
+
+  @Test
   void refusesCredentialsOfAnotherCluster() throws InterruptedException {
     ClusterSecret other = ClusterSecret.generate();
     connect(other).assertRefused("the secret belongs to another cluster");

@@ -50,6 +50,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public String getRemoteHost() {
+    return getPeer().process.toString();
+  }
+
+  @Override
   public boolean isSameMachine() {
     return peer != null && peer.process.getMachine().equals(process.getMachine());
   }

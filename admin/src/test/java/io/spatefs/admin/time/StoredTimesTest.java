@@ -1,0 +1,65 @@
+package io.spatefs.admin.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.PinSet;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StoredTimesTest {
+  @Test
+  void mapsEveryKindOfRow() {
+    Map<Byte, ByteString> expected = createRows(1, 2);
+
+    createRows(9, 9)
+        .forEach(
+            (tag, value) ->
+                assertThat(
+                        StoredTimes.mapRow(
+                            ByteString.copyFrom(new byte[] {tag}), value, _ -> 1, _ -> 2))
+                    .as("the row with the tag %c", tag)
+                    .isEqualTo(expected.get(tag)));
+  }
+
+  private static Map<Byte, ByteString> createRows(long timestampMicros, long delayStartMicros) {
+    Attributes entry =
+        Attributes.newBuilder()
+            .setMtimeMicros(timestampMicros)
+            .setCtimeMicros(timestampMicros)
+            .setAtimeMicros(timestampMicros)
+            .setBirthMicros(timestampMicros)
+            .setMtimeSetMicros(timestampMicros)
+            .setContent(
+                FileContent.newBuilder()
+                    .addWriters(
+                        ContentWriter.newBuilder()
+                            .setExpiryMicros(9)
+                            .setRenewalMicros(delayStartMicros)))
+            .build();
+    return Map.of(
+        RecordKeys.ENTRY_TAG,
+        entry.toByteString(),
+        RecordKeys.PENDING_TAG,
+        PendingRecord.newBuilder()
+            .setIntent(Intent.newBuilder().setAttributes(entry))
+            .build()
+            .toByteString(),
+        RecordKeys.CHILD_CHANGE_TAG,
+        ByteString.copyFrom(Longs.toByteArray(timestampMicros)),
+        RecordKeys.MAINTENANCE_TAG,
+        ByteString.copyFrom(Longs.toByteArray(delayStartMicros)),
+        RecordKeys.GARBAGE_TAG,
+        Garbage.newBuilder().setTimestampMicros(delayStartMicros).build().toByteString(),
+        RecordKeys.PIN_SET_TAG,
+        PinSet.newBuilder().setRenewalMicros(delayStartMicros).build().toByteString());
+  }
+}
