@@ -1,6 +1,8 @@
 """Usage: mount_open_files.py USER_MOUNT SUPERUSER_MOUNT"""
 
 import concurrent.futures
+import ctypes
+import errno
 import mmap
 import os
 import threading
@@ -58,6 +60,54 @@ class OpenFileTest(MountTest):
                 publisher.result()
         actual = [(bytes(set(line)), len(line) + 1) for line in self.file.read_bytes().splitlines()]
         self.assertCountEqual(actual, [writer[1:3] for writer in writers for _ in range(writer[3])])
+
+    def test_mtime_is_time_of_write(self):
+        with open(self.file, "wb", buffering=0) as data:
+            data.write(b"rows")
+            with open(self.second / "other", "wb") as other:
+                other.write(b"0")
+        self.assertLess(self.file.stat().st_mtime_ns, (self.first / "other").stat().st_mtime_ns)
+        for index in range(10):
+            with open(self.file, "wb", buffering=0) as data, open(self.first / f"{index}", "wb", buffering=0) as later:
+                data.write(b"rows")
+                later.write(b"0")
+            (self.first / "marker").touch()
+            times = [(self.second / name).stat().st_mtime_ns for name in ("f", f"{index}", "marker")]
+            self.assertEqual(times, sorted(set(times)))
+
+    def test_file_deleted_by_other_mount_stays_usable(self):
+        with open(self.file, "r+b", buffering=0) as file:
+            (self.second / "f").unlink()
+            for _ in range(2):
+                file.write(b"ab")
+                os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            self.assertEqual(os.pread(file.fileno(), 99, 0), b"ababbytes")
+            self.assertEqual(os.fstat(file.fileno()).st_nlink, 0)
+        self.assertEqual(os.listdir(self.first), [])
+
+    def test_unlinked_file_can_be_reopened(self):
+        with open(self.file, "rb", buffering=0) as reader:
+            self.file.unlink()
+            with open(f"/proc/self/fd/{reader.fileno()}", "ab") as writer:
+                writer.write(b"!")
+            os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            self.assertEqual(reader.read(), b"old bytes!")
+
+    def test_holes(self):
+        mebibyte, keep_size_and_punch_hole = 1 << 20, 3
+        with open(self.file, "wb", buffering=0) as file:
+            os.posix_fallocate(file.fileno(), 0, 8 * mebibyte)
+            os.pwrite(file.fileno(), b"x" * 3 * 4096, mebibyte)
+            offset, length = ctypes.c_long(mebibyte + 4096), ctypes.c_long(4096)
+            self.assertEqual(ctypes.CDLL(None).fallocate(file.fileno(), keep_size_and_punch_hole, offset, length), 0)
+        status = (self.second / "f").stat()
+        self.assertEqual((status.st_size, status.st_blocks), (8 * mebibyte, 16))
+        with open(self.second / "f", "rb", buffering=0) as file:
+            self.assertEqual(file.seek(0, os.SEEK_DATA), mebibyte)
+            self.assertEqual(file.read(3 * 4096), b"x" * 4096 + bytes(4096) + b"x" * 4096)
+            self.assertEqual(file.seek(mebibyte, os.SEEK_HOLE), mebibyte + 4096)
+            self.assert_errno(errno.ENXIO, file.seek, 2 * mebibyte, os.SEEK_DATA)
 
     def test_unlinked_file_keeps_attribute_changes(self):
         with open(self.file, "r+b", buffering=0) as file:

@@ -39,13 +39,6 @@ class SystemCallTest(MountTest):
             writer.write(b"!")
         self.assertEqual((self.second / "d/g").read_bytes(), b"old bytes!")
 
-    def test_close_reports_deletion_by_other_mount(self):
-        descriptor = os.open(self.file, os.O_WRONLY)
-        os.write(descriptor, b"lost")
-        (self.second / "f").unlink()
-        self.assert_errno(errno.ESTALE, os.close, descriptor)
-        self.assertEqual(os.listdir(self.first), [])
-
     def test_removed_file_stays_usable(self):
         for remove in (lambda: (self.first / "g").rename(self.file), self.file.unlink):
             (self.first / "g").touch()

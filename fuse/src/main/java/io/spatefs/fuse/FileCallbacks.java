@@ -22,6 +22,11 @@ final class FileCallbacks {
   private static final long READ_ONLY_HANDLE = 0;
   private static final long WRITABLE_HANDLE = 1;
 
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int FALLOC_FL_PUNCH_HOLE = 2;
+  private static final int FALLOC_FL_ZERO_RANGE = 0x10;
+  private static final int SEEK_DATA = 3;
+
   private final MountState mount;
 
   FileCallbacks(MountState mount) {
@@ -101,6 +106,56 @@ final class FileCallbacks {
     request.replyWrite(size);
   }
 
+  /** Checks the free space but reserves none, because every write goes to a new blob. */
+  @Callback(Member.FALLOCATE)
+  void allocateRange(
+      Request request, long id, int mode, long offset, long length, FileInfo descriptor)
+      throws IOException {
+    int clearingFlags = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+    if ((mode & ~(FALLOC_FL_KEEP_SIZE | clearingFlags)) != 0) {
+      throw new ErrnoException(Errno.EOPNOTSUPP);
+    }
+    requireValidSize(offset + length);
+    Inode inode = mount.inodes.getInode(id);
+    if ((mode & FALLOC_FL_PUNCH_HOLE) == 0
+        && length - inode.getAllocatedBytes()
+            > mount.contents.getBlobStore().getCapacity().freeBytes()) {
+      throw new ErrnoException(Errno.ENOSPC);
+    }
+    mount.openFiles.editFile(
+        inode,
+        request.getThread(),
+        false,
+        file -> {
+          if ((mode & clearingFlags) != 0) {
+            file.punchHole(offset, length);
+          }
+          if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
+            file.extend(offset + length);
+          }
+        });
+    request.replySuccess();
+  }
+
+  /** The kernel sends only {@code SEEK_DATA} and {@code SEEK_HOLE}. */
+  @Callback(Member.LSEEK)
+  void seekDataOrHole(Request request, long id, long offset, int whence, FileInfo descriptor)
+      throws IOException {
+    long result =
+        callAsReader(
+            id,
+            file -> {
+              if (offset < 0 || offset >= file.getSize()) {
+                return -1;
+              }
+              return whence == SEEK_DATA ? file.findData(offset) : file.findHole(offset);
+            });
+    if (result < 0) {
+      throw new ErrnoException(Errno.ENXIO);
+    }
+    request.replyOffset(result);
+  }
+
   /** The kernel waits for this at every close, and does not wait for the release. */
   @Callback(Member.FLUSH)
   void flushFile(Request request, long id, FileInfo descriptor) throws IOException {
@@ -168,9 +223,9 @@ final class FileCallbacks {
 
   private void requireReadable(Caller caller, Inode inode, FileInfo descriptor) throws IOException {
     // Without caching, the lookup of this system call has just fetched the extents.
-    if (mount.kernelCaching || !inode.getSnapshot().reply().getReadable()) {
-      inode.updateSnapshot(
-          FileSnapshot.decode(mount.executeOnInode(caller, inode, Requests::openForRead)));
+    if (!inode.isUnlinked()
+        && (mount.kernelCaching || !inode.getSnapshot().reply().getReadable())) {
+      mount.fetchSnapshot(caller, inode, Requests::openForRead);
     }
     FileSnapshot snapshot = inode.getSnapshot();
     caller.requireAccess(

@@ -9,8 +9,7 @@ import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.fuse.libfuse.CallingThread;
-import io.spatefs.fuse.libfuse.Errno;
-import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.runtime.Principal;
@@ -34,6 +33,7 @@ final class Inode {
 
   private FileSnapshot snapshot;
   private @Nullable OpenFile file;
+  private long snapshotNanos = System.nanoTime();
   private int writerCount;
   private long writeTimeMicros;
 
@@ -113,7 +113,7 @@ final class Inode {
   }
 
   synchronized long getAllocatedBytes() {
-    return getAttributes().getSize();
+    return file == null ? snapshot.getAllocatedBytes() : file.getAllocatedBytes();
   }
 
   synchronized OpenFile getFile() {
@@ -121,16 +121,22 @@ final class Inode {
   }
 
   /**
-   * Adopts {@code candidate} unless a newer reply has overtaken it. The extents that one user was
-   * given survive the lookup of another, who may not read them.
+   * Adopts {@code candidate}, which was requested at {@code requestNanos}, unless a newer reply has
+   * overtaken it. The extents that one user was given survive the lookup of another, who may not
+   * read them.
    */
-  synchronized void updateSnapshot(FileSnapshot candidate) throws IOException {
+  synchronized void updateSnapshot(FileSnapshot candidate, long requestNanos) throws IOException {
     boolean changed = candidate.getVersion() > snapshot.getVersion();
-    if (candidate.getVersion() < snapshot.getVersion()
-        || (!changed
-            && candidate.attributes().getCtimeMicros() < snapshot.attributes().getCtimeMicros())) {
+    boolean older =
+        candidate.getVersion() < snapshot.getVersion()
+            || (!changed
+                && candidate.attributes().getCtimeMicros()
+                    < snapshot.attributes().getCtimeMicros());
+    // The ctime decides only between concurrent requests, because a repair can lower it.
+    if (older && requestNanos - snapshotNanos <= 0) {
       return;
     }
+    snapshotNanos = System.nanoTime();
     snapshot =
         changed || candidate.reply().getReadable()
             ? candidate
@@ -171,6 +177,17 @@ final class Inode {
     }
   }
 
+  /** Adds a writer to an unlinked file that is still open, and returns whether it is one. */
+  synchronized boolean reopenUnlinked(Caller caller) throws IOException {
+    if (!unlinked || file == null) {
+      return false;
+    }
+    caller.requireAccess(snapshot.attributes(), Stat.W_OK);
+    openCount.incrementAndGet();
+    writerCount++;
+    return true;
+  }
+
   synchronized void addWriter(OpenFile opened) throws IOException {
     if (file != null && file != opened) {
       file.close();
@@ -178,7 +195,7 @@ final class Inode {
     file = opened;
     openCount.incrementAndGet();
     writerCount++;
-    updateSnapshot(opened.getSnapshot());
+    updateSnapshot(opened.getSnapshot(), snapshotNanos);
   }
 
   /**
@@ -190,9 +207,23 @@ final class Inode {
       CallingThread thread, WriteClock clock, boolean mayContinue, FileEdit edit)
       throws IOException {
     appendBoundary.recordWrite(this, thread.id(), false);
-    edit.applyTo(getFile());
+    if (!unlinked) {
+      try {
+        edit.applyTo(getFile());
+      } catch (IOException e) {
+        if (!isDeletion(e)) {
+          throw e;
+        }
+        unlinked = true;
+      }
+    }
+    if (unlinked) {
+      getFile().detach();
+      edit.applyTo(getFile());
+    }
     appendBoundary.recordWrite(this, thread.id(), mayContinue);
     writeTimeMicros = clock.issueMicros();
+    getFile().setWriteTimeMicros(writeTimeMicros);
     dirtyUids.add(thread.uid());
   }
 
@@ -203,7 +234,7 @@ final class Inode {
         getFile().renewWriter();
       }
     } catch (IOException e) {
-      unlinked = e instanceof SpateException failure && failure.getStatus() == Status.NOT_FOUND;
+      unlinked = isDeletion(e);
     }
     return unlinked;
   }
@@ -220,19 +251,25 @@ final class Inode {
       getFile().publish();
     } catch (IOException e) {
       if (!isTransient(e)) {
-        // The file repeats this error at the next write, fsync and close.
         dirtyUids.clear();
       }
-      throw e instanceof SpateException failure && failure.getStatus() == Status.NOT_FOUND
-          ? new ErrnoException(Errno.ESTALE)
-          : e;
+      if (isDeletion(e)) {
+        unlinked = true;
+        return;
+      }
+      // The file repeats a final error at the next write, fsync and close.
+      throw e;
     }
     dirtyUids.clear();
     writeTimeMicros = 0;
     if (getFile().getSnapshot().getVersion() > oldVersion + 1) {
       pagesStale.set(true);
     }
-    updateSnapshot(getFile().getSnapshot());
+    updateSnapshot(getFile().getSnapshot(), snapshotNanos);
+  }
+
+  private static boolean isDeletion(IOException failure) {
+    return failure instanceof SpateException refusal && refusal.getStatus() == Status.NOT_FOUND;
   }
 
   /** Returns whether a publication that threw {@code failure} may succeed later. */
@@ -247,11 +284,11 @@ final class Inode {
         dirtyUids.clear();
         appendBoundary.recordWrite(this, 0, false);
         if (unlinked) {
-          current.releaseWriter();
+          current.detach();
         } else {
           writeTimeMicros = 0;
           current.stopWriting();
-          updateSnapshot(current.getSnapshot());
+          updateSnapshot(current.getSnapshot(), snapshotNanos);
         }
       }
     } finally {

@@ -116,6 +116,12 @@ final class MountState {
 
   /** Adds a writable descriptor, which {@link OpenFiles#releaseDescriptor} ends. */
   void openForWrite(Caller caller, Inode inode, boolean truncate) throws IOException {
+    if (inode.reopenUnlinked(caller)) {
+      if (truncate) {
+        openFiles.editFile(inode, caller.thread(), false, file -> file.truncate(0));
+      }
+      return;
+    }
     callOnInode(
         inode,
         path -> {
@@ -128,12 +134,21 @@ final class MountState {
     openFiles.addDescriptor(inode, null);
   }
 
+  /** Runs a read of {@code inode}, and adopts the result. */
+  ClientReply fetchSnapshot(
+      Caller caller, Inode inode, Function<SpatePath, ClientRequest.Builder> request)
+      throws IOException {
+    long requestNanos = System.nanoTime();
+    ClientReply reply = executeOnInode(caller, inode, request);
+    inode.updateSnapshot(FileSnapshot.decode(reply), requestNanos);
+    return reply;
+  }
+
   /** Fetches a non-directory's attributes and extents, if the caller can still reach its path. */
   void refreshSnapshot(Caller caller, Inode inode) throws IOException {
     try {
       if (!inode.isUnlinked()) {
-        inode.updateSnapshot(
-            FileSnapshot.decode(executeOnInode(caller, inode, Requests::openForRead)));
+        fetchSnapshot(caller, inode, Requests::openForRead);
       }
     } catch (ErrnoException | OperationFailedException e) {
       // A descriptor outlives its path, and keeps the last snapshot.
@@ -157,18 +172,20 @@ final class MountState {
     }
   }
 
-  /** Counts a lookup of {@code snapshot}, and replies with it. */
+  /** Runs {@code operation} on a name, counts a lookup of the result, and replies with it. */
   void replyEntry(
       Request request,
       Caller caller,
       InodeTable.Link link,
-      FileSnapshot snapshot,
-      long startVersion)
+      Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
+    long startVersion = inodes.getVersion();
+    long requestNanos = System.nanoTime();
+    FileSnapshot snapshot = executeOnLink(caller, link, operation);
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
     boolean delivered = false;
     try {
-      inode.updateSnapshot(snapshot);
+      inode.updateSnapshot(snapshot, requestNanos);
       // Without caching, stat always sends a separate request for the attributes.
       delivered =
           request.replyEntry(
@@ -208,8 +225,7 @@ final class MountState {
 
   /** In POSIX, adding or removing a child changes a directory's times. */
   private Stat fetchDirectoryStat(Caller caller, Inode inode) throws IOException {
-    ClientReply reply = executeOnInode(caller, inode, Requests::getChildChangeTime);
-    inode.updateSnapshot(FileSnapshot.decode(reply));
+    ClientReply reply = fetchSnapshot(caller, inode, Requests::getChildChangeTime);
     return createStat(inode, DirectoryTimes.decode(reply));
   }
 }

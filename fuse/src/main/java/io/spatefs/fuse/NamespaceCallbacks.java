@@ -34,7 +34,7 @@ final class NamespaceCallbacks {
 
   @Callback(Member.LOOKUP)
   void lookUpName(Request request, long parentId, String name) throws IOException {
-    replyWithEntry(
+    mount.replyEntry(
         request,
         mount.identifyCaller(request),
         mount.createLink(parentId, name),
@@ -151,18 +151,7 @@ final class NamespaceCallbacks {
       String name,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
-    replyWithEntry(
-        request, mount.beginChange(request), mount.createLink(parentId, name), operation);
-  }
-
-  private void replyWithEntry(
-      Request request,
-      Caller caller,
-      InodeTable.Link link,
-      Function<SpatePath, ClientRequest.Builder> operation)
-      throws IOException {
-    long startVersion = mount.inodes.getVersion();
     mount.replyEntry(
-        request, caller, link, mount.executeOnLink(caller, link, operation), startVersion);
+        request, mount.beginChange(request), mount.createLink(parentId, name), operation);
   }
 }

@@ -26,6 +26,7 @@ public record Stat(
   public static final int S_IFDIR = 0040000;
   public static final int SET_ID_BITS = 06000;
   public static final int R_OK = 4;
+  public static final int W_OK = 2;
   public static final int X_OK = 1;
 
   private static final ImmutableBiMap<EntryType, Integer> TYPE_BITS =
