@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import tempfile
 import threading
 
 from mount_fixture import MountTest, run_tests
@@ -35,9 +36,12 @@ class OpenFileTest(MountTest):
         finished = threading.Event()
 
         def append_records(directory, letter, length, count):
-            with open(directory / "f", "ab", buffering=0) as log:
+            with open(directory / "f", "ab", buffering=0) as log, tempfile.TemporaryFile(buffering=0) as source:
+                source.write(letter * (length - 1) + b"\n")
                 for _ in range(count):
-                    log.write(letter * (length - 1) + b"\n")
+                    # A page fault in the new mapping ends a request at any offset.
+                    with mmap.mmap(source.fileno(), 0) as record:
+                        log.write(record)
 
         def force_publications(directory):
             while not finished.is_set():

@@ -66,7 +66,7 @@ final class AttributeCallbacks {
   void checkAccess(Request request, long id, int mask) throws IOException {
     Inode inode = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    if (mount.directoryCaching && MountState.isDirectory(inode)) {
+    if (MountState.isDirectory(inode)) {
       mount.fetchStat(caller, inode);
     }
     caller.requireAccess(inode.getAttributes(), mask);
@@ -106,7 +106,7 @@ final class AttributeCallbacks {
       mount.openForWrite(caller, inode, size == 0);
     }
     try {
-      mount.openFiles.editFile(inode, caller.thread(), false, file -> file.truncate(size));
+      mount.openFiles.editFile(inode, caller.thread(), file -> file.truncate(size));
       inode.publishWrites(caller.thread().id());
     } finally {
       if (!descriptor.isPresent()) {

@@ -97,12 +97,12 @@ final class FileCallbacks {
       throws IOException {
     ByteBuffer source = bytes.reinterpret(size).asByteBuffer();
     requireValidSize(offset + size);
-    boolean appending = descriptor.isAppending();
-    mount.openFiles.editFile(
-        mount.inodes.getInode(id),
-        request.getThread(),
-        appending && AppendBoundary.mayContinue(offset, size),
-        appending ? file -> file.append(source) : file -> file.write(source, offset));
+    Inode inode = mount.inodes.getInode(id);
+    if (descriptor.isAppending()) {
+      mount.openFiles.appendBytes(inode, request.getThread(), offset, source);
+    } else {
+      mount.openFiles.editFile(inode, request.getThread(), file -> file.write(source, offset));
+    }
     request.replyWrite(size);
   }
 
@@ -125,7 +125,6 @@ final class FileCallbacks {
     mount.openFiles.editFile(
         inode,
         request.getThread(),
-        false,
         file -> {
           if ((mode & clearingFlags) != 0) {
             file.punchHole(offset, length);

@@ -8,7 +8,6 @@ import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.Timestamps;
@@ -25,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry that the kernel knows. The descriptors of all users share one {@link OpenFile}. */
 final class Inode {
+  /** Entered before the monitor. */
+  final AppendGate appendGate = new AppendGate();
+
   private final long id;
-  private final AppendBoundary appendBoundary = new AppendBoundary();
 
   /** The users who have unpublished writes. Read without the monitor, which a commit holds. */
   private final Set<Integer> dirtyUids = ConcurrentHashMap.newKeySet();
@@ -81,10 +82,6 @@ final class Inode {
 
   boolean hasWritesOf(int uid) {
     return dirtyUids.contains(uid);
-  }
-
-  boolean isInsideAppend() {
-    return appendBoundary.isOpen();
   }
 
   boolean consumePagesStale() {
@@ -166,9 +163,14 @@ final class Inode {
     openCount.incrementAndGet();
   }
 
-  synchronized void openForWrite(FileContents contents, ClientRequest.Builder request, int threadId)
+  void openForWrite(FileContents contents, ClientRequest.Builder request, int threadId)
       throws IOException {
-    publishWrites(threadId);
+    appendGate.runBetweenAppends(threadId, () -> registerWriter(contents, request));
+  }
+
+  private synchronized void registerWriter(FileContents contents, ClientRequest.Builder request)
+      throws IOException {
+    commitWrites();
     if (file == null) {
       addWriter(contents.openForWrite(request.setExpectedId(id)));
     } else {
@@ -198,15 +200,8 @@ final class Inode {
     updateSnapshot(opened.getSnapshot(), snapshotNanos);
   }
 
-  /**
-   * Applies {@code edit} as a write of {@code thread}.
-   *
-   * @param mayContinue whether the next request may carry the rest of the same append
-   */
-  synchronized void editFile(
-      CallingThread thread, WriteClock clock, boolean mayContinue, FileEdit edit)
-      throws IOException {
-    appendBoundary.recordWrite(this, thread.id(), false);
+  /** Applies {@code edit} as a write of the user {@code uid}. */
+  synchronized void editFile(int uid, WriteClock clock, FileEdit edit) throws IOException {
     if (!unlinked) {
       try {
         edit.applyTo(getFile());
@@ -221,10 +216,10 @@ final class Inode {
       getFile().detach();
       edit.applyTo(getFile());
     }
-    appendBoundary.recordWrite(this, thread.id(), mayContinue);
+
     writeTimeMicros = clock.issueMicros();
     getFile().setWriteTimeMicros(writeTimeMicros);
-    dirtyUids.add(thread.uid());
+    dirtyUids.add(uid);
   }
 
   /** Asks the server whether a file that has a writer was deleted, and not just moved. */
@@ -240,8 +235,11 @@ final class Inode {
   }
 
   /** Makes the writes durable and visible. {@code threadId} is the requester's, or 0. */
-  synchronized void publishWrites(int threadId) throws IOException {
-    appendBoundary.await(this, threadId);
+  void publishWrites(int threadId) throws IOException {
+    appendGate.runBetweenAppends(threadId, this::commitWrites);
+  }
+
+  private synchronized void commitWrites() throws IOException {
     if (writerCount == 0 || unlinked) {
       dirtyUids.clear();
       return;
@@ -273,7 +271,7 @@ final class Inode {
   }
 
   /** Returns whether a publication that threw {@code failure} may succeed later. */
-  static boolean isTransient(IOException failure) {
+  private static boolean isTransient(IOException failure) {
     return failure instanceof RetryableException || failure instanceof OutcomeUnknownException;
   }
 
@@ -282,7 +280,7 @@ final class Inode {
     try {
       if (writable && --writerCount == 0) {
         dirtyUids.clear();
-        appendBoundary.recordWrite(this, 0, false);
+
         if (unlinked) {
           current.detach();
         } else {

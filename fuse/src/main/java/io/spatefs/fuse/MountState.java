@@ -118,7 +118,7 @@ final class MountState {
   void openForWrite(Caller caller, Inode inode, boolean truncate) throws IOException {
     if (inode.reopenUnlinked(caller)) {
       if (truncate) {
-        openFiles.editFile(inode, caller.thread(), false, file -> file.truncate(0));
+        openFiles.editFile(inode, caller.thread(), file -> file.truncate(0));
       }
       return;
     }

@@ -5,6 +5,7 @@ import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -58,10 +57,7 @@ final class OpenFiles {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(threads);
 
-  /** Each write holds the read lock, so none is under way when {@link #stopping} is set. */
-  private final ReadWriteLock stopLock = new ReentrantReadWriteLock();
-
-  private boolean stopping;
+  private volatile boolean stopping;
   private volatile LongConsumer pageInvalidator = _ -> {};
 
   OpenFiles(WriteClock clock) {
@@ -106,7 +102,7 @@ final class OpenFiles {
   /** Ends a descriptor. Writes that an outage kept from being published stay until it is over. */
   void releaseDescriptor(Inode inode, boolean writable) throws IOException {
     try {
-      while (writable && !tryPublish(inode, 0)) {
+      while (writable && inode.isDirty() && !tryPublish(inode, 0)) {
         Uninterruptibles.sleepUninterruptibly(PUBLICATION_INTERVAL);
       }
       inode.releaseDescriptor(writable);
@@ -115,18 +111,34 @@ final class OpenFiles {
     }
   }
 
-  /** See {@link Inode#editFile}. */
-  void editFile(Inode inode, CallingThread thread, boolean mayContinue, Inode.FileEdit edit)
+  /** Applies {@code edit} as a write of {@code thread}, unless the mount is stopping. */
+  void editFile(Inode inode, CallingThread thread, Inode.FileEdit edit) throws IOException {
+    inode.editFile(
+        thread.uid(),
+        clock,
+        file -> {
+          if (stopping) {
+            throw new ErrnoException(Errno.ENOTCONN);
+          }
+          edit.applyTo(file);
+        });
+  }
+
+  /** Appends one request's bytes, which the kernel expects at {@code offset}. */
+  void appendBytes(Inode inode, CallingThread thread, long offset, ByteBuffer source)
       throws IOException {
-    stopLock.readLock().lock();
-    try {
-      if (stopping && !inode.isInsideAppend()) {
-        throw new ErrnoException(Errno.ENOTCONN);
-      }
-      inode.editFile(thread, clock, mayContinue, edit);
-    } finally {
-      stopLock.readLock().unlock();
-    }
+    Inode.FileEdit edit = file -> file.append(source);
+    inode.appendGate.runAppend(
+        thread,
+        offset,
+        source.remaining(),
+        continuation -> {
+          if (continuation) {
+            inode.editFile(thread.uid(), clock, edit);
+          } else {
+            editFile(inode, thread, edit);
+          }
+        });
   }
 
   /**
@@ -149,13 +161,8 @@ final class OpenFiles {
     inodes.stream()
         .filter(Inode::hasWriter)
         .forEach(inode -> pageInvalidator.accept(inode.getId()));
-    stopLock.writeLock().lock();
-    try {
-      stopping = true;
-    } finally {
-      stopLock.writeLock().unlock();
-    }
-    return publishAll(Inode::isDirty, 0);
+    stopping = true;
+    return publishAll(_ -> true, 0);
   }
 
   private synchronized void removeIfClosed(Inode inode) {
@@ -177,16 +184,14 @@ final class OpenFiles {
     return !results.stream().map(CompletableFuture::join).toList().contains(false);
   }
 
-  /** Returns false if the writes are still pending. A final error reaches the file's writer. */
+  /** After an outage the file stays dirty. Any other failure reaches its writer later. */
   private static boolean tryPublish(Inode inode, int threadId) {
     try {
-      if (inode.isDirty()) {
-        inode.publishWrites(threadId);
-      }
+      inode.publishWrites(threadId);
       return true;
     } catch (IOException e) {
       LOGGER.warn("the writes to inode {} were not published: {}", inode.getId(), e.toString());
-      return !Inode.isTransient(e);
+      return false;
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The thread that made a request, with its file system ids.
@@ -19,9 +20,8 @@ import java.util.Optional;
 public record CallingThread(int id, int uid, int gid) {
   private static final Splitter FIELDS = Splitter.on(' ').trimResults().omitEmptyStrings();
 
-  // Indexes in /proc/ID/stat, counted from the field after the command name.
+  /** In /proc/ID/stat, counted from the field after the command name. */
   private static final int FLAGS_INDEX = 6;
-  private static final int PENDING_SIGNALS_INDEX = 28;
 
   private static final long SIGKILL_MASK = 1 << 8;
 
@@ -36,23 +36,38 @@ public record CallingThread(int id, int uid, int gid) {
 
   /** Returns the supplementary groups, which a request does not carry. */
   public List<Integer> readGroupIds() {
-    return readProcFile("status").stream()
-        .flatMap(String::lines)
-        .filter(line -> line.startsWith("Groups:"))
-        .flatMap(line -> FIELDS.splitToStream(line.substring("Groups:".length())))
+    return FIELDS
+        .splitToStream(readField("status", "Groups:").orElse(""))
         .map(Integer::parseUnsignedInt)
         .toList();
   }
 
+  /** Returns the number of write system calls that the thread has completed. */
+  public OptionalLong readWriteCount() {
+    return readField("io", "syscw:").stream().mapToLong(Long::parseLong).findFirst();
+  }
+
   /** Linux turns a fatal signal into a pending SIGKILL for each thread, until it starts to exit. */
   boolean isKilled() {
-    return readProcFile("stat")
-        .map(stat -> FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1)))
-        .filter(
-            fields ->
-                (Long.parseUnsignedLong(fields.get(PENDING_SIGNALS_INDEX)) & SIGKILL_MASK) != 0
-                    || (Long.parseLong(fields.get(FLAGS_INDEX)) & KILLED_FLAGS) == KILLED_FLAGS)
-        .isPresent();
+    if ((Long.parseUnsignedLong(readField("status", "SigPnd:").orElse("0"), 16) & SIGKILL_MASK)
+        != 0) {
+      return true;
+    }
+    // Reading stat blocks during an execve, so it waits until the thread has released its memory.
+    return readField("status", "VmSize:").isEmpty()
+        && readProcFile("stat")
+            .map(stat -> FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1)))
+            .filter(
+                fields -> (Long.parseLong(fields.get(FLAGS_INDEX)) & KILLED_FLAGS) == KILLED_FLAGS)
+            .isPresent();
+  }
+
+  private Optional<String> readField(String fileName, String label) {
+    return readProcFile(fileName).stream()
+        .flatMap(String::lines)
+        .filter(line -> line.startsWith(label))
+        .map(line -> line.substring(label.length()).strip())
+        .findFirst();
   }
 
   private Optional<String> readProcFile(String name) {
@@ -60,7 +75,7 @@ public record CallingThread(int id, int uid, int gid) {
       return Optional.of(
           Files.readString(Path.of("/proc/" + id + "/task/" + id, name), ISO_8859_1));
     } catch (IOException e) {
-      // The thread has ended, or has no id here.
+      // The thread has ended, has no id here, or hides this file.
       return Optional.empty();
     }
   }
