@@ -23,16 +23,14 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.simulation.SimulateCommand;
 import io.spatefs.store.StoreCommand;
 import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
 
 /** The entry point of {@code bin/spate}. */
@@ -87,24 +85,20 @@ public final class SpateCommand {
     return subcommands;
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] decodedArguments) throws IOException {
+    String[] arguments = ByteNames.recoverArguments(decodedArguments);
     // Unlike System.out, this writer reports a closed pipe through checkError.
-    PrintWriter output =
-        new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
-    int exitStatus = createCommandLine(arguments).setOut(output).execute(arguments);
+    PrintWriter output = ByteNames.createWriter(FileDescriptor.out);
+    int exitStatus =
+        createCommandLine(arguments)
+            .setOut(output)
+            .setErr(ByteNames.createWriter(FileDescriptor.err))
+            .execute(arguments);
     output.flush();
     System.exit(exitStatus);
   }
 
   private static int executeCommand(CommandLine.ParseResult parsed) {
-    for (String argument : parsed.originalArgs()) {
-      // The JVM substitutes U+FFFD for invalid bytes, which would address a different name.
-      if (argument.indexOf(0xFFFD) >= 0) {
-        throw new ParameterException(
-            parsed.asCommandLineList().getLast(),
-            "argument '" + argument + "' is not valid UTF-8, or contains U+FFFD");
-      }
-    }
     if (parsed.asCommandLineList().stream().noneMatch(CommandLine::isUsageHelpRequested)) {
       RoleEndpoints.startEndpoint(parsed.asCommandLineList().getLast());
     }

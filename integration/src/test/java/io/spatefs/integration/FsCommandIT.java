@@ -172,16 +172,6 @@ class FsCommandIT {
     runFs("touch relative").assertError("'relative'", "must start with '/'");
     runFs("mkdir -p ~/a/../b").assertError("'..'");
     runFs("mkdir -p ~/a/" + "x".repeat(256)).assertError("256 bytes");
-    String script = "\"$0\" fs touch --config \"$1\" \"$2/$(printf 'a\\377')\"";
-    Cli.run(
-            new ProcessBuilder(
-                "sh",
-                "-c",
-                script,
-                Cli.ROOT + "/bin/spate",
-                SharedCluster.get().getClientConfig().toString(),
-                root))
-        .assertError("not valid UTF-8");
     assertThat(readOutput("ls -a ~")).isEmpty();
   }
 

@@ -50,10 +50,6 @@ class OddNamesIT {
           "-a",
           "x".repeat(255));
 
-  /** The command refuses U+FFFD, because the JVM substitutes it for invalid bytes. */
-  private static final List<String> ARGUMENT_NAMES =
-      NAMES.stream().filter(name -> !name.equals("\uFFFD")).toList();
-
   static Stream<Arguments> listInterfacePairs() {
     return INTERFACES.stream()
         .flatMap(writer -> INTERFACES.stream().map(reader -> Arguments.of(writer, reader)));
@@ -85,16 +81,16 @@ class OddNamesIT {
   @Test
   void preservesNamesInCommands(@TempDir Path input, @TempDir Path output) throws IOException {
     String directory = createDirectory("commands");
-    for (String name : ARGUMENT_NAMES) {
+    for (String name : NAMES) {
       Files.writeString(input.resolve(name), name);
     }
     runOnNames("put", input + "/", directory);
     try (NamespaceDriver reader = NamespaceDriver.openDriver("java")) {
-      assertThat(reader.listNames(directory)).containsExactlyInAnyOrderElementsOf(ARGUMENT_NAMES);
+      assertThat(reader.listNames(directory)).containsExactlyInAnyOrderElementsOf(NAMES);
     }
-    assertThat(runOnNames("cat", directory)).isEqualTo(String.join("", ARGUMENT_NAMES));
+    assertThat(runOnNames("cat", directory)).isEqualTo(String.join("", NAMES));
     runOnNames("get", directory, output.toString());
-    for (String name : ARGUMENT_NAMES) {
+    for (String name : NAMES) {
       assertThat(Files.readString(output.resolve(name))).isEqualTo(name);
     }
     assertThatThrownBy(() -> runOnNames("put", input + "/", directory))
@@ -103,17 +99,44 @@ class OddNamesIT {
         .hasMessageContaining("already exists");
     String destination = createDirectory("moved");
     runOnNames("mv", directory, destination);
-    assertThat(runOnNames("stat", destination, "--format=%F")).hasLineCount(ARGUMENT_NAMES.size());
+    assertThat(runOnNames("stat", destination, "--format=%F")).hasLineCount(NAMES.size());
     runOnNames("rm", destination);
     try (NamespaceDriver reader = NamespaceDriver.openDriver("java")) {
       assertThat(reader.listNames(destination)).isEmpty();
     }
   }
 
+  @Test
+  void preservesNamesThatAreNotUtf8(@TempDir Path local) throws IOException {
+    String directory = createDirectory("bytes");
+    String script =
+"""
+set -e; export SPATE_CONFIG=$1; cd "$2"; name=$(printf 'caf\\351')
+mkdir copy; printf rows > "$name"
+"$0" fs put "$name" "$3"
+"$0" fs get "$3$("$0" fs ls "$3")" copy
+cmp "$name" "copy/$name"
+""";
+    TestCluster.runCommand(
+        "sh",
+        "-c",
+        script,
+        TestCluster.REPOSITORY.resolve("bin/spate").toString(),
+        TestCluster.getShared().getUserConfig("alice").toString(),
+        local.toString(),
+        directory);
+    for (String interfaceName : List.of("java", "hadoop", "webhdfs")) {
+      try (NamespaceDriver reader = NamespaceDriver.openDriver(interfaceName)) {
+        assertThat(reader.listNames(directory)).containsExactly("caf\0E9");
+        assertThat(reader.readFile(directory + "caf\0E9")).isEqualTo("rows".getBytes(UTF_8));
+      }
+    }
+  }
+
   private static String runOnNames(String command, String prefix, String... lastArguments)
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("fs", command));
-    ARGUMENT_NAMES.forEach(name -> arguments.add(prefix + name));
+    NAMES.forEach(name -> arguments.add(prefix + name));
     Collections.addAll(arguments, lastArguments);
     return TestCluster.runSpate(
         TestCluster.getShared().getUserConfig("alice"), arguments.toArray(String[]::new));

@@ -3,9 +3,11 @@ package io.spatefs.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.nio.file.Path;
 import java.util.HexFormat;
 
 /**
@@ -63,6 +65,22 @@ public final class FileNames {
       throw new IllegalArgumentException("path escapes bytes that are valid UTF-8");
     }
     return bytes;
+  }
+
+  /**
+   * Returns the local path with {@code bytes}. A URI carries any, whatever the JVM's charset is.
+   */
+  public static Path toLocalPath(byte[] bytes) {
+    String escaped = HEX.withPrefix("%").formatHex(bytes).replace("%2F", "/").replaceAll("/+", "/");
+    if (escaped.startsWith("/")) {
+      return Path.of(URI.create("file://" + escaped));
+    }
+    Path absolute = Path.of(URI.create("file:///" + escaped));
+    return escaped.isEmpty() ? Path.of("") : absolute.subpath(0, absolute.getNameCount());
+  }
+
+  public static Path toLocalPath(String text) {
+    return toLocalPath(unescape(text));
   }
 
   /** Returns the byte that the escape at {@code index} stands for, or -1 if there is none. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,12 @@ class FileNamesTest {
   void rejectsOtherUsesOfNul(String name) {
     assertThatIllegalArgumentException().isThrownBy(() -> SpatePath.ROOT.resolve(name));
     assertThatIllegalArgumentException().isThrownBy(() -> FileNames.validateLinkTarget(name));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/", "//a//b/", "a", "../a/./b", "a%41?#", "-"})
+  void localPathEqualsThatOfTheJdk(String text) {
+    assertThat((Object) FileNames.toLocalPath(text)).isEqualTo(Path.of(text));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.spatefs.cli.fs;
 import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
@@ -24,9 +25,12 @@ import picocli.CommandLine.Command;
 final class GetCommand extends TransferCommand {
   @Override
   void copyFile(FileContents contents, String source) throws IOException {
-    Path target = Path.of(paths.getLast());
+    Path target = FileNames.toLocalPath(paths.getLast());
     boolean inDirectory = Files.isDirectory(target);
-    Path destination = inDirectory ? target.resolve(SpatePath.parse(source).getName()) : target;
+    Path destination =
+        inDirectory
+            ? target.resolve(FileNames.toLocalPath(SpatePath.parse(source).getName()))
+            : target;
     if (paths.getLast().equals("-")
         || (Files.exists(destination)
             && !Files.isRegularFile(destination, LinkOption.NOFOLLOW_LINKS))) {

@@ -8,6 +8,7 @@ import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.client.content.Upload;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -15,7 +16,6 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 
@@ -29,21 +29,21 @@ final class PutCommand extends TransferCommand {
     String destination = Entries.resolveDestination(client, source, paths.getLast());
     Optional<Attributes> existing = Entries.findEntry(client, destination);
     validateDestination(destination, !destination.equals(paths.getLast()), existing.isPresent());
-    if (Files.isDirectory(Path.of(source))) {
+    if (Files.isDirectory(FileNames.toLocalPath(source))) {
       throw new IllegalArgumentException(source + " is a directory");
     }
     SpatePath path = SpatePath.parse(destination);
     // Reports a missing parent under its own name.
     client.stat(path.getParent().toString());
     try (InputStream input =
-        source.equals("-") ? System.in : Files.newInputStream(Path.of(source))) {
+        source.equals("-") ? System.in : Files.newInputStream(FileNames.toLocalPath(source))) {
       if (existing.isPresent() && existing.get().getType() == EntryType.FILE) {
         overwriteFile(contents, path, existing.get(), input);
       } else {
         int mode =
             source.equals("-")
                 ? Requests.DEFAULT_FILE_MODE
-                : (int) Files.getAttribute(Path.of(source), MODE_ATTRIBUTE) & 0755;
+                : (int) Files.getAttribute(FileNames.toLocalPath(source), MODE_ATTRIBUTE) & 0755;
         Upload upload = new Upload(contents, Requests.create(path, mode, force));
         runWithCleanup(contents, () -> upload.complete(input), upload::abort);
       }

@@ -4,17 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.FileContent;
 import java.io.IOException;
-import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +54,8 @@ public final class ExternalSources {
     return content.build();
   }
 
-  /** Returns the path of {@code source}. A URI carries any bytes, whatever the JVM's charset is. */
   public static Path getPath(ExternalSource source) {
-    String escaped = HexFormat.of().withPrefix("%").formatHex(source.getPath().toByteArray());
-    return Path.of(URI.create("file://" + escaped.replace("%2f", "/")));
+    return FileNames.toLocalPath(source.getPath().toByteArray());
   }
 
   /** Deletes {@code source} unless it has changed. */
