@@ -14,6 +14,7 @@ import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.Set;
@@ -135,9 +136,9 @@ final class Inode {
     }
     snapshotNanos = System.nanoTime();
     snapshot =
-        changed || candidate.reply().getReadable()
-            ? candidate
-            : new FileSnapshot(candidate.attributes(), snapshot.reply());
+        new FileSnapshot(
+            fillOmittedTimes(candidate.attributes()),
+            changed || candidate.reply().getReadable() ? candidate.reply() : snapshot.reply());
     if (file != null) {
       long oldVersion = file.getSnapshot().getVersion();
       file.refresh(snapshot);
@@ -145,6 +146,16 @@ final class Inode {
         pagesStale.set(true);
       }
     }
+  }
+
+  /** A lookup omits a directory's times, which fstat still needs after it is removed. */
+  private Attributes fillOmittedTimes(Attributes reported) {
+    Attributes known = snapshot.attributes();
+    return reported.getType() == EntryType.DIRECTORY && reported.getCtimeMicros() == 0
+        ? Timestamps.setMtime(reported.toBuilder(), Timestamps.getMtime(known))
+            .setCtimeMicros(known.getCtimeMicros())
+            .build()
+        : reported;
   }
 
   /** Applies a {@code SET_ATTRIBUTES} to an unlinked entry, which exists only here. */
