@@ -25,11 +25,19 @@ class ReadCongestionTest {
   private final VirtualTimeLoop loop = new VirtualTimeLoop();
   private final OperationQueue<Runnable> queue = new OperationQueue<>(Integer.MAX_VALUE);
   private LongSummaryStatistics queueDelaysMicros = new LongSummaryStatistics();
+  private int readsPerSecond = READS_PER_SECOND;
 
   ReadCongestionTest() {
-    loop.scheduleRepeating(
-        Duration.ofSeconds(1).dividedBy(READS_PER_SECOND),
-        () -> Stream.ofNullable(queue.poll()).forEach(Runnable::run));
+    serveReads();
+  }
+
+  @Test
+  void queueStaysShortWhenTheNodeSlowsDown() {
+    startFlood(createWindow(), 20_000);
+    measureSecond();
+    readsPerSecond /= 10;
+
+    assertThat(measureSecond().getMax()).isLessThan(3 * ReadWindow.TARGET_QUEUE_DELAY_MICROS);
   }
 
   @Test
@@ -84,6 +92,11 @@ class ReadCongestionTest {
     measureSecond();
 
     assertThat((latencies.getCount() - startCount) / 2).isGreaterThan(STEADY_RATE * 3 / 4);
+  }
+
+  private void serveReads() {
+    Stream.ofNullable(queue.poll()).forEach(Runnable::run);
+    loop.schedule(Duration.ofSeconds(1).dividedBy(readsPerSecond), this::serveReads);
   }
 
   private ReadWindow createWindow() {

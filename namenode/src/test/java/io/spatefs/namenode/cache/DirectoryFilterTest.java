@@ -161,6 +161,12 @@ class DirectoryFilterTest {
     assertNoStoredNameIsAbsent(openDirectory(1));
   }
 
+  @Test
+  void snapshotTakesOnlyTheSegmentsThatFit() {
+    assertThat(loadDirectory(1).takeSnapshot(0, NAME_COUNT).getSerializedSize())
+        .isBetween(NAME_COUNT / 2, NAME_COUNT);
+  }
+
   private MetadataCache createCache(long maxBytes) {
     MetadataCache created = new MetadataCache(loop, 1, maxBytes, SCAN_SIZE);
     created.resetPartition(0, () -> durableSequence);
