@@ -74,7 +74,7 @@ class EmptyDiskTest {
   void copyOfAnEarlierCleanStopIsNotTrusted() throws IOException {
     Path oldDisk = directory.resolve("old-disk");
     cluster.stopNodes(0);
-    TestCluster.runCommand("cp", "-R", cluster.getDataDirectory(0).toString(), oldDisk.toString());
+    TestCluster.runCommand("cp", "-a", cluster.getDataDirectory(0).toString(), oldDisk.toString());
     cluster.startInProcess(0);
     cluster.waitUntil(StoreStatus::isHealthy);
     cluster.stopNodes(2);

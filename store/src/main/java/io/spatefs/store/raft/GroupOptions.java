@@ -13,7 +13,7 @@ import java.time.Duration;
 
 /** JRaft's options for one replica. {@link TransportRpcFactory} finds the replica's sender here. */
 final class GroupOptions extends NodeOptions {
-  private static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
+  static final int SNAPSHOT_CHUNK_BYTES = 1 << 20;
   static final int HEARTBEATS_PER_TIMEOUT = 5;
 
   /** No read relies on the leader's lease, so a leader need not resign over slow followers. */
@@ -21,16 +21,6 @@ final class GroupOptions extends NodeOptions {
 
   /** A follower checks for a silent leader after one to two times this interval. */
   static final int ELECTION_CHECK_MILLIS = 50;
-
-  static {
-    // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
-    System.setProperty("jraft.byte_buf.size", String.valueOf(SNAPSHOT_CHUNK_BYTES));
-    // Its buffer pools are per thread, and each would retain thousands of such buffers.
-    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
-    // Protobuf warns that JRaft's generated code is slow on crafted input. It only ever parses
-    // this node's files and messages from holders of the cluster secret.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
-  }
 
   interface Sender {
     void sendRequest(String address, Message request, InvokeCallback callback, Duration timeout);

@@ -97,11 +97,6 @@ final class NodeInternals {
     return readLocked(() -> logManager.getLastLogId(false).copy());
   }
 
-  /** Also works after the node has shut down. */
-  long getLastLogIndex() {
-    return logManager.getLastLogIndex();
-  }
-
   long getAppliedIndex() {
     return stateMachineCaller.getLastAppliedIndex();
   }

@@ -26,7 +26,6 @@ import com.google.protobuf.Message;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
-import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
@@ -45,6 +44,16 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final int SEGMENT_BYTES = 16 << 20;
+
+  static {
+    // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
+    System.setProperty("jraft.byte_buf.size", String.valueOf(GroupOptions.SNAPSHOT_CHUNK_BYTES));
+    // Its buffer pools are per thread, and each would retain thousands of such buffers.
+    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
+    // Protobuf warns that JRaft's generated code is slow on crafted input. It only ever parses
+    // this node's files and messages from holders of the cluster secret.
+    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  }
 
   private final NodeContext context;
   private final int shard;
@@ -69,6 +78,11 @@ public final class RaftNode implements AutoCloseable {
     this.gate = new RecoveryGate(context.getMember());
     this.lostVoterTracker = new LostVoterTracker(context.getMember());
     this.stopMarker = new StopMarker(directory);
+    long stoppedStartId = stopMarker.consumeMarker();
+    if (stoppedStartId != 0) {
+      gate.expectStart(
+          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
+    }
     this.logStorage =
         new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
     NodeOptions options =
@@ -90,12 +104,6 @@ public final class RaftNode implements AutoCloseable {
     }
     DurableFiles.syncPath(directory);
     this.internals = new NodeInternals(node);
-    long stoppedStartId =
-        stopMarker.consumeMarker(internals.getTerm(), internals.getLastLogIndex());
-    if (stoppedStartId != 0) {
-      gate.recordCleanStop(
-          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
-    }
     internals.setVoteTimeout(node.getOptions().getElectionTimeoutMs() / 2);
     internals.startElectionTimer(GroupOptions.ELECTION_CHECK_MILLIS);
     heartbeats.scheduleHeartbeats();
@@ -341,26 +349,15 @@ public final class RaftNode implements AutoCloseable {
         node.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER);
   }
 
-  /** Stops for the rest of this start of the node, and leaves a {@link StopMarker}. */
-  public void stopCleanly() throws IOException {
-    stopNode();
+  /** Leaves a {@link StopMarker}. The replica must be closed for the rest of the node's start. */
+  public void recordCleanStop() throws IOException {
     if (gate.isRecovered()) {
-      stopMarker.writeMarker(
-          ReplicaStop.newBuilder()
-              .setStartId(context.directory().getStart().getStartId())
-              .setTerm(internals.getTerm())
-              .setLastLogIndex(internals.getLastLogIndex())
-              .build());
+      stopMarker.writeMarker(context.directory().getStart().getStartId());
     }
   }
 
   @Override
   public void close() {
-    stopNode();
-    logStorage.shutdown();
-  }
-
-  private void stopNode() {
     heartbeats.close();
     node.shutdown();
     try {
@@ -368,5 +365,6 @@ public final class RaftNode implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    logStorage.shutdown();
   }
 }

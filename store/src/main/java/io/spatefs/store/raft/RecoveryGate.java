@@ -98,7 +98,7 @@ public final class RecoveryGate {
   }
 
   /** {@code start} is this one, and its previous start id is that of the disk's clean stop. */
-  synchronized void recordCleanStop(NodeStart start) {
+  synchronized void expectStart(NodeStart start) {
     expectedStart = start;
   }
 

@@ -1,35 +1,65 @@
 package io.spatefs.store.raft;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
 
 /**
  * The file that a replica leaves when its node stops cleanly. It shows that the disk has everything
  * of one start of the node. Only a peer can tell whether that start was the last.
+ *
+ * <p>It holds the start id and a fingerprint of the closed vote and log, which a copy that was made
+ * during the stop does not match.
  */
 record StopMarker(Path shardDirectory) {
   private Path getFile() {
     return shardDirectory.resolve("stopped");
   }
 
-  void writeMarker(ReplicaStop stop) throws IOException {
-    DurableFiles.replaceFile(getFile(), stop.toByteArray());
+  void writeMarker(long startId) throws IOException {
+    DurableFiles.replaceFile(
+        getFile(),
+        ReplicaStop.newBuilder()
+            .setStartId(startId)
+            .setFingerprint(computeFingerprint())
+            .build()
+            .toByteArray());
   }
 
-  /**
-   * Deletes the marker and returns its start id. Returns 0 if there is none, or if it does not have
-   * the loaded {@code term} and {@code lastLogIndex}, as in a copy that was made during the stop.
-   */
-  long consumeMarker(long term, long lastLogIndex) throws IOException {
+  /** Deletes the marker, and returns its start id or 0. Call it before the log is opened. */
+  long consumeMarker() throws IOException {
     if (!Files.exists(getFile())) {
       return 0;
     }
     byte[] content = Files.readAllBytes(getFile());
     Files.delete(getFile());
-    ReplicaStop stop = ReplicaStop.parseFrom(content);
-    return stop.getTerm() == term && stop.getLastLogIndex() == lastLogIndex ? stop.getStartId() : 0;
+    try {
+      ReplicaStop stop = ReplicaStop.parseFrom(content);
+      return stop.getFingerprint() == computeFingerprint() ? stop.getStartId() : 0;
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
+  }
+
+  private long computeFingerprint() throws IOException {
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (String name : List.of("vote", "log")) {
+      for (Path file : new TreeSet<>(MoreFiles.listFiles(shardDirectory.resolve(name)))) {
+        hasher
+            .putString(
+                file.getFileName() + " " + Files.getLastModifiedTime(file), StandardCharsets.UTF_8)
+            .putLong(Files.size(file));
+      }
+    }
+    return hasher.hash().asLong();
   }
 }

@@ -268,13 +268,10 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Closes the replica because its node stops. */
   void stopCleanly() throws IOException {
-    try {
-      if (getFailure() == null) {
-        stateMachine.recordFailure("the node is stopping");
-        raft.stopCleanly();
-      }
-    } finally {
-      close();
+    boolean failed = getFailure() != null;
+    close();
+    if (!failed) {
+      raft.recordCleanStop();
     }
   }
 

@@ -137,7 +137,7 @@ class RecoveryGateTest {
             .setPreviousStartId(1)
             .build();
     var replicas = Map.of(MEMBERS.get(1), createStatus(5, 10));
-    gate.recordCleanStop(start);
+    gate.expectStart(start);
     gate.observeShard(
         createViewWithEmptyDisk(replicas, start.toBuilder().setPreviousStartId(2).build()));
     ShardView view = createViewWithEmptyDisk(replicas, start);
