@@ -4,10 +4,14 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +52,69 @@ class ModuleBoundaryTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("io.spatefs..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
+  /** Each package of the namenode may use only those that are listed before it. */
+  @Test
+  void namenodePackagesDependInOneDirection() {
+    List<String> layers =
+        List.of(
+            "wait",
+            "error",
+            "content",
+            "load",
+            "lease",
+            "cache",
+            "commit",
+            "coherence",
+            "instance",
+            "isolation",
+            "partition",
+            "ownership",
+            "peer",
+            "removal",
+            "resolve",
+            "twophase",
+            "txn",
+            "exec",
+            "ops",
+            "procedure",
+            "frontend");
+    for (int index = 0; index < layers.size(); index++) {
+      requireNamenodeDependencies(layers.get(index), layers.subList(0, index));
+    }
+  }
+
+  @Test
+  void operationsSeeOnlyTheirTransactionAndValues() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.spatefs.namenode.ops")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.spatefs.namenode..")
+                .and(resideOutsideOfPackages("..ops", "..content", "..error"))
+                .and(
+                    DescribedPredicate.not(
+                        HasName.Predicates.nameMatching(
+                            ".*\\.(Transaction|Operation|WriteSet|Name|Page|CachedEntry|PeerClient|RemovalRules)"))))
+        .check(CLASSES);
+  }
+
+  private static void requireNamenodeDependencies(String layer, List<String> lowerLayers) {
+    String[] allowedPackages =
+        Stream.concat(Stream.of(layer), lowerLayers.stream())
+            .map(name -> "io.spatefs.namenode." + name)
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(allowedPackages[0])
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.spatefs.namenode..")
+                .and(resideOutsideOfPackages(allowedPackages))
+                .and(DescribedPredicate.not(JavaClass.Predicates.simpleName("NamenodeOptions"))))
         .check(CLASSES);
   }
 

@@ -2,7 +2,7 @@ package io.spatefs.namenode;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;

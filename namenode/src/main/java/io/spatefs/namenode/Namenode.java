@@ -1,24 +1,31 @@
 package io.spatefs.namenode;
 
 import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.InvalidationRelay;
+import io.spatefs.namenode.coherence.Invalidator;
+import io.spatefs.namenode.coherence.SharerRegistry;
+import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
 import io.spatefs.namenode.frontend.LeaseGate;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetState;
+import io.spatefs.namenode.isolation.IsolationMonitor;
 import io.spatefs.namenode.lease.Lease;
-import io.spatefs.namenode.operation.AuditLog;
-import io.spatefs.namenode.operation.Driver;
+import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.namenode.load.MonitoredStore;
 import io.spatefs.namenode.ownership.HandoffSender;
-import io.spatefs.namenode.ownership.Instance;
-import io.spatefs.namenode.ownership.IsolationMonitor;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.warmup.JoinPreparation;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.security.AuthenticationException;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -30,19 +37,23 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RelayedRequest;
+import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
 import java.util.function.Consumer;
 
 /**
- * One function instance: connects the network and the lease to the operation driver. All of its
- * logic runs on {@code loop} and is deterministic.
+ * One function instance: connects the network and the lease to the operation components.executor.
+ * All of its logic runs on {@code loop} and is deterministic.
  */
 public final class Namenode implements Network.Handler, Lease.Listener {
   private final LeaseGate gate;
-  private final Instance instance;
-  private final Driver driver;
+  private final Environment environment;
+  private final FleetState fleet;
+  private final MetadataCache cache;
+  private final SharerRegistry sharers;
+  private final Components components;
   private final Ownership ownership;
   private final HandoffSender handoffs;
   private final InvalidationRelay relay;
@@ -68,6 +79,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         instanceId,
         address,
         AuditLog.DISABLED,
+        _ -> {},
         /* prepareJoin= */ false);
   }
 
@@ -80,25 +92,51 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       long instanceId,
       String address,
       AuditLog auditLog,
+      Consumer<String> ownershipLog,
       boolean prepareJoin) {
     this.gate = new LeaseGate(loop, network, lease);
-    this.instance = new Instance(loop, gate, store, lease, options, instanceId, address);
-    this.driver = new Driver(instance, auditLog);
-    this.ownership = driver.getOwnership();
-    this.handoffs = new HandoffSender(instance, ownership);
-    this.relay = new InvalidationRelay(instance.rpc, instance.id);
-    this.preparation = new JoinPreparation(instance, prepareJoin);
-    this.admission = new Admission(instance, driver);
-    this.clients = new ClientConnections(instance);
-    this.isolation = new IsolationMonitor(instance);
+    RpcClient rpc = new RpcClient(loop, gate);
+    LoadMeter meter = new LoadMeter(options.partitionCount());
+    environment =
+        new Environment(
+            loop,
+            rpc,
+            new MonitoredStore(store),
+            lease,
+            options,
+            new HybridClock(lease::getFleetTimeMicros),
+            meter);
+    fleet = new FleetState(environment, instanceId, address);
+    long sharerBytes = options.cacheBytes() / 8;
+    cache =
+        new MetadataCache(
+            loop,
+            options.partitionCount(),
+            options.cacheBytes() - sharerBytes,
+            options.nameScanSize());
+    sharers =
+        new SharerRegistry(
+            loop,
+            new Invalidator(
+                loop, rpc, lease, instanceId, fleet::isListed, options.maxDirectInvalidations()),
+            meter,
+            sharerBytes);
+    components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
+    ownership = components.ownership;
+    handoffs = new HandoffSender(environment, fleet, ownership);
+    relay = new InvalidationRelay(rpc, instanceId);
+    preparation = new JoinPreparation(environment, fleet, prepareJoin);
+    admission = new Admission(environment, fleet, components.executor, components.procedures);
+    clients = new ClientConnections(environment, fleet);
+    isolation = new IsolationMonitor(environment, fleet);
   }
 
   public void start() {
-    gate.listen(instance.address, this);
+    gate.listen(fleet.getAddress(), this);
     gate.start();
-    driver.start();
+    components.start();
     isolation.start();
-    instance.lease.start(this);
+    environment.lease().start(this);
   }
 
   @Override
@@ -155,7 +193,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   private void onPeerMessage(
       Connection connection, PeerMessage message, Consumer<PeerMessage.Builder> responder) {
-    driver.drain();
+    components.executor.drain();
     PeerMessage.Builder reply = PeerMessage.newBuilder();
     if (message.getRequest().getKindCase() != PartitionRequest.KindCase.KIND_NOT_SET) {
       onPartitionRequest(
@@ -163,10 +201,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
           message.getRequest(),
           result ->
               responder.accept(
-                  reply.setReply(result.setTimestampMicros(instance.clock.readMicros()))));
+                  reply.setReply(result.setTimestampMicros(environment.clock().readMicros()))));
     } else if (message.hasInvalidation()) {
       dropSharedCopies(message.getInvalidation());
-      responder.accept(reply.setAcknowledgedBy(instance.id));
+      responder.accept(reply.setAcknowledgedBy(fleet.getInstanceId()));
     } else if (message.hasGroupInvalidation()) {
       dropSharedCopies(message.getGroupInvalidation().getInvalidation());
       relay.relay(
@@ -175,7 +213,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     } else if (message.hasPing()) {
       responder.accept(reply.setPong(true));
     } else if (message.hasJoiningAddress()) {
-      instance.pingPeer(
+      environment.pingPeer(
           message.getJoiningAddress(),
           JoinPreparation.CALL_TIMEOUT,
           _ -> responder.accept(reply.setPong(true)));
@@ -183,7 +221,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       isolation.handleProbeRequest(
           message.getProbePartition(), () -> responder.accept(reply.setPong(true)));
     } else if (message.hasHandoffRequest()
-        && message.getHandoffRequest().getOwnerInstanceId() == instance.id) {
+        && message.getHandoffRequest().getOwnerInstanceId() == fleet.getInstanceId()) {
       handoffs.handle(
           message.getHandoffRequest(), result -> responder.accept(reply.setHandoffReply(result)));
     } else {
@@ -211,8 +249,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     for (int index = 0; index < invalidation.getPartitionsCount(); index++) {
       int partition = invalidation.getPartitions(index);
       if (ownership.getOwned(partition) == null) {
-        instance
-            .cache
+        cache
             .getPartition(partition)
             .invalidate(
                 new EntryKey(
@@ -222,29 +259,29 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     }
     for (int partition : invalidation.getWholePartitionsList()) {
       if (ownership.getOwned(partition) == null) {
-        instance.cache.dropPartition(partition);
+        cache.dropPartition(partition);
       }
     }
   }
 
   @Override
   public void onGenerationStart(Holder self) {
-    instance.setGeneration(self);
+    fleet.setGeneration(self);
     ownership.reconcile();
-    driver.onLeaseValid();
+    components.executor.onLeaseValid();
   }
 
   @Override
   public void onResume() {
-    instance.meter.recordLeaseLapse();
-    driver.onLeaseValid();
+    environment.meter().recordLeaseLapse();
+    components.executor.onLeaseValid();
   }
 
   @Override
   public void onGenerationEnd() {
-    instance.meter.recordLeaseLapse();
-    instance.setGeneration(null);
-    for (int partition = 0; partition < instance.options.partitionCount(); partition++) {
+    environment.meter().recordLeaseLapse();
+    fleet.setGeneration(null);
+    for (int partition = 0; partition < environment.options().partitionCount(); partition++) {
       ownership.abandon(partition);
     }
   }
@@ -261,31 +298,37 @@ public final class Namenode implements Network.Handler, Lease.Listener {
 
   @Override
   public void onRoutingTable(RoutingTable table) {
-    RoutingView previous = instance.getRouting();
-    instance.setRouting(table);
+    RoutingView previous = fleet.getRouting();
+    fleet.setRouting(table);
     clients.onRoutingChange();
     preparation.onRoutingChange();
     ownership.reconcile();
-    ownership.queryOrphanedIntents(previous);
-    if (instance.getGeneration() == null && instance.isGivenWork()) {
-      instance.lease.activate();
+    components.participant.queryOutcomes(
+        source -> {
+          RoutedInstance coordinator = previous.getOwner(source);
+          return coordinator != null && !fleet.isListed(coordinator.getInstanceId());
+        });
+    if (fleet.getGeneration() == null && fleet.hasAssignment()) {
+      environment.lease().activate();
     }
   }
 
   @Override
   public LoadReport.Builder collectLoadReport() {
-    instance.cache.updateClock();
+    cache.updateClock();
     return isolation
-        .addFindings(instance.meter.collectReport())
+        .addFindings(environment.meter().collectReport())
         .setPreparing(!preparation.isFinished())
         .setConnectionCount(clients.getCount())
         .setPendingOperationCount(
-            driver.getPendingCount() + admission.getQueuedCount() + gate.getHeldCount())
+            components.executor.getPendingCount()
+                + admission.getQueuedCount()
+                + gate.getHeldCount())
         .setHeldRequestCount(gate.getTotalHeldClientRequestCount())
         .setHeldPeerMessageCount(gate.getTotalHeldPeerMessageCount())
         .setUnservedPartitionCount(ownership.countUnservedPartitions())
-        .setOwnedPartitionCount(ownership.getOwnedCount())
-        .setCacheBytes(instance.cache.getByteCount() + instance.sharers.getByteCount())
-        .setCacheEntryCount(instance.cache.getEntryCount());
+        .setOwnedPartitionCount(ownership.countOwnedPartitions())
+        .setCacheBytes(cache.getByteCount() + sharers.getByteCount())
+        .setCacheEntryCount(cache.getEntryCount());
   }
 }

@@ -2,7 +2,8 @@ package io.spatefs.namenode;
 
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.namenode.lease.Lease;
-import io.spatefs.namenode.operation.AuditLog;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.warmup.WarmUp;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -12,6 +13,7 @@ import io.spatefs.store.RemoteStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 
 /** The entry point that the invoker starts. It avoids the command line parser to start sooner. */
 public final class NamenodeMain {
@@ -54,6 +56,9 @@ public final class NamenodeMain {
                   instanceId,
                   address,
                   auditLog,
+                  line ->
+                      LoggerFactory.getLogger(Ownership.class)
+                          .info("Instance {}: {}", instanceId, line),
                   /* prepareJoin= */ true)
               .start();
           // Blocking the loop holds back the first renewal, and with it any partition.

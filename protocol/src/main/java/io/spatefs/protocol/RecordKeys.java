@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.RenameId;
+import io.spatefs.protocol.wire.TransactionId;
 import java.nio.ByteBuffer;
 
 /**
@@ -16,8 +16,8 @@ import java.nio.ByteBuffer;
  *            'g' index                    Garbage
  *            'i' top directory id         ImportPlan
  *            'j' top directory id         the import has loaded this partition: 8 bytes, its row count
- *            'p' 'd' rename id            PendingRecord.decision
- *            'p' 'i' rename id            PendingRecord.intent
+ *            'p' 'd' transaction id            PendingRecord.decision
+ *            'p' 'i' transaction id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation
  *            'v' token                    PinSet
  *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
@@ -109,8 +109,8 @@ public final class RecordKeys {
 
   public static ByteString encodePendingKey(PendingRecord record) {
     return switch (record.getRecordCase()) {
-      case DECISION -> encodeRenameKey('d', record.getDecision().getRenameId());
-      case INTENT -> encodeRenameKey('i', record.getIntent().getRenameId());
+      case DECISION -> encodeTransactionKey('d', record.getDecision().getTransactionId());
+      case INTENT -> encodeTransactionKey('i', record.getIntent().getTransactionId());
       case RECLAMATION ->
           wrap(
               allocatePendingKey('r', Long.BYTES)
@@ -128,7 +128,7 @@ public final class RecordKeys {
             .putLong(sequence));
   }
 
-  private static ByteString encodeRenameKey(char kind, RenameId id) {
+  private static ByteString encodeTransactionKey(char kind, TransactionId id) {
     return wrap(
         allocatePendingKey(kind, Integer.BYTES + 2 * Long.BYTES)
             .putInt(id.getSourcePartition())

@@ -84,6 +84,7 @@ class RecursiveDeleteScenarioTest {
   private final class Loop {
     long maxLatencyNanos;
     int successCount;
+    Status lastStatus;
 
     Loop(SimulatedClient client, IntFunction<ClientRequest.Builder> requests) {
       startNext(client, requests);
@@ -95,7 +96,8 @@ class RecursiveDeleteScenarioTest {
           requests.apply(successCount),
           reply -> {
             maxLatencyNanos = Math.max(maxLatencyNanos, scenario.scheduler.getNanos() - startNanos);
-            if (reply.getStatus() == Status.OK) {
+            lastStatus = reply.getStatus();
+            if (lastStatus == Status.OK) {
               successCount++;
               startNext(client, requests);
             }
@@ -180,7 +182,8 @@ class RecursiveDeleteScenarioTest {
     scenario.scheduler.runFor(Scheduler.SECOND);
     for (Loop loop : loops) {
       assertThat(Duration.ofNanos(loop.maxLatencyNanos)).isLessThan(MAX_STALL);
-      assertThat(loop.successCount).isGreaterThan(5);
+      assertThat(loop.successCount).isPositive();
+      assertThat(loop.lastStatus).as("only the delete ended the loop").isEqualTo(Status.NOT_FOUND);
     }
   }
 

@@ -22,8 +22,7 @@ class RenameScenarioTest {
     runSuccessfully(scenario.second, createFile(source));
 
     var outcome = scenario.startOperation(Requests.rename(source, directory.resolve("f"), false));
-    var request =
-        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasPrepareRename());
+    var request = scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasPrepare());
     runSuccessfully(scenario.second, Requests.rename(directory, moved, false));
     runSuccessfully(scenario.second, createFile(moved.resolve("f")));
     request.deliverMessage();

@@ -12,8 +12,9 @@ import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PeerMessage;
-import io.spatefs.protocol.wire.RenameId;
+import io.spatefs.protocol.wire.Resolution;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.TransactionId;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +33,8 @@ class ReplacedOwnerScenarioTest {
       PartitionRequest.newBuilder()
           .setPartition(partition)
           .setTimeoutMillis(1_000)
-          .setRenameId(
-              RenameId.newBuilder()
+          .setTransactionId(
+              TransactionId.newBuilder()
                   .setSourcePartition(partition)
                   .setSourceEpoch(replaced.getEpoch() + 1));
 
@@ -55,14 +56,14 @@ class ReplacedOwnerScenarioTest {
 
   @Test
   void doesNotAbortARenameOfALaterEpoch() {
-    request.setQueryRename(true);
+    request.setQueryOutcome(true);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
   void doesNotAcknowledgeADecisionWhoseIntentItLacks() {
-    request.setResolveRename(1);
+    request.setResolve(Resolution.newBuilder().setCommittedIntentId(1));
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }

@@ -78,12 +78,8 @@ record Generation(Path directory, Manifest manifest) {
   private static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
     while (rows.hasNext()) {
       Mutation row = rows.next();
-      StoredEntry entry =
-          row.getTable() == Table.NAMESPACE
-              ? StoredEntry.decodeRow(row.getKey(), row.getValue())
-              : null;
-      if (entry != null) {
-        visitor.accept(entry);
+      if (row.getTable() == Table.NAMESPACE) {
+        StoredEntry.decodeRow(row.getKey(), row.getValue()).forEach(visitor);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.spatefs.admin.backup;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
@@ -78,12 +79,10 @@ record RowRewriter(
     };
   }
 
-  private Intent.Builder rewriteIntent(Intent intent) {
-    Intent.Builder rewritten =
-        intent.toBuilder().setAttributes(rewriteEntry(intent.getAttributes()));
-    return intent.hasReplaced()
-        ? rewritten.setReplaced(rewriteEntry(intent.getReplaced()))
-        : rewritten;
+  private Intent rewriteIntent(Intent intent) {
+    return Intents.mapRows(
+        intent,
+        (key, value) -> rewriteValue(Mutation.newBuilder().setKey(key).setValue(value).build()));
   }
 
   private Attributes rewriteEntry(Attributes entry) {

@@ -2,40 +2,41 @@ package io.spatefs.admin.content;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** An entry with its key, or the entry that a rename's intent would create. */
+/** An entry with its key, or an entry that an intent would write. */
 public record StoredEntry(ByteString key, Attributes attributes, boolean intent) {
-  /**
-   * Returns the entry that a row of the NAMESPACE table holds, or null, also if it is malformed.
-   */
-  public static @Nullable StoredEntry decodeRow(ByteString key, ByteString value) {
+  /** Returns the entries that a row of the NAMESPACE table holds: none if it is malformed. */
+  public static List<StoredEntry> decodeRow(ByteString key, ByteString value) {
     try {
-      return key.size() > Long.BYTES ? parseRow(key, value) : null;
+      return key.size() > Long.BYTES ? parseRow(key, value) : List.of();
     } catch (InvalidProtocolBufferException _) {
-      return null;
+      return List.of();
     }
   }
 
-  private static @Nullable StoredEntry parseRow(ByteString key, ByteString value)
+  private static List<StoredEntry> parseRow(ByteString key, ByteString value)
       throws InvalidProtocolBufferException {
     if (key.byteAt(0) == RecordKeys.ENTRY_TAG) {
-      return new StoredEntry(key, Attributes.parseFrom(value), false);
+      return List.of(new StoredEntry(key, Attributes.parseFrom(value), false));
     }
-    if (key.byteAt(0) == RecordKeys.PENDING_TAG) {
-      PendingRecord record = PendingRecord.parseFrom(value);
-      if (record.hasIntent()) {
-        Intent intent = record.getIntent();
-        return new StoredEntry(
-            RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray()),
-            intent.getAttributes(),
-            true);
-      }
+    if (key.byteAt(0) != RecordKeys.PENDING_TAG) {
+      return List.of();
     }
-    return null;
+    return Intents.splitByEntry(PendingRecord.parseFrom(value).getIntent()).stream()
+        .filter(Intent::hasAttributes)
+        .map(
+            intent ->
+                new StoredEntry(
+                    RecordKeys.encodeEntryKey(
+                        intent.getDirectoryId(), intent.getName().toByteArray()),
+                    intent.getAttributes(),
+                    true))
+        .toList();
   }
 }

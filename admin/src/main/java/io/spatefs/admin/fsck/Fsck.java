@@ -94,9 +94,6 @@ public final class Fsck {
   }
 
   private static void visitEntry(ByteString key, ByteString value, Consumer<StoredEntry> visitor) {
-    StoredEntry entry = StoredEntry.decodeRow(key, value);
-    if (entry != null) {
-      visitor.accept(entry);
-    }
+    StoredEntry.decodeRow(key, value).forEach(visitor);
   }
 }

@@ -31,7 +31,7 @@ final class LeftoverIntents {
           problems.addProblem(
               ProblemKind.LEFTOVER_INTENT,
               () ->
-                  "partition %d has not resolved the rename to \"%s\" in directory %d within %d ms"
+                  "partition %d has not resolved the write of \"%s\" in directory %d within %d ms"
                       .formatted(
                           open.partition(),
                           TextFormat.escapeBytes(intent.getName()),

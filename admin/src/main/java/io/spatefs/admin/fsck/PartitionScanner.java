@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
@@ -160,11 +161,14 @@ final class PartitionScanner {
     if (record.hasDecision()) {
       writer.getSummary().addDecisions(record.getDecision());
     } else if (record.hasIntent()) {
-      Intent intent = record.getIntent();
-      ByteString entryKey =
-          RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray());
-      validateEntry(entryKey, intent.getAttributes());
-      pendingNames.computeIfAbsent(entryKey, _ -> PendingName.newBuilder()).addIntents(intent);
+      for (Intent intent : Intents.splitByEntry(record.getIntent())) {
+        ByteString entryKey =
+            RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray());
+        if (intent.hasAttributes()) {
+          validateEntry(entryKey, intent.getAttributes());
+        }
+        pendingNames.computeIfAbsent(entryKey, _ -> PendingName.newBuilder()).addIntents(intent);
+      }
     } else {
       writer.addEntry(
           Anchor.GARBAGE.getParentId(),

@@ -136,7 +136,7 @@ final class SummaryMerger {
             for (Intent intent : name.getIntentsList()) {
               openIntents.add(new FsckReport.OpenIntent(partition, intent));
               if (isDecided(partition, intent)) {
-                entry = intent.getAttributes();
+                entry = intent.hasAttributes() ? intent.getAttributes() : null;
               }
             }
             if (entry != null) {
@@ -151,7 +151,7 @@ final class SummaryMerger {
   private boolean isDecided(int partition, Intent intent) {
     return decisions.contains(
         Decision.newBuilder()
-            .setRenameId(intent.getRenameId())
+            .setTransactionId(intent.getTransactionId())
             .setDestinationPartition(partition)
             .setIntentId(intent.getIntentId())
             .build());

@@ -2,6 +2,7 @@ package io.spatefs.admin.importer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.protocol.Messages;
@@ -77,8 +78,11 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
 
   @Nullable Attributes findEntry() {
     for (PendingRecord record : readMessages(RecordKeys.PENDING_TAG, PendingRecord.parser())) {
-      if (record.getIntent().getDirectoryId() == parent.getId()
-          && record.getIntent().getName().toStringUtf8().equals(path.getName())) {
+      if (Intents.splitByEntry(record.getIntent()).stream()
+          .anyMatch(
+              intent ->
+                  intent.getDirectoryId() == parent.getId()
+                      && intent.getName().toStringUtf8().equals(path.getName()))) {
         throw new IllegalStateException(
             "a rename to " + path + " is unresolved; run the cluster until fsck is clean");
       }

@@ -2,6 +2,7 @@ package io.spatefs.admin.time;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
@@ -52,10 +53,10 @@ final class StoredTimes {
       case RecordKeys.PENDING_TAG -> {
         PendingRecord.Builder record = Messages.parse(PendingRecord.parser(), value).toBuilder();
         if (record.hasIntent()) {
-          Attributes moved = record.getIntent().getAttributes();
-          record
-              .getIntentBuilder()
-              .setAttributes(mapAttributes(moved, timestampMapper, delayStartMapper));
+          record.setIntent(
+              Intents.mapRows(
+                  record.getIntent(),
+                  (rowKey, row) -> mapRow(rowKey, row, timestampMapper, delayStartMapper)));
         }
         yield record.build().toByteString();
       }

@@ -14,7 +14,7 @@ import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.Reclamation;
-import io.spatefs.protocol.wire.RenameId;
+import io.spatefs.protocol.wire.TransactionId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 class FsckTest {
   private static final int PARTITION_COUNT = 4;
   private static final long ID_COUNT = 300_000;
-  private static final RenameId RENAME_ID =
-      RenameId.newBuilder().setSourcePartition(1).setSequence(7).build();
+  private static final TransactionId TRANSACTION_ID =
+      TransactionId.newBuilder().setSourcePartition(1).setSequence(7).build();
   private static final Attributes ROOT = RecordKeys.DEFAULT_ROOT;
 
   private final InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
@@ -198,7 +198,7 @@ class FsckTest {
         PendingRecord.newBuilder()
             .setIntent(
                 Intent.newBuilder()
-                    .setRenameId(RENAME_ID)
+                    .setTransactionId(TRANSACTION_ID)
                     .setIntentId(1)
                     .setDirectoryId(ROOT.getId())
                     .setName(ByteString.copyFromUtf8("moved"))
@@ -209,7 +209,8 @@ class FsckTest {
     putRecord(
         1,
         PendingRecord.newBuilder()
-            .setDecision(Decision.newBuilder().setRenameId(RENAME_ID).setIntentId(intentId)));
+            .setDecision(
+                Decision.newBuilder().setTransactionId(TRANSACTION_ID).setIntentId(intentId)));
   }
 
   private void putRecord(int partition, PendingRecord.Builder record) {

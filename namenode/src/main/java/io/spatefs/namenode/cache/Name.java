@@ -2,6 +2,7 @@ package io.spatefs.namenode.cache;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.SpatePath;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,11 @@ public record Name(byte[] bytes) implements Comparable<Name> {
 
   public static Name decode(ByteString encoded) {
     return new Name(encoded.toByteArray());
+  }
+
+  /** Returns the name of the entry at {@code path} in its parent. */
+  public static Name ofEntry(SpatePath path) {
+    return path.isRoot() ? MIN : new Name(path.getNameBytes(path.getDepth() - 1));
   }
 
   public ByteString encode() {

@@ -199,6 +199,10 @@ public final class SharerTable {
     return round.writers;
   }
 
+  public boolean isShared(EntryKey key) {
+    return registrations.containsKey(key);
+  }
+
   /** Forgets the sharers of {@code key}, whose copies no path leads to any more. */
   public void removeUnreachable(EntryKey key) {
     Registration registration = registrations.get(key);

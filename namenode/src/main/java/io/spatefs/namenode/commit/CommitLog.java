@@ -113,19 +113,18 @@ public final class CommitLog {
   }
 
   /** Returns the sequence of the commit that will store {@code mutation}. */
-  public long append(Mutation.Builder mutation) {
+  public long append(Mutation mutation) {
     Batch batch = getOpenBatch();
-    Mutation built = mutation.build();
-    batch.commit.addMutations(built);
+    batch.commit.addMutations(mutation);
     // The size is memoized, and cheaper to compute while the mutation is in the processor's cache.
-    batch.byteCount += built.getSerializedSize();
+    batch.byteCount += mutation.getSerializedSize();
     return batch.commit.getSequence();
   }
 
   /** Appends a write to the namespace table. An empty {@code value} deletes {@code key}. */
   public long append(ByteString key, ByteString value) {
     Mutation.Builder mutation = Mutation.newBuilder().setKey(key);
-    return append(value.isEmpty() ? mutation : mutation.setValue(value));
+    return append((value.isEmpty() ? mutation : mutation.setValue(value)).build());
   }
 
   /** Appends a directory's child change time, which is stored once per commit. */

@@ -1,7 +1,12 @@
 package io.spatefs.namenode.frontend;
 
-import io.spatefs.namenode.operation.Driver;
-import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.commit.HybridClock;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.exec.OperationExecutor;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.procedure.Procedures;
+import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Principal;
@@ -38,8 +43,10 @@ public final class Admission {
   /** Below the timeout of a client without retry budget, which ignores any later reply (E2). */
   private static final int MAX_QUEUE_DELAY_MILLIS = 1000;
 
-  private final Instance instance;
-  private final Driver driver;
+  private final Environment environment;
+  private final FleetView fleet;
+  private final OperationExecutor executor;
+  private final Procedures procedures;
   private final FairQueue<Runnable> queue = new FairQueue<>();
   private final Deque<Runnable> peerQueue = new ArrayDeque<>();
   private boolean iterationStarted;
@@ -52,9 +59,12 @@ public final class Admission {
   /** The delay of the last dequeued request of a heavy sender, or 0 if the queues are empty. */
   private long queueDelayMillis;
 
-  public Admission(Instance instance, Driver driver) {
-    this.instance = instance;
-    this.driver = driver;
+  public Admission(
+      Environment environment, FleetView fleet, OperationExecutor executor, Procedures procedures) {
+    this.environment = environment;
+    this.fleet = fleet;
+    this.executor = executor;
+    this.procedures = procedures;
   }
 
   public int getQueuedCount() {
@@ -68,25 +78,29 @@ public final class Admission {
       Principal principal,
       Consumer<ClientReply.Builder> sender) {
     if (request.getClockOffsetSeconds() != 0 && request.getHopCount() == 0) {
-      instance.meter.recordClientClock(connection.getRemoteHost(), request.getClockOffsetSeconds());
+      environment
+          .meter()
+          .recordClientClock(connection.getRemoteHost(), request.getClockOffsetSeconds());
     }
-    boolean timed = instance.meter.shouldTimeRequest();
-    long startNanos = instance.loop.getMonotonicNanos();
+    boolean timed = environment.meter().shouldTimeRequest();
+    long startNanos = environment.loop().getMonotonicNanos();
     Consumer<ClientReply.Builder> responder =
         reply -> {
           if (timed) {
-            instance.meter.recordLatency(
-                OperationTypes.isMutation(request.getType()),
-                instance.loop.getMonotonicNanos() - startNanos);
+            environment
+                .meter()
+                .recordLatency(
+                    OperationTypes.isMutation(request.getType()),
+                    environment.loop().getMonotonicNanos() - startNanos);
           }
           sender.accept(completeReply(reply));
         };
     if (hasTimeLeft(startNanos)) {
-      driver.submit(request, principal, responder);
+      submit(request, principal, responder);
       return;
     }
     var queued = new QueuedRequest(connection, request, principal, responder, startNanos);
-    int capacity = instance.options.maxPendingOperations();
+    int capacity = environment.options().maxPendingOperations();
     // Near the byte bound only small requests are queued, so large ones cannot displace them.
     if (queuedBytes + (long) RESERVED_REQUEST_COUNT * request.getSerializedSize()
             <= MAX_QUEUED_BYTES
@@ -99,48 +113,60 @@ public final class Admission {
 
   /** Executes, queues or refuses a step of an operation that a peer has admitted. */
   public void admit(PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
-    long startNanos = instance.loop.getMonotonicNanos();
+    long startNanos = environment.loop().getMonotonicNanos();
     if (hasTimeLeft(startNanos)) {
-      driver.submit(request, responder);
-    } else if (peerQueue.size() >= instance.options.maxPendingOperations()) {
+      executor.submit(procedures.createProcedure(request, responder));
+    } else if (peerQueue.size() >= environment.options().maxPendingOperations()) {
       responder.accept(PartitionReply.newBuilder().setStatus(Status.OVERLOADED));
     } else {
       peerQueue.add(
           () -> {
             // After its timeout the peer no longer expects a reply, and has sent the request again.
-            if (instance.loop.getMonotonicNanos() - startNanos
+            if (environment.loop().getMonotonicNanos() - startNanos
                 < request.getTimeoutMillis() * 1_000_000L) {
-              driver.submit(request, responder);
+              executor.submit(procedures.createProcedure(request, responder));
             }
           });
     }
+  }
+
+  private void submit(
+      ClientRequest request, Principal principal, Consumer<ClientReply.Builder> responder) {
+    Procedure<?> procedure;
+    try {
+      procedure = procedures.createProcedure(request, principal, responder);
+    } catch (OperationException e) {
+      responder.accept(e.toReply());
+      return;
+    }
+    environment.clock().observeClient(request.getObservedMicros());
+    executor.submit(procedure);
   }
 
   private boolean hasTimeLeft(long nowNanos) {
     if (!iterationStarted) {
       iterationStarted = true;
       iterationEndNanos = nowNanos + ITERATION_NANOS;
-      instance.loop.execute(this::endIteration);
+      environment.loop().execute(this::endIteration);
     }
-    return nowNanos - iterationEndNanos < 0 && getQueuedCount() == 0 && !driver.isBacklogged();
+    return nowNanos - iterationEndNanos < 0 && getQueuedCount() == 0 && !executor.isBacklogged();
   }
 
   private ClientReply.Builder completeReply(ClientReply.Builder reply) {
     switch (reply.getStatus()) {
       case OVERLOADED -> {
-        instance.meter.recordRefusal();
+        environment.meter().recordRefusal();
         reply
             .setRetryDelayMillis(
                 Math.clamp(queueDelayMillis, MIN_RETRY_DELAY_MILLIS, MAX_QUEUE_DELAY_MILLIS))
-            .setRoutingVersion(instance.getRouting().getVersion());
+            .setRoutingVersion(fleet.getRouting().getVersion());
       }
-      case NOT_OWNER, UNAVAILABLE -> reply.setRoutingVersion(instance.getRouting().getVersion());
+      case NOT_OWNER, UNAVAILABLE -> reply.setRoutingVersion(fleet.getRouting().getVersion());
       default -> {}
     }
-    instance.clock.observeTimeEpoch(reply.getTimeEpoch());
-    return reply
-        .setTimestampMicros(instance.clock.readMicros())
-        .setTimeEpoch(instance.clock.getTimeEpoch());
+    HybridClock clock = environment.clock();
+    clock.observeTimeEpoch(reply.getTimeEpoch());
+    return reply.setTimestampMicros(clock.readMicros()).setTimeEpoch(clock.getTimeEpoch());
   }
 
   private void endIteration() {
@@ -149,22 +175,22 @@ public final class Admission {
       queueDelayMillis = 0;
     } else {
       // A timer, unlike a task, lets the loop read its sockets first.
-      instance.loop.schedule(Duration.ofNanos(1), this::serveQueue);
+      environment.loop().schedule(Duration.ofNanos(1), this::serveQueue);
     }
   }
 
   private void serveQueue() {
-    long nowNanos = instance.loop.getMonotonicNanos();
+    long nowNanos = environment.loop().getMonotonicNanos();
     // Requests get half as much time as the sockets took, or reading alone could fill the loop.
     iterationEndNanos =
         nowNanos + Math.clamp((nowNanos - iterationEndNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     lightRequestPending = false;
     do {
       (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
-    } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !driver.isBacklogged()))
-        && instance.loop.getMonotonicNanos() - iterationEndNanos < 0);
+    } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !executor.isBacklogged()))
+        && environment.loop().getMonotonicNanos() - iterationEndNanos < 0);
     if (queue.size() > 0 && !lightRequestPending) {
-      instance.loop.deferSends();
+      environment.loop().deferSends();
     }
     endIteration();
   }
@@ -196,17 +222,17 @@ public final class Admission {
     @Override
     public void run() {
       queuedBytes -= request.getSerializedSize();
-      long delayMillis = (instance.loop.getMonotonicNanos() - startNanos) / 1_000_000;
+      long delayMillis = (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
       if (!light) {
         queueDelayMillis = delayMillis;
       }
       if (delayMillis >= MAX_QUEUE_DELAY_MILLIS) {
         responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
       } else if (light) {
-        driver.submit(request, principal, this::replyAndFlush);
+        submit(request, principal, this::replyAndFlush);
         lightRequestPending |= !answered;
       } else {
-        driver.submit(request, principal, responder);
+        submit(request, principal, responder);
       }
     }
 

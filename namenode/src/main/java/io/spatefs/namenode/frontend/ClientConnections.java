@@ -1,6 +1,7 @@
 package io.spatefs.namenode.frontend;
 
-import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutingReply;
@@ -24,7 +25,8 @@ public final class ClientConnections {
   /** An instance whose lease lapsed for less than this gets its partitions back. */
   private static final long MIN_MOVE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Map<Connection, Move> pendingMoves = new HashMap<>();
 
@@ -36,8 +38,9 @@ public final class ClientConnections {
 
   private record Move(String address, long dueNanos) {}
 
-  public ClientConnections(Instance instance) {
-    this.instance = instance;
+  public ClientConnections(Environment environment, FleetView fleet) {
+    this.environment = environment;
+    this.fleet = fleet;
   }
 
   public int getCount() {
@@ -49,7 +52,7 @@ public final class ClientConnections {
     if (connection.getPrincipal().server()) {
       return;
     }
-    if (connections.size() < instance.options.maxClientConnections()) {
+    if (connections.size() < environment.options().maxClientConnections()) {
       connections.add(connection);
     } else {
       connection.close();
@@ -64,20 +67,20 @@ public final class ClientConnections {
   /** Offers each new instance its share of the connections. */
   public void onRoutingChange() {
     Set<String> previous = new HashSet<>(activeAddresses);
-    activeAddresses = instance.getRouting().getOwnerAddresses();
-    long nowNanos = instance.loop.getMonotonicNanos();
-    if (retired != (!activeAddresses.isEmpty() && !activeAddresses.contains(instance.address))) {
+    activeAddresses = fleet.getRouting().getOwnerAddresses();
+    long nowNanos = environment.loop().getMonotonicNanos();
+    if (retired != (!activeAddresses.isEmpty() && !activeAddresses.contains(fleet.getAddress()))) {
       retired = !retired;
       retirementNanos = nowNanos;
       pendingMoves.clear();
     }
     List<String> added =
         activeAddresses.stream()
-            .filter(address -> !previous.contains(address) && !address.equals(instance.address))
+            .filter(address -> !previous.contains(address) && !address.equals(fleet.getAddress()))
             .toList();
     if (!added.isEmpty() && !retired) {
       for (Connection connection : connections) {
-        int index = instance.loop.getRandom().nextInt(activeAddresses.size());
+        int index = environment.loop().getRandom().nextInt(activeAddresses.size());
         if (index < added.size()) {
           scheduleMove(connection, added.get(index), nowNanos, JOIN_SPREAD_NANOS);
         }
@@ -89,17 +92,17 @@ public final class ClientConnections {
   public void addAdvice(Connection connection, ClientReply.Builder reply) {
     if (reply.getRoutingVersion() != 0 && activeAddresses.size() > 1) {
       String address =
-          activeAddresses.get(instance.loop.getRandom().nextInt(activeAddresses.size() - 1));
+          activeAddresses.get(environment.loop().getRandom().nextInt(activeAddresses.size() - 1));
       reply.setStandbyAddress(
-          address.equals(instance.address) ? activeAddresses.getLast() : address);
+          address.equals(fleet.getAddress()) ? activeAddresses.getLast() : address);
     }
     Move move = pendingMoves.isEmpty() ? null : pendingMoves.get(connection);
     if (move == null && retired) {
       String address =
-          instance.getRouting().sampleOwnerAddresses(1, instance.loop.getRandom()).getFirst();
+          fleet.getRouting().sampleOwnerAddresses(1, environment.loop().getRandom()).getFirst();
       move = scheduleMove(connection, address, retirementNanos, RETIREMENT_SPREAD_NANOS);
     }
-    if (move != null && instance.loop.getMonotonicNanos() - move.dueNanos >= 0) {
+    if (move != null && environment.loop().getMonotonicNanos() - move.dueNanos >= 0) {
       pendingMoves.remove(connection);
       if (activeAddresses.contains(move.address)) {
         reply.setReconnectAddress(move.address);
@@ -110,22 +113,22 @@ public final class ClientConnections {
   /** Moves are spread over time, because simultaneous handshakes would stall their receiver. */
   private Move scheduleMove(
       Connection connection, String address, long startNanos, long spreadNanos) {
-    long delayNanos = MIN_MOVE_DELAY_NANOS + instance.loop.getRandom().nextLong(spreadNanos);
+    long delayNanos = MIN_MOVE_DELAY_NANOS + environment.loop().getRandom().nextLong(spreadNanos);
     Move move = new Move(address, startNanos + delayNanos);
     pendingMoves.put(connection, move);
     return move;
   }
 
   public RoutingReply answer(RoutingRequest request) {
-    return instance
+    return fleet
         .getRouting()
         .answerRequest(
             request,
-            instance.options.partitionCount(),
-            instance.clock.readMicros(),
-            instance.loop.getRandom())
+            environment.options().partitionCount(),
+            environment.clock().readMicros(),
+            environment.loop().getRandom())
         .toBuilder()
-        .setLeaseLapsed(!instance.hasValidLease() || !instance.isListed(instance.id))
+        .setLeaseLapsed(!fleet.hasValidLease() || !fleet.isListed(fleet.getInstanceId()))
         .build();
   }
 }

@@ -2,7 +2,10 @@ package io.spatefs.namenode.ownership;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.coherence.TakeoverBroadcast;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Holder;
@@ -27,7 +30,9 @@ final class Acquisition {
   private static final Duration CONFLICT_DELAY = Duration.ofMillis(10);
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(1);
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
+  private final SharerRegistry sharers;
   private final Ownership ownership;
   private final HandoffReceiver handoffs;
   private final int partition;
@@ -37,34 +42,28 @@ final class Acquisition {
   /** Belongs to the latest claim. */
   private @Nullable TakeoverBroadcast broadcast;
 
-  private Phase phase = Phase.READING;
   private long unservedSinceNanos;
 
-  private enum Phase {
-    READING,
-    /** The recorded owner still serves; its handoff has not been requested yet. */
-    QUEUED,
-    TRANSFERRING,
-    CANCELLED
-  }
-
   Acquisition(
-      Instance instance,
+      Environment environment,
+      FleetView fleet,
+      SharerRegistry sharers,
       Ownership ownership,
       HandoffReceiver handoffs,
       int partition,
       Holder generation) {
-    this.instance = instance;
+    this.environment = environment;
+    this.fleet = fleet;
+    this.sharers = sharers;
     this.ownership = ownership;
     this.handoffs = handoffs;
     this.partition = partition;
     this.generation = generation;
-    this.unservedSinceNanos = instance.loop.getMonotonicNanos();
+    this.unservedSinceNanos = environment.loop().getMonotonicNanos();
   }
 
-  void start() {
-    phase = Phase.READING;
-    instance.store.readState(partition, unlessCancelled(this::onRecordedState));
+  void readRecordedOwner() {
+    environment.store().readState(partition, unlessCancelled(this::onRecordedState));
   }
 
   int getPartition() {
@@ -79,57 +78,47 @@ final class Acquisition {
     return recorded.getEpoch();
   }
 
-  /** Returns the previous owner's address while that is expected to keep serving. */
-  @Nullable String getServingOwnerAddress() {
-    return phase == Phase.QUEUED ? recorded.getOwner().getAddress() : null;
+  String getRecordedOwnerAddress() {
+    return recorded.getOwner().getAddress();
   }
 
-  /** Returns whether cancelling would lose no handed-over state. */
-  boolean isFreeToCancel() {
-    return phase != Phase.TRANSFERRING;
-  }
-
-  /** Returns whether the partition's requests have had to wait for longer than a takeover takes. */
+  /** Returns whether waiting requests have waited for longer than a takeover takes. */
   boolean isOverdue() {
-    return phase != Phase.QUEUED
-        && instance.loop.getMonotonicNanos() - unservedSinceNanos > OVERDUE_DELAY.toNanos();
+    return environment.loop().getMonotonicNanos() - unservedSinceNanos > OVERDUE_DELAY.toNanos();
   }
 
   boolean isCancelled() {
-    return phase == Phase.CANCELLED;
-  }
-
-  void cancel() {
-    phase = Phase.CANCELLED;
+    return ownership.findState(this) == null;
   }
 
   void markQueued() {
-    phase = Phase.QUEUED;
-    ownership.wakeRouteWaiters(partition);
+    ownership.advanceAcquisition(new OwnershipState.Queued(this));
   }
 
   void markTransferring() {
-    if (phase == Phase.QUEUED) {
-      unservedSinceNanos = instance.loop.getMonotonicNanos();
+    if (ownership.findState(this) instanceof OwnershipState.Queued) {
+      unservedSinceNanos = environment.loop().getMonotonicNanos();
     }
-    phase = Phase.TRANSFERRING;
+    ownership.advanceAcquisition(new OwnershipState.Transferring(this));
   }
 
   /** Claims the partition without the recorded owner's help. */
   void takeOver() {
     markTransferring();
     Holder owner = recorded.getOwner();
-    instance.lease.expel(
-        owner,
-        partition,
-        () -> {
-          if (!isCancelled()) {
-            // If the claim succeeds, no instance has shared an entry since the expulsion.
-            claim(
-                PartitionHandoff.getDefaultInstance(),
-                TakeoverBroadcast.start(instance.sharers, partition, owner));
-          }
-        });
+    environment
+        .lease()
+        .expel(
+            owner,
+            partition,
+            () -> {
+              if (!isCancelled()) {
+                // If the claim succeeds, no instance has shared an entry since the expulsion.
+                claim(
+                    PartitionHandoff.getDefaultInstance(),
+                    TakeoverBroadcast.start(sharers, partition, owner));
+              }
+            });
   }
 
   /** Claims the epoch after the recorded one, whose owner no longer serves it. */
@@ -142,40 +131,44 @@ final class Acquisition {
     markTransferring();
     long epoch = recorded.getEpoch() + 1;
     boolean firstAttempt = ownership.recordClaimAttempt(partition, epoch);
-    instance.store.claim(
-        partition,
-        epoch - 1,
-        generation,
-        unlessCancelled(
-            state -> {
-              if (firstAttempt
-                  && state.getEpoch() == epoch
-                  && state.getOwner().equals(generation)) {
-                // Fail-stop. Unlike a read, the result of a claim is never stale.
-                RestoreMarker.requireAbsent(state.getHeader());
-                loadRecords(state, handoff, RecordKeys.PENDING_START, new ArrayList<>());
-              } else {
-                recorded = state;
-                restart();
-              }
-            }));
+    environment
+        .store()
+        .claim(
+            partition,
+            epoch - 1,
+            generation,
+            unlessCancelled(
+                state -> {
+                  if (firstAttempt
+                      && state.getEpoch() == epoch
+                      && state.getOwner().equals(generation)) {
+                    // Fail-stop. Unlike a read, the result of a claim is never stale.
+                    RestoreMarker.requireAbsent(state.getHeader());
+                    loadRecords(state, handoff, RecordKeys.PENDING_START, new ArrayList<>());
+                  } else {
+                    recorded = state;
+                    restart();
+                  }
+                }));
   }
 
   /** Starts again after a conflict with another claimant, if the partition is still assigned. */
   void restart() {
-    phase = Phase.READING;
-    instance.loop.schedule(
-        CONFLICT_DELAY,
-        () -> {
-          if (isCancelled()) {
-            return;
-          }
-          if (instance.isAssigned(partition)) {
-            start();
-          } else {
-            ownership.abandon(partition);
-          }
-        });
+    ownership.advanceAcquisition(new OwnershipState.Reading(this));
+    environment
+        .loop()
+        .schedule(
+            CONFLICT_DELAY,
+            () -> {
+              if (isCancelled()) {
+                return;
+              }
+              if (fleet.isAssigned(partition)) {
+                readRecordedOwner();
+              } else {
+                ownership.abandon(partition);
+              }
+            });
   }
 
   private void onRecordedState(PartitionState state) {
@@ -184,7 +177,7 @@ final class Acquisition {
     }
     if (recorded.getEpoch() == 0) {
       claim(PartitionHandoff.newBuilder().setSharersKnown(true).build());
-    } else if (recorded.getOwner().getInstanceId() == instance.id) {
+    } else if (recorded.getOwner().getInstanceId() == fleet.getInstanceId()) {
       claim(PartitionHandoff.getDefaultInstance());
     } else {
       handoffs.request(recorded.getOwner(), this);
@@ -198,7 +191,7 @@ final class Acquisition {
       List<PendingRecord> records) {
     if (Messages.parse(PartitionHeader.parser(), claimed.getHeader()).getPendingRecordCount()
         == 0) {
-      ownership.completeAcquisition(partition, claimed, handoff, records);
+      ownership.completeAcquisition(this, claimed, handoff, records);
       return;
     }
     Read read =
@@ -210,24 +203,26 @@ final class Acquisition {
             .setLimit(RECORDS_PER_READ)
             .setUrgent(true)
             .build();
-    instance.meter.recordStoreRead();
-    instance.store.read(
-        read,
-        unlessCancelled(
-            result -> {
-              result
-                  .getValuesList()
-                  .forEach(value -> records.add(Messages.parse(PendingRecord.parser(), value)));
-              if (result.getFenced()) {
-                restart();
-              } else if (result.getKeysCount() < RECORDS_PER_READ) {
-                ownership.completeAcquisition(partition, claimed, handoff, records);
-              } else {
-                ByteString nextKey =
-                    Name.decode(result.getKeysList().getLast()).getSuccessor().encode();
-                loadRecords(claimed, handoff, nextKey, records);
-              }
-            }));
+    environment.meter().recordStoreRead();
+    environment
+        .store()
+        .read(
+            read,
+            unlessCancelled(
+                result -> {
+                  result
+                      .getValuesList()
+                      .forEach(value -> records.add(Messages.parse(PendingRecord.parser(), value)));
+                  if (result.getFenced()) {
+                    restart();
+                  } else if (result.getKeysCount() < RECORDS_PER_READ) {
+                    ownership.completeAcquisition(this, claimed, handoff, records);
+                  } else {
+                    ByteString nextKey =
+                        Name.decode(result.getKeysList().getLast()).getSuccessor().encode();
+                    loadRecords(claimed, handoff, nextKey, records);
+                  }
+                }));
   }
 
   private <T> Consumer<T> unlessCancelled(Consumer<T> callback) {

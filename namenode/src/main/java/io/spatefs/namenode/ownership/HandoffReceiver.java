@@ -1,5 +1,7 @@
 package io.spatefs.namenode.ownership;
 
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandoffReply;
 import io.spatefs.protocol.wire.HandoffRequest;
@@ -31,19 +33,21 @@ final class HandoffReceiver {
   /** A dead owner is noticed only by the next request. */
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
   private final Map<Holder, Deque<Acquisition>> queues = new HashMap<>();
 
   private long nextRequestNanos;
 
-  HandoffReceiver(Instance instance) {
-    this.instance = instance;
-    nextRequestNanos = instance.loop.getMonotonicNanos();
+  HandoffReceiver(Environment environment, FleetView fleet) {
+    this.environment = environment;
+    this.fleet = fleet;
+    nextRequestNanos = environment.loop().getMonotonicNanos();
   }
 
   void request(Holder owner, Acquisition acquisition) {
     // An owner that the routing table omits has exited, is silent or is isolated.
-    if (!instance.isListed(owner.getInstanceId()) || owner.getAddress().equals(instance.address)) {
+    if (!fleet.isListed(owner.getInstanceId()) || owner.getAddress().equals(fleet.getAddress())) {
       acquisition.takeOver();
       return;
     }
@@ -52,7 +56,7 @@ final class HandoffReceiver {
       Deque<Acquisition> created = new ArrayDeque<>();
       queues.put(owner, created);
       // The first request names no partition: none stalls while the connection opens.
-      instance.loop.execute(() -> sendRequest(owner, created, 0));
+      environment.loop().execute(() -> sendRequest(owner, created, 0));
       queue = created;
     }
     queue.add(acquisition);
@@ -76,8 +80,8 @@ final class HandoffReceiver {
     var request =
         HandoffRequest.newBuilder()
             .setOwnerInstanceId(owner.getInstanceId())
-            .setSuccessorAddress(instance.address)
-            .setRoutingVersion(instance.getRouting().getVersion());
+            .setSuccessorAddress(fleet.getAddress())
+            .setRoutingVersion(fleet.getRouting().getVersion());
     Map<Integer, Acquisition> requested = new LinkedHashMap<>();
     while (requested.size() < maxPartitionCount && !queue.isEmpty()) {
       Acquisition acquisition = queue.removeFirst();
@@ -85,23 +89,26 @@ final class HandoffReceiver {
       requested.put(acquisition.getPartition(), acquisition);
       request.addPartitions(acquisition.getPartition()).addEpochs(acquisition.getRecordedEpoch());
     }
-    instance.rpc.call(
-        owner.getAddress(),
-        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
-        TIMEOUT,
-        reply -> {
-          requested.values().removeIf(Acquisition::isCancelled);
-          if (reply != null && reply.getPeer().hasHandoffReply()) {
-            onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
-          } else {
-            // Fails the requests that were forwarded meanwhile, which would wait for their timeout.
-            instance.rpc.failCalls(owner.getAddress());
-            queues.remove(owner);
-            queue.removeIf(Acquisition::isCancelled);
-            requested.values().forEach(Acquisition::takeOver);
-            queue.forEach(Acquisition::takeOver);
-          }
-        });
+    environment
+        .rpc()
+        .call(
+            owner.getAddress(),
+            Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
+            TIMEOUT,
+            reply -> {
+              requested.values().removeIf(Acquisition::isCancelled);
+              if (reply != null && reply.getPeer().hasHandoffReply()) {
+                onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
+              } else {
+                // Fails the requests that were forwarded meanwhile, which would wait for their
+                // timeout.
+                environment.rpc().failCalls(owner.getAddress());
+                queues.remove(owner);
+                queue.removeIf(Acquisition::isCancelled);
+                requested.values().forEach(Acquisition::takeOver);
+                queue.forEach(Acquisition::takeOver);
+              }
+            });
   }
 
   private void onReply(
@@ -109,7 +116,7 @@ final class HandoffReceiver {
       Deque<Acquisition> queue,
       Map<Integer, Acquisition> requested,
       HandoffReply reply) {
-    instance.clock.observePeer(reply.getTimestampMicros());
+    environment.clock().observePeer(reply.getTimestampMicros());
     for (PartitionHandoff handoff : reply.getReleasedList()) {
       Acquisition acquisition = requested.remove(handoff.getPartition());
       if (acquisition != null) {
@@ -118,7 +125,7 @@ final class HandoffReceiver {
     }
     for (Acquisition acquisition : requested.values()) {
       int partition = acquisition.getPartition();
-      if (reply.getStalePartitionsList().contains(partition) || !instance.isAssigned(partition)) {
+      if (reply.getStalePartitionsList().contains(partition) || !fleet.isAssigned(partition)) {
         acquisition.restart();
       } else {
         queue.add(acquisition);
@@ -127,16 +134,19 @@ final class HandoffReceiver {
     }
     // Follow the rate at which the owner releases: a requested partition's requests wait here.
     int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, 2 * reply.getReleasedCount() + 1);
-    int intervalCount = reply.getReleasedCount() > 0 ? 1 : 1 + instance.loop.getRandom().nextInt(8);
-    long nowNanos = instance.loop.getMonotonicNanos();
+    int intervalCount =
+        reply.getReleasedCount() > 0 ? 1 : 1 + environment.loop().getRandom().nextInt(8);
+    long nowNanos = environment.loop().getMonotonicNanos();
     long delayNanos = Math.clamp(nextRequestNanos - nowNanos, 0, MAX_DELAY_NANOS);
     nextRequestNanos =
         nowNanos
             + delayNanos
             + NANOS_PER_REQUEST
             + NANOS_PER_REPLY_BYTE * reply.getSerializedSize();
-    instance.loop.schedule(
-        REQUEST_INTERVAL.multipliedBy(intervalCount).plusNanos(delayNanos),
-        () -> sendRequest(owner, queue, nextCount));
+    environment
+        .loop()
+        .schedule(
+            REQUEST_INTERVAL.multipliedBy(intervalCount).plusNanos(delayNanos),
+            () -> sendRequest(owner, queue, nextCount));
   }
 }

@@ -1,6 +1,9 @@
 package io.spatefs.namenode.ownership;
 
 import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.wire.HandoffReply;
 import io.spatefs.protocol.wire.HandoffRequest;
@@ -23,14 +26,16 @@ public final class HandoffSender {
   /** Paces handoffs, so that hundreds of new instances cannot occupy this one's loop. */
   private static final int ENTRIES_PER_SECOND = 400_000;
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
   private final Ownership ownership;
   private final TokenBucket entryBudget;
 
-  public HandoffSender(Instance instance, Ownership ownership) {
-    this.instance = instance;
+  public HandoffSender(Environment environment, FleetView fleet, Ownership ownership) {
+    this.environment = environment;
+    this.fleet = fleet;
     this.ownership = ownership;
-    this.entryBudget = new TokenBucket(instance.loop, () -> ENTRIES_PER_SECOND);
+    this.entryBudget = new TokenBucket(environment.loop(), () -> ENTRIES_PER_SECOND);
   }
 
   /** Handles a request for this instance, and responds once the released partitions are drained. */
@@ -41,8 +46,8 @@ public final class HandoffSender {
     for (int index = 0; index < request.getPartitionsCount(); index++) {
       int partition = request.getPartitions(index);
       OwnedPartition owned = ownership.getOwned(partition);
-      if (instance.isAssigned(partition)
-          && request.getRoutingVersion() < instance.getRouting().getVersion()) {
+      if (fleet.isAssigned(partition)
+          && request.getRoutingVersion() < fleet.getRouting().getVersion()) {
         continue;
       }
       if (owned == null) {
@@ -65,7 +70,7 @@ public final class HandoffSender {
         draining.iterator(),
         () -> {
           releaseAll(draining, request, reply);
-          responder.accept(reply.setTimestampMicros(instance.clock.readMicros()).build());
+          responder.accept(reply.setTimestampMicros(environment.clock().readMicros()).build());
         });
   }
 
@@ -74,7 +79,7 @@ public final class HandoffSender {
       CommitLog log = partitions.next().getLog();
       log.awaitDurable(log.getLastSequence(), _ -> awaitDrained(partitions, callback));
     } else {
-      instance.loop.execute(callback);
+      environment.loop().execute(callback);
     }
   }
 

@@ -1,10 +1,26 @@
 package io.spatefs.namenode.ownership;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.PartitionCache;
+import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.ownership.OwnershipState.Acquiring;
+import io.spatefs.namenode.ownership.OwnershipState.Draining;
+import io.spatefs.namenode.ownership.OwnershipState.Forwarding;
+import io.spatefs.namenode.ownership.OwnershipState.Owned;
+import io.spatefs.namenode.ownership.OwnershipState.Queued;
+import io.spatefs.namenode.ownership.OwnershipState.Reading;
+import io.spatefs.namenode.ownership.OwnershipState.Serving;
+import io.spatefs.namenode.ownership.OwnershipState.Transferring;
+import io.spatefs.namenode.ownership.OwnershipState.Unowned;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
-import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionHandoff;
@@ -12,90 +28,90 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Which partitions this instance owns, and where requests for the others go.
- *
- * <p>A partition is not owned, then being acquired, serving, perhaps draining for a handoff, and
- * not owned again. It can be abandoned in any state, which is always safe.
- */
-public final class Ownership {
-  /** Deferred writes wait one to two rounds for a commit to join. */
-  private static final Duration FLUSH_ROUND = Duration.ofMillis(100);
-
-  private static final int FLUSH_STEPS_PER_ROUND = 4;
-
+/** The {@link OwnershipState} of every partition, and where requests for unserved ones go. */
+public final class Ownership implements OwnedPartitions {
   /** A successor's table never arrives if it is lost with the successor and all coordinators. */
   private static final Duration SUCCESSOR_TIMEOUT = Duration.ofSeconds(3);
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
+  private final MetadataCache cache;
+  private final SharerRegistry sharers;
   private final Listener listener;
   private final HandoffReceiver handoffs;
-  private final @Nullable OwnedPartition[] owned;
-  private final Map<Integer, Acquisition> acquisitions = new HashMap<>();
-
-  /** Partitions handed to an instance that has a newer routing table than this one. */
-  private final Map<Integer, HandoffRequest> successors = new HashMap<>();
-
+  private final DeferredFlusher flusher;
+  private final OwnershipLog log;
+  private final OwnershipState[] states;
   private final Map<Integer, WaitList> routeWaiters = new LinkedHashMap<>();
 
   /** Per partition, the highest epoch that this instance has tried to claim. */
   private final long[] attemptedEpochs;
 
-  /** Partitions that may have commits that are not durable. The flush timer runs only for them. */
-  private final BitSet dirtyPartitions = new BitSet();
-
-  private int ownedCount;
   private long abandonCount;
 
   /** The layer that runs operations. */
-  public interface Listener {
-    void onAcquire(OwnedPartition partition, List<PendingRecord> records);
-
+  public interface Listener extends OwnedPartition.RecordListener {
     /** Undecided operations of a partition that has stopped serving must start again. */
     void onStopServing();
   }
 
-  public Ownership(Instance instance, Listener listener) {
-    this.instance = instance;
+  public Ownership(
+      Environment environment,
+      FleetView fleet,
+      MetadataCache cache,
+      SharerRegistry sharers,
+      Listener listener,
+      Consumer<String> logSink) {
+    this.environment = environment;
+    this.fleet = fleet;
+    this.cache = cache;
+    this.sharers = sharers;
     this.listener = listener;
-    this.handoffs = new HandoffReceiver(instance);
-    this.owned = new OwnedPartition[instance.options.partitionCount()];
-    this.attemptedEpochs = new long[owned.length];
+    this.handoffs = new HandoffReceiver(environment, fleet);
+    this.flusher = new DeferredFlusher(environment.loop(), this);
+    this.log = new OwnershipLog(environment.loop(), logSink);
+    this.states = new OwnershipState[environment.options().partitionCount()];
+    this.attemptedEpochs = new long[states.length];
+    Arrays.fill(states, new Unowned());
   }
 
-  /** Returns the partition if it is serving or draining. Its cache is valid in both states. */
+  @Override
   public @Nullable OwnedPartition getOwned(int partition) {
-    return owned[partition];
-  }
-
-  public @Nullable OwnedPartition getServing(int partition) {
-    OwnedPartition candidate = owned[partition];
-    return candidate != null && candidate.isServing() ? candidate : null;
-  }
-
-  public void forEachServing(Consumer<OwnedPartition> action) {
-    for (OwnedPartition partition : owned) {
-      if (partition != null && partition.isServing()) {
-        action.accept(partition);
-      }
+    // Tests for the two classes, because a failed test for an interface is slow.
+    OwnershipState state = states[partition];
+    if (state instanceof Serving serving) {
+      return serving.partition();
     }
+    return state instanceof Draining draining ? draining.partition() : null;
   }
 
-  public int getOwnedCount() {
-    return ownedCount;
+  @Override
+  public @Nullable OwnedPartition getServing(int partition) {
+    return states[partition] instanceof Serving serving ? serving.partition() : null;
+  }
+
+  public int countOwnedPartitions() {
+    return (int)
+        IntStream.range(0, states.length).filter(partition -> getOwned(partition) != null).count();
   }
 
   public int countUnservedPartitions() {
-    return (int) acquisitions.values().stream().filter(Acquisition::isOverdue).count();
+    int count = 0;
+    for (OwnershipState state : states) {
+      if ((state instanceof Reading || state instanceof Transferring)
+          && ((Acquiring) state).acquisition().isOverdue()) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Returns a value that changes whenever cached state is dropped without an invalidation. */
@@ -105,28 +121,23 @@ public final class Ownership {
 
   /** Returns where to forward a request that is not served here, or null if it should wait. */
   public @Nullable String findOwnerAddress(int partition) {
-    if (owned[partition] != null) {
-      return null;
-    }
-    Acquisition acquisition = acquisitions.isEmpty() ? null : acquisitions.get(partition);
-    if (acquisition != null) {
-      return acquisition.getServingOwnerAddress();
-    }
-    HandoffRequest successor = successors.isEmpty() ? null : successors.get(partition);
-    if (successor != null) {
-      return successor.getSuccessorAddress();
-    }
-    RoutedInstance assigned = instance.getRouting().getOwner(partition);
-    return assigned == null || assigned.getAddress().equals(instance.address)
-        ? null
-        : assigned.getAddress();
+    return switch (states[partition]) {
+      case Unowned _ -> {
+        RoutedInstance assigned = fleet.getRouting().getOwner(partition);
+        yield assigned == null || assigned.getAddress().equals(fleet.getAddress())
+            ? null
+            : assigned.getAddress();
+      }
+      case Queued queued -> queued.acquisition().getRecordedOwnerAddress();
+      case Forwarding forwarding -> forwarding.request().getSuccessorAddress();
+      case Acquiring _, Owned _ -> null;
+    };
   }
 
   /** If {@code partition} is queued for a handoff to this instance, requests it next. */
   public void expediteHandoff(int partition) {
-    Acquisition acquisition = acquisitions.get(partition);
-    if (acquisition != null) {
-      handoffs.expedite(acquisition);
+    if (states[partition] instanceof Queued queued) {
+      handoffs.expedite(queued.acquisition());
     }
   }
 
@@ -137,67 +148,80 @@ public final class Ownership {
 
   /** Starts to acquire what the routing table assigns, and stops for what it no longer does. */
   public void reconcile() {
-    successors
-        .values()
-        .removeIf(request -> request.getRoutingVersion() <= instance.getRouting().getVersion());
-    for (Acquisition acquisition : List.copyOf(acquisitions.values())) {
-      if (!instance.isAssigned(acquisition.getPartition()) && acquisition.isFreeToCancel()) {
-        cancelAcquisition(acquisition.getPartition());
+    for (int partition = 0; partition < states.length; partition++) {
+      OwnershipState state = states[partition];
+      // Cancelling a transfer would lose what has been handed over.
+      boolean outdated =
+          state instanceof Forwarding forwarding
+              ? forwarding.request().getRoutingVersion() <= fleet.getRouting().getVersion()
+              : (state instanceof Reading || state instanceof Queued)
+                  && !fleet.isAssigned(partition);
+      if (outdated) {
+        transition(partition, new Unowned());
       }
-    }
-    for (int partition = 0; partition < owned.length; partition++) {
       acquireIfAssigned(partition);
     }
     List.copyOf(routeWaiters.keySet()).forEach(this::wakeRouteWaiters);
   }
 
-  /** Asks for the outcome of each rename whose driver in {@code previous} is no longer listed. */
-  public void queryOrphanedIntents(RoutingView previous) {
-    for (OwnedPartition partition : owned) {
-      if (partition != null) {
-        partition
-            .getIntents()
-            .forEach(
-                (renameId, intent) -> {
-                  RoutedInstance driver = previous.getOwner(renameId.getSourcePartition());
-                  if (driver != null && !instance.isListed(driver.getInstanceId())) {
-                    intent.wound();
-                  }
-                });
-      }
-    }
-  }
-
-  /** Drops all state of {@code partition}, and acquires it again if it is still assigned. */
+  @Override
   public void abandon(int partition) {
     abandonCount++;
-    boolean wasActive = cancelAcquisition(partition) || owned[partition] != null;
-    release(partition);
-    if (wasActive) {
+    OwnedPartition owned = getOwned(partition);
+    if (owned != null || states[partition] instanceof Acquiring) {
+      transition(partition, new Unowned());
       // Another instance wants it, so allow for the routing table that says so to arrive.
-      Duration delay = Duration.ofMillis(50 + instance.loop.getRandom().nextInt(50));
-      instance.loop.schedule(delay, () -> acquireIfAssigned(partition));
+      Duration delay = Duration.ofMillis(50 + environment.loop().getRandom().nextInt(50));
+      environment.loop().schedule(delay, () -> acquireIfAssigned(partition));
     }
+    if (owned != null) {
+      listener.onStopServing();
+      owned.getSharers().close();
+      owned.getLocks().close();
+      owned.getLog().close();
+    }
+    cache.dropPartition(partition);
+    wakeRouteWaiters(partition);
   }
 
   /** Ends a handoff: requests go to the successor until the routing table is as new as its own. */
   void releaseTo(int partition, HandoffRequest request) {
-    if (request.getRoutingVersion() > instance.getRouting().getVersion()) {
-      successors.put(partition, request);
-      instance.loop.schedule(
-          SUCCESSOR_TIMEOUT,
-          () -> {
-            if (successors.remove(partition, request)) {
-              acquireIfAssigned(partition);
-            }
-          });
-    }
     abandon(partition);
+    if (request.getRoutingVersion() > fleet.getRouting().getVersion()) {
+      Forwarding forwarding = new Forwarding(request);
+      transition(partition, forwarding);
+      environment
+          .loop()
+          .schedule(
+              SUCCESSOR_TIMEOUT,
+              () -> {
+                if (states[partition] == forwarding) {
+                  transition(partition, new Unowned());
+                  acquireIfAssigned(partition);
+                }
+              });
+    }
   }
 
   void beginDrain(OwnedPartition partition) {
-    partition.stopServing();
+    transition(partition.getIndex(), new Draining(partition));
     listener.onStopServing();
+  }
+
+  /** Returns the state of {@code acquisition}, or null if it has been cancelled or has ended. */
+  @Nullable Acquiring findState(Acquisition acquisition) {
+    return states[acquisition.getPartition()] instanceof Acquiring state
+            && state.acquisition() == acquisition
+        ? state
+        : null;
+  }
+
+  void advanceAcquisition(Acquiring next) {
+    checkState(findState(next.acquisition()) != null, "the acquisition has been cancelled");
+    transition(next.acquisition().getPartition(), next);
+    if (next instanceof Queued) {
+      wakeRouteWaiters(next.acquisition().getPartition());
+    }
   }
 
   /**
@@ -211,97 +235,61 @@ public final class Ownership {
   }
 
   void completeAcquisition(
-      int index, PartitionState claimed, PartitionHandoff handoff, List<PendingRecord> records) {
-    Acquisition acquisition = Objects.requireNonNull(acquisitions.remove(index));
-    CommitLog log =
+      Acquisition acquisition,
+      PartitionState claimed,
+      PartitionHandoff handoff,
+      List<PendingRecord> records) {
+    int index = acquisition.getPartition();
+    CommitLog commits =
         new CommitLog(
-            instance.loop,
-            instance.store,
-            instance.meter,
+            environment.loop(),
+            environment.store(),
+            environment.meter(),
             index,
             claimed,
-            () -> markDirty(index),
+            () -> flusher.markDirty(index),
             () -> abandon(index));
     // Timestamps and outcome horizons that were stored under a fast clock outlive that clock.
-    instance.lease.advanceFleetTime(log.getHeader().getFleetTimeMicros());
-    instance.clock.observeTimeEpoch(log.getHeader().getTimeEpoch());
-    PartitionCache cache = instance.cache.resetPartition(index, log::getDurableSequence);
-    cache.restoreSnapshot(handoff, log.getHeader().getBirthWatermarkMicros());
+    environment.lease().advanceFleetTime(commits.getHeader().getFleetTimeMicros());
+    environment.clock().observeTimeEpoch(commits.getHeader().getTimeEpoch());
+    PartitionCache cached = cache.resetPartition(index, commits::getDurableSequence);
+    cached.restoreSnapshot(handoff, commits.getHeader().getBirthWatermarkMicros());
     OwnedPartition partition =
-        new OwnedPartition(index, log, cache, instance.sharers.createTable(index));
-    partition.getSharers().restore(handoff, instance.id, acquisition.getBroadcast());
-    owned[index] = partition;
-    ownedCount++;
-    listener.onAcquire(partition, records);
+        new OwnedPartition(index, commits, cached, sharers.createTable(index), this, listener);
+    partition.getSharers().restore(handoff, fleet.getInstanceId(), acquisition.getBroadcast());
+    transition(index, new Serving(partition));
+    records.forEach(record -> listener.onRecord(partition, record, 0));
     wakeRouteWaiters(index);
   }
 
-  void wakeRouteWaiters(int partition) {
+  private void acquireIfAssigned(int partition) {
+    Holder generation = fleet.getGeneration();
+    if (states[partition] instanceof Unowned && generation != null && fleet.isAssigned(partition)) {
+      Acquisition acquisition =
+          new Acquisition(environment, fleet, sharers, this, handoffs, partition, generation);
+      transition(partition, new Reading(acquisition));
+      acquisition.readRecordedOwner();
+    }
+  }
+
+  private void transition(int partition, OwnershipState next) {
+    OwnershipState previous = states[partition];
+    checkState(
+        previous.canBecome(next),
+        "partition %s cannot go from %s to %s",
+        partition,
+        previous,
+        next);
+    states[partition] = next;
+    if (previous.getClass() != next.getClass()) {
+      log.recordTransition(partition, previous, next);
+    }
+  }
+
+  private void wakeRouteWaiters(int partition) {
     WaitList waiters = routeWaiters.remove(partition);
     if (waiters != null) {
       waiters.wakeAll();
     }
-  }
-
-  private void acquireIfAssigned(int partition) {
-    if (owned[partition] != null || !instance.isAssigned(partition)) {
-      return;
-    }
-    Holder generation = instance.getGeneration();
-    if (generation != null
-        && !acquisitions.containsKey(partition)
-        && !successors.containsKey(partition)) {
-      Acquisition acquisition = new Acquisition(instance, this, handoffs, partition, generation);
-      acquisitions.put(partition, acquisition);
-      acquisition.start();
-    }
-  }
-
-  private boolean cancelAcquisition(int partition) {
-    Acquisition acquisition = acquisitions.remove(partition);
-    if (acquisition != null) {
-      acquisition.cancel();
-    }
-    return acquisition != null;
-  }
-
-  private void release(int index) {
-    OwnedPartition partition = owned[index];
-    if (partition != null) {
-      beginDrain(partition);
-      owned[index] = null;
-      ownedCount--;
-      partition.getSharers().close();
-      partition.getLocks().close();
-      partition.getLog().close();
-    }
-    instance.cache.dropPartition(index);
-    wakeRouteWaiters(index);
-  }
-
-  private void markDirty(int partition) {
-    if (dirtyPartitions.isEmpty()) {
-      scheduleFlushStep(0);
-    }
-    dirtyPartitions.set(partition);
-  }
-
-  private void scheduleFlushStep(int step) {
-    instance.loop.schedule(
-        FLUSH_ROUND.dividedBy(FLUSH_STEPS_PER_ROUND),
-        () -> {
-          for (int index = dirtyPartitions.nextSetBit(0);
-              index >= 0;
-              index = dirtyPartitions.nextSetBit(index + 1)) {
-            OwnedPartition partition = owned[index];
-            if (index % FLUSH_STEPS_PER_ROUND == step
-                && (partition == null || partition.getLog().flushDeferred())) {
-              dirtyPartitions.clear(index);
-            }
-          }
-          if (!dirtyPartitions.isEmpty()) {
-            scheduleFlushStep((step + 1) % FLUSH_STEPS_PER_ROUND);
-          }
-        });
   }
 }

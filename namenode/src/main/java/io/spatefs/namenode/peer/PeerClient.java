@@ -4,10 +4,14 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Sends requests to the owners of partitions. */
 public interface PeerClient {
+  /** Long, because resending to a peer that is merely slow amplifies its overload. */
+  Duration TIMEOUT = Duration.ofMillis(1500);
+
   /**
    * Sends {@code request} to its partition's owner, which may be this instance. A failure is a
    * reply with a retryable status. The callback is not called inline.
@@ -19,10 +23,14 @@ public interface PeerClient {
     return PartitionRequest.newBuilder()
         .setPartition(directory.getChildPartition())
         .setName(name.encode())
-        .setDirectory(
-            Attributes.newBuilder()
-                .setId(directory.getId())
-                .setChildPartition(directory.getChildPartition())
-                .setBirthMicros(directory.getBirthMicros()));
+        .setDirectory(identifyDirectory(directory));
+  }
+
+  /** Returns the fields of {@code directory} that the owner of its children needs. */
+  static Attributes.Builder identifyDirectory(Attributes directory) {
+    return Attributes.newBuilder()
+        .setId(directory.getId())
+        .setChildPartition(directory.getChildPartition())
+        .setBirthMicros(directory.getBirthMicros());
   }
 }

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.warmup;
 
-import io.spatefs.namenode.ownership.Instance;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.Envelope;
@@ -24,14 +25,16 @@ public final class JoinPreparation {
   private static final int MAX_PENDING_CALL_COUNT = 8;
   public static final Duration CALL_TIMEOUT = Duration.ofMillis(300);
 
-  private final Instance instance;
+  private final Environment environment;
+  private final FleetView fleet;
   private final Deque<Consumer<Runnable>> unsentCalls = new ArrayDeque<>();
   private boolean started;
   private volatile boolean finished;
 
   /** A preparation that is not {@code enabled} is finished from the start, and starts no thread. */
-  public JoinPreparation(Instance instance, boolean enabled) {
-    this.instance = instance;
+  public JoinPreparation(Environment environment, FleetView fleet, boolean enabled) {
+    this.environment = environment;
+    this.fleet = fleet;
     this.finished = !enabled;
   }
 
@@ -40,10 +43,10 @@ public final class JoinPreparation {
   }
 
   public void onRoutingChange() {
-    if (finished || !instance.isListed(instance.id)) {
+    if (finished || !fleet.isListed(fleet.getInstanceId())) {
       return;
     }
-    if (instance.isGivenWork()) {
+    if (fleet.hasAssignment()) {
       finish();
     } else if (!started) {
       started = true;
@@ -54,19 +57,20 @@ public final class JoinPreparation {
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: serving instances go first.
   private void start() {
     // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
-    instance.lease.listHolders(_ -> {});
-    instance.lease.expel(Holder.getDefaultInstance(), 0, () -> {});
-    String host = RoutingView.getHost(instance.address);
-    for (RoutedInstance peer : instance.getRouting().getTable().getInstancesList()) {
+    environment.lease().listHolders(_ -> {});
+    environment.lease().expel(Holder.getDefaultInstance(), 0, () -> {});
+    String host = RoutingView.getHost(fleet.getAddress());
+    for (RoutedInstance peer : fleet.getRouting().getTable().getInstancesList()) {
       // A connection within the machine opens quickly, and may never be needed.
       if (!RoutingView.getHost(peer.getAddress()).equals(host)) {
-        addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(instance.address));
+        addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(fleet.getAddress()));
       }
     }
     for (int index = 0; index < CALL_COUNT; index++) {
-      int partition = instance.loop.getRandom().nextInt(instance.options.partitionCount());
-      unsentCalls.add(callback -> instance.store.readState(partition, _ -> callback.run()));
-      addCall(instance.address, PeerMessage.newBuilder().setPing(true));
+      int partition =
+          environment.loop().getRandom().nextInt(environment.options().partitionCount());
+      unsentCalls.add(callback -> environment.store().readState(partition, _ -> callback.run()));
+      addCall(fleet.getAddress(), PeerMessage.newBuilder().setPing(true));
     }
     Runnable countDown = Waiter.createCountDown(MAX_PENDING_CALL_COUNT + 1, this::finish);
     for (int index = 0; index < MAX_PENDING_CALL_COUNT; index++) {
@@ -79,18 +83,20 @@ public final class JoinPreparation {
         .start(
             () -> {
               WarmUp.runRounds(round -> round < CALL_COUNT && !finished);
-              instance.loop.execute(countDown);
+              environment.loop().execute(countDown);
             });
   }
 
   private void addCall(String address, PeerMessage.Builder message) {
     unsentCalls.add(
         callback ->
-            instance.rpc.call(
-                address,
-                Envelope.newBuilder().setPeer(message),
-                CALL_TIMEOUT,
-                _ -> callback.run()));
+            environment
+                .rpc()
+                .call(
+                    address,
+                    Envelope.newBuilder().setPeer(message),
+                    CALL_TIMEOUT,
+                    _ -> callback.run()));
   }
 
   private void sendNextCall(Runnable onEnd) {
@@ -104,6 +110,6 @@ public final class JoinPreparation {
   private void finish() {
     finished = true;
     unsentCalls.clear();
-    instance.lease.expediteReport();
+    environment.lease().expediteReport();
   }
 }

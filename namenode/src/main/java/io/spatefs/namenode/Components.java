@@ -1,0 +1,100 @@
+package io.spatefs.namenode;
+
+import io.spatefs.namenode.cache.MetadataCache;
+import io.spatefs.namenode.cache.PathMemo;
+import io.spatefs.namenode.coherence.SharerRegistry;
+import io.spatefs.namenode.exec.OperationExecutor;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.ops.Operations;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.procedure.AuditLog;
+import io.spatefs.namenode.procedure.Procedures;
+import io.spatefs.namenode.removal.Reclaimer;
+import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.resolve.CacheLoader;
+import io.spatefs.namenode.resolve.PathPrefetcher;
+import io.spatefs.namenode.resolve.Resolver;
+import io.spatefs.namenode.resolve.StoreReader;
+import io.spatefs.namenode.twophase.TransactionCoordinator;
+import io.spatefs.namenode.twophase.TransactionParticipant;
+import io.spatefs.namenode.txn.TransactionServices;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.PendingRecord;
+import java.util.function.Consumer;
+
+/** Builds the layers that run a namenode's operations, and connects the lower ones to the upper. */
+final class Components implements PeerClient, Ownership.Listener {
+  final Ownership ownership;
+  final TransactionParticipant participant;
+  final Procedures procedures;
+  final OperationExecutor executor;
+  private final TransactionCoordinator coordinator;
+  private final Reclaimer reclaimer;
+
+  Components(
+      Environment environment,
+      FleetView fleet,
+      MetadataCache cache,
+      SharerRegistry sharers,
+      AuditLog auditLog,
+      Consumer<String> logSink) {
+    EventLoop loop = environment.loop();
+    ownership = new Ownership(environment, fleet, cache, sharers, this, logSink);
+    coordinator = new TransactionCoordinator(loop, this);
+    participant = new TransactionParticipant(environment, this, Operations::decodeIntent);
+    reclaimer = new Reclaimer(this, loop);
+    StoreReader storeReader = new StoreReader(environment, ownership);
+    PathPrefetcher prefetcher = new PathPrefetcher(environment, fleet, cache, ownership, this);
+    Resolver resolver =
+        new Resolver(
+            cache,
+            new PathMemo(cache, environment.options().cacheBytes()),
+            ownership,
+            new CacheLoader(environment, fleet, ownership, storeReader, this, prefetcher));
+    TransactionServices services =
+        new TransactionServices(
+            environment,
+            resolver,
+            storeReader,
+            this,
+            coordinator,
+            new SubtreeWatches(loop, this),
+            TransactionServices.createRowCache());
+    procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
+    executor = new OperationExecutor(services, fleet, ownership);
+  }
+
+  void start() {
+    executor.start();
+    procedures.startExpiry(ownership);
+  }
+
+  @Override
+  public void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
+    executor.submitLater(
+        procedures.createProcedure(
+            request.setTimeoutMillis((int) TIMEOUT.toMillis()).build(), callback));
+  }
+
+  @Override
+  public void onRecord(OwnedPartition partition, PendingRecord record, long sequence) {
+    switch (record.getRecordCase()) {
+      case INTENT -> participant.recoverIntent(partition, record);
+      case DECISION -> coordinator.trackDecision(partition, record, sequence);
+      case RECLAMATION -> reclaimer.trackReclamation(partition, record, sequence);
+      case RECORD_NOT_SET ->
+          throw new IllegalStateException(
+              "partition " + partition.getIndex() + " has a pending record of a later release");
+    }
+  }
+
+  @Override
+  public void onStopServing() {
+    executor.onStopServing();
+  }
+}

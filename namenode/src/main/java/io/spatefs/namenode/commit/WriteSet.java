@@ -1,0 +1,169 @@
+package io.spatefs.namenode.commit;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.PreparedWrites;
+import io.spatefs.protocol.wire.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes to one partition that take effect together or not at all. Adding one has no effect yet.
+ */
+public final class WriteSet {
+  private final List<EntryWrite> entries = new ArrayList<>();
+  private final List<Attributes> changedDirectories = new ArrayList<>();
+  private final List<Mutation> rows = new ArrayList<>();
+  private final List<Garbage> garbage = new ArrayList<>();
+  private final List<PendingRecord> records = new ArrayList<>();
+  private final List<Long> droppedDirectoryIds = new ArrayList<>();
+  private long garbageStartIndex;
+
+  /**
+   * The new value of an entry, which is empty for a removal.
+   *
+   * @param reachable false if no path leads to the entry, so that its copies need no invalidation
+   */
+  public record EntryWrite(Attributes directory, Name name, ByteString value, boolean reachable) {
+    public EntryKey getKey() {
+      return new EntryKey(directory.getId(), name);
+    }
+  }
+
+  /** Returns the encoded {@code entry}. */
+  public ByteString putEntry(Attributes directory, Name name, Attributes entry) {
+    ByteString encoded = entry.toByteString();
+    entries.add(new EntryWrite(directory, name, encoded, true));
+    return encoded;
+  }
+
+  public void removeEntry(Attributes directory, Name name) {
+    entries.add(new EntryWrite(directory, name, ByteString.EMPTY, true));
+  }
+
+  /** Removes a child of a deleted directory. Ids are never reused, so its copies are harmless. */
+  public void removeUnreachableEntry(Attributes directory, Name name) {
+    entries.add(new EntryWrite(directory, name, ByteString.EMPTY, false));
+  }
+
+  /** Sets the child change time of {@code directory} to the time of the commit. */
+  public void recordChildChange(Attributes directory) {
+    changedDirectories.add(directory);
+  }
+
+  /** Removes what is left of a deleted directory that has no children any more. */
+  public void dropDirectory(long directoryId) {
+    droppedDirectoryIds.add(directoryId);
+  }
+
+  /** Writes a row of the namespace table that is neither cached nor locked. No value deletes it. */
+  public void writeRow(ByteString key, ByteString value) {
+    writeRow(Table.NAMESPACE, key, value);
+  }
+
+  public void writeRow(Table table, ByteString key, ByteString value) {
+    Mutation.Builder row = Mutation.newBuilder().setTable(table).setKey(key);
+    rows.add((value.isEmpty() ? row : row.setValue(value)).build());
+  }
+
+  /** Appends {@code record} to the partition's queue of garbage, with the time of the commit. */
+  public void addGarbage(Garbage record) {
+    garbage.add(record);
+  }
+
+  /** Removes the garbage records before {@code index}. */
+  public void removeGarbageBefore(long index) {
+    garbageStartIndex = index;
+  }
+
+  /** Stores a decision or a reclamation, whose background work starts once it is durable. */
+  public void addPendingRecord(PendingRecord record) {
+    records.add(record);
+  }
+
+  /** Returns the last write of an entry, if there is one. */
+  public @Nullable EntryWrite findEntry(long directoryId, Name name) {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      EntryWrite write = entries.get(index);
+      if (write.directory.getId() == directoryId && write.name.equals(name)) {
+        return write;
+      }
+    }
+    return null;
+  }
+
+  public List<EntryWrite> getEntries() {
+    return entries;
+  }
+
+  public List<Attributes> getChangedDirectories() {
+    return changedDirectories;
+  }
+
+  public List<Mutation> getRows() {
+    return rows;
+  }
+
+  public List<Garbage> getGarbage() {
+    return garbage;
+  }
+
+  public List<PendingRecord> getPendingRecords() {
+    return records;
+  }
+
+  public List<Long> getDroppedDirectoryIds() {
+    return droppedDirectoryIds;
+  }
+
+  public long getGarbageStartIndex() {
+    return garbageStartIndex;
+  }
+
+  /** Returns the form that an intent stores. */
+  public PreparedWrites encode() {
+    checkState(droppedDirectoryIds.isEmpty() && garbageStartIndex == 0, "an intent cannot reclaim");
+    PreparedWrites.Builder prepared =
+        PreparedWrites.newBuilder().addAllRows(rows).addAllGarbage(garbage).addAllRecords(records);
+    for (EntryWrite write : entries) {
+      prepared
+          .addEntriesBuilder()
+          .setDirectoryId(write.directory.getId())
+          .setName(write.name.encode())
+          .setValue(write.value);
+    }
+    changedDirectories.forEach(directory -> prepared.addChangedDirectoryIds(directory.getId()));
+    return prepared.build();
+  }
+
+  public static WriteSet decode(PreparedWrites prepared) {
+    WriteSet writes = new WriteSet();
+    for (PreparedWrites.Entry entry : prepared.getEntriesList()) {
+      writes.entries.add(
+          new EntryWrite(
+              identifyDirectory(entry.getDirectoryId()),
+              Name.decode(entry.getName()),
+              entry.getValue(),
+              true));
+    }
+    prepared
+        .getChangedDirectoryIdsList()
+        .forEach(id -> writes.recordChildChange(identifyDirectory(id)));
+    writes.rows.addAll(prepared.getRowsList());
+    writes.garbage.addAll(prepared.getGarbageList());
+    writes.records.addAll(prepared.getRecordsList());
+    return writes;
+  }
+
+  private static Attributes identifyDirectory(long id) {
+    return Attributes.newBuilder().setId(id).build();
+  }
+}

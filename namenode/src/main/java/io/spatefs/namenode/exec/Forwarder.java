@@ -1,0 +1,81 @@
+package io.spatefs.namenode.exec;
+
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.txn.Procedure;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.Status;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Forwards a procedure, once, to the instance that is believed to own its partition. */
+final class Forwarder {
+  /** Enough for a relay and a handoff in progress; it ends loops between differing tables. */
+  private static final int MAX_HOP_COUNT = 5;
+
+  private final Environment environment;
+  private final FleetView fleet;
+  private final Ownership ownership;
+  private final IndirectRoutes routes;
+
+  /** Bounded per address, so that one frozen peer cannot exhaust this instance. */
+  private final Map<String, Integer> pendingCounts = new HashMap<>();
+
+  Forwarder(Environment environment, FleetView fleet, Ownership ownership) {
+    this.ownership = ownership;
+    this.environment = environment;
+    this.fleet = fleet;
+    this.routes = new IndirectRoutes(environment, fleet);
+  }
+
+  void start() {
+    environment
+        .loop()
+        .scheduleRepeating(
+            IndirectRoutes.CHECK_INTERVAL, () -> routes.checkLinks(pendingCounts.keySet()));
+  }
+
+  <R> void forward(Procedure<R> procedure, String ownerAddress) {
+    String address = routes.selectNextHop(ownerAddress);
+    PartitionRequest.Builder request = procedure.encodeRequest();
+    if (request.getHopCount() > 1) {
+      // The previous owner may have dropped the partition, and be sending its requests back.
+      ownership.expediteHandoff(procedure.getPartitionIndex());
+    }
+    if (request.getHopCount() >= MAX_HOP_COUNT) {
+      procedure.refuse(Status.NOT_OWNER, "");
+      return;
+    }
+    if (pendingCounts.getOrDefault(address, 0)
+        >= environment.options().maxPendingOperations() / 2) {
+      procedure.refuse(Status.OVERLOADED, "too many requests wait for " + address);
+      return;
+    }
+    if (request.hasRelayed()) {
+      environment.meter().recordRelay();
+    }
+    pendingCounts.merge(address, 1, Integer::sum);
+    request.setHopCount(request.getHopCount() + 1);
+    environment
+        .rpc()
+        .call(
+            address,
+            Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request)),
+            procedure.getTimeout(),
+            reply -> {
+              pendingCounts.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+              if (reply == null || !reply.getPeer().hasReply()) {
+                procedure.refuse(Status.UNAVAILABLE, "no reply from " + address);
+              } else {
+                routes.recordReply(address);
+                environment.clock().observePeer(reply.getPeer().getReply().getTimestampMicros());
+                procedure.respond(
+                    procedure.decodeReply(
+                        reply.getPeer().getReply(), fleet.getRouting().getVersion()));
+              }
+            });
+  }
+}

@@ -1,0 +1,317 @@
+package io.spatefs.namenode.exec;
+
+import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.lease.Lease;
+import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.namenode.txn.Procedure;
+import io.spatefs.namenode.txn.TransactionServices;
+import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Runs procedures: routes each to its partition's owner, executes it under a valid lease, parks it
+ * while it waits, and releases its result once all that it depends on is durable.
+ */
+public final class OperationExecutor {
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** One event can wake every suspended task, and running them all would outlast the lease. */
+  private static final long MAX_DRAIN_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** A replica that keeps missing is racing with writes, so the owner answers instead. */
+  private static final int MAX_REPLICA_SUSPENSIONS = 3;
+
+  private final TransactionServices services;
+  private final EventLoop loop;
+  private final Lease lease;
+  private final NamenodeOptions options;
+  private final FleetView fleet;
+  private final Ownership ownership;
+  private final Forwarder forwarder;
+  private final Consumer<Task<?>> scheduler = this::enqueue;
+  private final Deque<Task<?>> ready = new ArrayDeque<>();
+  private final Set<Task<?>> suspended = new LinkedHashSet<>();
+  private final WaitList leaseWaiters = new WaitList();
+  private int awaitingCommitCount;
+  private boolean drainScheduled;
+  private boolean backlogged;
+  private boolean partitionStopped;
+
+  public OperationExecutor(TransactionServices services, FleetView fleet, Ownership ownership) {
+    this.services = services;
+    this.loop = services.environment().loop();
+    this.lease = services.environment().lease();
+    this.options = services.environment().options();
+    this.fleet = fleet;
+    this.ownership = ownership;
+    this.forwarder = new Forwarder(services.environment(), fleet, ownership);
+  }
+
+  public void start() {
+    forwarder.start();
+    loop.scheduleRepeating(TIMEOUT_CHECK_INTERVAL, this::expireTasks);
+  }
+
+  /** Returns the number of tasks that are suspended or wait for a commit. */
+  public int getPendingCount() {
+    return suspended.size() + awaitingCommitCount;
+  }
+
+  /** Returns whether woken tasks are waiting for the next loop iteration. */
+  public boolean isBacklogged() {
+    return backlogged;
+  }
+
+  /** Executes or forwards {@code procedure}, which may respond before this method returns. */
+  public void submit(Procedure<?> procedure) {
+    drain();
+    run(new Task<>(procedure, services, scheduler));
+  }
+
+  /** Like {@link #submit}, from within another task. */
+  public void submitLater(Procedure<?> procedure) {
+    enqueue(new Task<>(procedure, services, scheduler));
+  }
+
+  public void onLeaseValid() {
+    leaseWaiters.wakeAll();
+  }
+
+  /** Makes the undecided tasks of partitions that have stopped serving start again. */
+  public void onStopServing() {
+    partitionStopped = true;
+    scheduleDrain();
+  }
+
+  /** Runs the woken tasks. Called before new work, which could take away what they waited for. */
+  public void drain() {
+    if (!partitionStopped && ready.isEmpty()) {
+      return;
+    }
+    long endNanos = loop.getMonotonicNanos() + MAX_DRAIN_NANOS;
+    while (partitionStopped || (!backlogged && !ready.isEmpty())) {
+      if (partitionStopped) {
+        restartStoppedTasks();
+      } else if (loop.getMonotonicNanos() - endNanos > 0) {
+        backlogged = true;
+        // A timer, unlike a task, lets the loop read its sockets first.
+        loop.schedule(
+            Duration.ofNanos(1),
+            () -> {
+              backlogged = false;
+              drain();
+            });
+      } else {
+        Task<?> task = ready.removeFirst();
+        task.markDequeued();
+        run(task);
+      }
+    }
+  }
+
+  private void enqueue(Task<?> task) {
+    if (task.markQueued()) {
+      ready.add(task);
+      scheduleDrain();
+    }
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled) {
+      drainScheduled = true;
+      loop.execute(
+          () -> {
+            drain();
+            drainScheduled = false;
+          });
+    }
+  }
+
+  private void restartStoppedTasks() {
+    partitionStopped = false;
+    services.watches().closeStopped();
+    for (Task<?> task : suspended) {
+      OwnedPartition partition = task.getTransaction().findPartition();
+      if (partition != null && !partition.isServing()) {
+        task.getTransaction().bind(null);
+        enqueue(task);
+      }
+    }
+  }
+
+  private <R> void run(Task<R> task) {
+    if (task.isFinished()) {
+      return;
+    }
+    OwnerTransaction transaction = task.getTransaction();
+    OwnedPartition partition = ownership.getServing(transaction.getPartitionIndex());
+    if (partition != transaction.findPartition()) {
+      transaction.bind(partition);
+    }
+    if (partition == null && !canRunOnReplica(task)) {
+      route(task);
+    } else if (options.strictLease() && !task.isLeaseConfirmed()) {
+      Waiter waiter = transaction.createWaiter();
+      lease.confirm(
+          () -> {
+            task.markLeaseConfirmed();
+            waiter.wake();
+          });
+      park(task, false);
+    } else if (!fleet.hasValidLease()) {
+      leaseWaiters.add(transaction.createWaiter());
+      park(task, false);
+    } else if (isRefusedMutation(task)) {
+      finish(task);
+      task.getProcedure().refuse(Status.OVERLOADED, "too many operations are pending");
+    } else {
+      // Only this thread changes the cache, so the run sees it as of the lease check (L1).
+      execute(task);
+    }
+  }
+
+  private boolean canRunOnReplica(Task<?> task) {
+    int partition = task.getProcedure().getPartitionIndex();
+    return fleet.isReadReplica(partition)
+        && task.getProcedure().isReplicaRead()
+        && task.getSuspensionCount() < MAX_REPLICA_SUSPENSIONS
+        && ownership.getOwned(partition) == null;
+  }
+
+  private <R> void route(Task<R> task) {
+    int partition = task.getProcedure().getPartitionIndex();
+    String address = ownership.findOwnerAddress(partition);
+    if (address == null) {
+      ownership.awaitRoute(partition, task.getTransaction().createWaiter());
+      park(task, false);
+    } else {
+      finish(task);
+      forwarder.forward(task.getProcedure(), address);
+    }
+  }
+
+  private <R> void execute(Task<R> task) {
+    OwnerTransaction transaction = task.getTransaction();
+    transaction.beginRun();
+    R result;
+    try {
+      result = task.getProcedure().run(transaction);
+      transaction.commit();
+    } catch (OperationException e) {
+      result = task.getProcedure().createError(e);
+    } catch (Suspension _) {
+      park(task, transaction.recordSuspension());
+      return;
+    }
+    OwnedPartition partition = transaction.findPartition();
+    long sequence = transaction.getReadSet().getRequiredSequence();
+    finish(task);
+    if (partition == null || sequence <= partition.getLog().getDurableSequence()) {
+      respond(task.getProcedure(), result);
+    } else {
+      respondWhenDurable(task.getProcedure(), result, partition.getLog(), sequence);
+    }
+  }
+
+  private <R> void respondWhenDurable(
+      Procedure<R> procedure, R result, CommitLog log, long sequence) {
+    log.endOperation();
+    if (!procedure.isDeferrable(result)) {
+      log.flush(sequence);
+    }
+    if (isFull(procedure)) {
+      procedure.refuse(Status.UNAVAILABLE, "too many operations wait for the store");
+      return;
+    }
+    awaitingCommitCount++;
+    log.awaitDurable(
+        sequence,
+        durable -> {
+          awaitingCommitCount--;
+          if (durable) {
+            respond(procedure, result);
+          } else {
+            // Deferred: the partition is being released, and the responder may be a local task.
+            loop.execute(() -> procedure.refuse(Status.UNAVAILABLE, "the partition changed owner"));
+          }
+        });
+  }
+
+  private <R> void respond(Procedure<R> procedure, R result) {
+    if (!options.strictLease()) {
+      procedure.respond(result);
+      return;
+    }
+    long abandonCount = ownership.getAbandonCount();
+    lease.confirm(
+        () -> {
+          if (ownership.getAbandonCount() == abandonCount) {
+            procedure.respond(result);
+          } else {
+            procedure.refuse(Status.UNAVAILABLE, "the instance's lease may have been revoked");
+          }
+        });
+  }
+
+  private boolean isRefusedMutation(Task<?> task) {
+    return task.getProcedure().getRequestClass() == RequestClass.CLIENT_MUTATION
+        && task.getSuspensionCount() == 0
+        && getPendingCount() >= options.maxPendingOperations();
+  }
+
+  /**
+   * Mutations are refused at the configured bound, and reads at twice that. The rest is reserved
+   * for peers: two instances full of client requests would otherwise refuse each other's fetches
+   * forever.
+   */
+  private boolean isFull(Procedure<?> procedure) {
+    int factor = procedure.getRequestClass() == RequestClass.PEER ? 3 : 2;
+    return getPendingCount() >= factor * options.maxPendingOperations();
+  }
+
+  private void park(Task<?> task, boolean progressed) {
+    task.recordSuspension(loop.getMonotonicNanos(), progressed);
+    if (task.getSuspensionCount() == 1) {
+      boolean full = isFull(task.getProcedure());
+      suspended.add(task);
+      if (full) {
+        finish(task);
+        task.getProcedure().refuse(Status.OVERLOADED, "too many operations are waiting");
+      }
+    }
+  }
+
+  private void finish(Task<?> task) {
+    task.finish();
+    if (task.getSuspensionCount() > 0) {
+      suspended.remove(task);
+    }
+  }
+
+  private void expireTasks() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Task<?> task : suspended.stream().filter(task -> task.isExpired(nowNanos)).toList()) {
+      finish(task);
+      task.getProcedure()
+          .refuse(Status.UNAVAILABLE, "timed out waiting for a lease, a peer or the store");
+    }
+    if (fleet.hasValidLease()) {
+      onLeaseValid();
+    }
+  }
+}

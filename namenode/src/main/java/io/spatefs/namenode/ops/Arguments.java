@@ -1,0 +1,67 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+import java.util.function.Supplier;
+
+/** Checks of a request's fields, which throw {@link OperationException}. */
+final class Arguments {
+  private Arguments() {}
+
+  static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new OperationException(Status.INVALID_ARGUMENT, message);
+    }
+  }
+
+  /** Runs a check that throws {@link IllegalArgumentException} for a malformed request. */
+  static void validate(Runnable check) {
+    parse(
+        () -> {
+          check.run();
+          return true;
+        });
+  }
+
+  /** Like {@link #validate}, for a check that has a result. */
+  static <T> T parse(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException e) {
+      throw new OperationException(Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static SpatePath decodePath(ByteString encoded) {
+    try {
+      return SpatePath.decode(encoded);
+    } catch (IllegalArgumentException e) {
+      throw new OperationException(Status.INVALID_PATH, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static Name decodeName(ByteString name) {
+    require(
+        decodePath(SpatePath.ROOT.encode().concat(name)).getDepth() == 1,
+        "content.locator and content.temporary_name need a single name");
+    return Name.decode(name);
+  }
+
+  /** Checks the fields that creating and changing an entry have in common. */
+  static void validateAttributes(ClientRequest request) {
+    require((request.getMode() & ~07777) == 0, "mode must be from 0 to 07777");
+    require(request.getSize() >= 0, "size must not be negative");
+    require(
+        (!request.hasOwner() || isValidIdentity(request.getOwnerBytes()))
+            && (!request.hasGroup() || isValidIdentity(request.getGroupBytes())),
+        "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
+  }
+
+  private static boolean isValidIdentity(ByteString name) {
+    return !name.isEmpty() && name.size() <= SpatePath.MAX_NAME_BYTES;
+  }
+}

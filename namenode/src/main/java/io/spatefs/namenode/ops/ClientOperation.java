@@ -1,0 +1,99 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.OperationTypes;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.StoredAttributes;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+
+/**
+ * A client's operation on a path. Its constructor throws {@link OperationException} for a malformed
+ * request.
+ */
+abstract class ClientOperation implements Operation<ClientReply.Builder> {
+  final ClientRequest request;
+  final Principal principal;
+  final SpatePath path;
+
+  ClientOperation(ClientRequest request, Principal principal) {
+    this.request = request;
+    this.principal = principal;
+    this.path = Arguments.decodePath(request.getPath());
+  }
+
+  /** Returns a reply with the part of the encoded {@code entry} that any caller may see. */
+  static ClientReply.Builder createReply(ByteString entry) {
+    return ClientReply.newBuilder().setAttributes(StoredAttributes.removeContent(entry));
+  }
+
+  /**
+   * Resolves the place of the entry at {@link #path}, which must be in the transaction's partition.
+   */
+  final EntryLocation resolveLocation(Transaction transaction) {
+    EntryLocation location = resolveLocation(transaction, path, request.getExpectedParentId());
+    requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
+    return location;
+  }
+
+  /** Unless {@code expectedParentId} is 0, a missing parent is a mismatch too. */
+  final EntryLocation resolveLocation(
+      Transaction transaction, SpatePath child, long expectedParentId) {
+    try {
+      Attributes parent = transaction.resolveParent(principal, child);
+      requireId(expectedParentId, parent);
+      return new EntryLocation(parent, Name.ofEntry(child));
+    } catch (OperationException e) {
+      boolean missing = e.getStatus() == Status.NOT_FOUND || e.getStatus() == Status.NOT_DIRECTORY;
+      throw missing && expectedParentId != 0 ? new OperationException(Status.ID_MISMATCH) : e;
+    }
+  }
+
+  /**
+   * Resolves the directory at {@link #path}, whose children must be in the transaction's partition.
+   */
+  final Attributes resolveDirectory(Transaction transaction) {
+    Attributes directory = transaction.resolveDirectory(principal, path);
+    requirePartition(transaction, directory, path.getDepth());
+    requireExpectedId(directory);
+    return directory;
+  }
+
+  /** Applies {@code follow_symlink} to {@code entry}, which is at {@link #path}. */
+  final void stopAtFollowedSymlink(Attributes parent, Attributes entry) {
+    if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
+      if (OperationTypes.isMutation(request.getType())) {
+        Permissions.requireTrustedLink(principal, parent, entry);
+      }
+      throw OperationException.createNotDirectory(path, entry);
+    }
+  }
+
+  final void requireExpectedId(Attributes attributes) {
+    requireId(request.getExpectedId(), attributes);
+  }
+
+  private static void requireId(long expectedId, Attributes attributes) {
+    if (expectedId != 0 && expectedId != attributes.getId()) {
+      throw new OperationException(Status.ID_MISMATCH);
+    }
+  }
+
+  private void requirePartition(Transaction transaction, Attributes directory, int depth) {
+    if (directory.getChildPartition() != transaction.getPartitionIndex()) {
+      throw new OperationException(
+          ClientReply.newBuilder()
+              .setStatus(Status.REDIRECT)
+              .setRedirectPartition(directory.getChildPartition()));
+    }
+    transaction.recordLoad(path, depth);
+  }
+}

@@ -1,0 +1,102 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Removes the garbage records that a collector has processed, or queues them again, and returns the
+ * next ones. With {@code page_keys}, it deletes those extent pages instead.
+ */
+final class CollectGarbage extends ClientOperation {
+  private static final int PAGE_SIZE = 100;
+
+  CollectGarbage(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Permissions.require(principal.superuser());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    if (request.getContent().getPageKeysCount() > 0) {
+      for (ByteString key : request.getContent().getPageKeysList()) {
+        transaction.getWrites().writeRow(RecordKeys.encodePageKey(key), ByteString.EMPTY);
+      }
+      return ClientReply.newBuilder();
+    }
+    PartitionHeaderOrBuilder header = transaction.getHeader();
+    long startIndex =
+        Math.max(header.getGarbageStartIndex(), request.getContent().getCollectedEndIndex());
+    Arguments.require(
+        startIndex
+            <= Math.min(header.getGarbageEndIndex(), header.getGarbageStartIndex() + PAGE_SIZE),
+        "collected_end_index is past the records that were returned");
+    ContentReply.Builder reply = ContentReply.newBuilder();
+    if (startIndex < header.getGarbageEndIndex()) {
+      readPage(transaction, startIndex, reply);
+    }
+    for (Garbage garbage : readDeferredRecords(transaction, startIndex)) {
+      transaction.getWrites().addGarbage(garbage);
+    }
+    if (startIndex > header.getGarbageStartIndex()) {
+      transaction.getWrites().removeGarbageBefore(startIndex);
+    }
+    return ClientReply.newBuilder().setContent(reply);
+  }
+
+  /** Returns the deferred records that no other request has removed yet. */
+  private List<Garbage> readDeferredRecords(Transaction transaction, long endIndex) {
+    long startIndex = transaction.getHeader().getGarbageStartIndex();
+    Set<ByteString> keys =
+        request.getContent().getDeferredIndexesList().stream()
+            .filter(index -> index >= startIndex && index < endIndex)
+            .map(RecordKeys::encodeGarbageKey)
+            .collect(Collectors.toSet());
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    long requestedEndIndex = request.getContent().getCollectedEndIndex();
+    ReadResult rows =
+        transaction.readRows(
+            Read.newBuilder()
+                .setKey(RecordKeys.encodeGarbageKey(Math.max(0, requestedEndIndex - PAGE_SIZE)))
+                .setEndKey(RecordKeys.encodeGarbageKey(requestedEndIndex))
+                .setLimit(PAGE_SIZE));
+    return IntStream.range(0, rows.getKeysCount())
+        .filter(row -> keys.contains(rows.getKeys(row)))
+        .mapToObj(row -> Messages.parse(Garbage.parser(), rows.getValues(row)))
+        .toList();
+  }
+
+  private void readPage(Transaction transaction, long startIndex, ContentReply.Builder reply) {
+
+    long maxMicros = transaction.getTimeMicros() - request.getContent().getMinAgeMicros();
+    for (ByteString value :
+        transaction
+            .readRows(
+                Read.newBuilder()
+                    .setKey(RecordKeys.encodeGarbageKey(startIndex))
+                    .setEndKey(RecordKeys.encodeGarbageKey(startIndex + PAGE_SIZE))
+                    .setLimit(PAGE_SIZE))
+            .getValuesList()) {
+      Garbage garbage = Messages.parse(Garbage.parser(), value);
+      if (garbage.getTimestampMicros() > maxMicros) {
+        return;
+      }
+      reply.addGarbage(garbage).setGarbageEndIndex(startIndex + reply.getGarbageCount());
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.ContentReplies;
+import io.spatefs.namenode.content.ContentRequests;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentRequest;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Table;
+import java.security.MessageDigest;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Publishes a writer's edit, and renews or ends its registration. The writer's token replaces path
+ * resolution and permission checks. An entry is only ever updated, never created.
+ */
+final class CommitContent extends ClientOperation {
+  private final ContentRequest content;
+  private final ContentEdit edit;
+  private final EntryLocation location;
+
+  CommitContent(ClientRequest request, Principal principal) {
+    super(request, principal);
+    content = request.getContent();
+    Arguments.validate(() -> ContentRequests.validateWriter(content.getWriter()));
+    edit = Arguments.parse(() -> ContentRequests.completeEdit(content.getEdit()));
+    location = EntryLocation.decode(content.getLocator(), request.getPartition());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    Attributes file =
+        Objects.requireNonNullElse(
+            location.findEntry(transaction), Attributes.getDefaultInstance());
+    List<ContentWriter> writers = file.getContent().getWritersList();
+    byte[] token = content.getWriter().getToken().toByteArray();
+    for (int index = 0; index < writers.size(); index++) {
+      if (file.getId() == request.getExpectedId()
+          && MessageDigest.isEqual(token, writers.get(index).getToken().toByteArray())) {
+        return publishEdit(transaction, file, index);
+      }
+    }
+    return ClientReply.newBuilder().setContent(consumeForwardingRecord(transaction));
+  }
+
+  private ClientReply.Builder publishEdit(
+      Transaction transaction, Attributes file, int writerIndex) {
+    // Waiting first saves computing a change that the next run would compute again.
+    transaction.lockEntry(location.directory(), location.name());
+    ContentWriter.Builder writer = file.getContent().getWriters(writerIndex).toBuilder();
+    Set<ByteString> reservedKeys = new LinkedHashSet<>(writer.getReservedKeysList());
+    Set<ByteString> publishedKeys = ExtentMap.collectKeys(edit.getExtentsList());
+    long nowMicros = transaction.getTimeMicros();
+    ContentChange change = ExtentPages.startChange(transaction, location, file);
+    long commitNumber = content.getCommitNumber();
+    if (content.hasEdit() && (commitNumber == 0 || commitNumber > writer.getCommitNumber())) {
+      Arguments.require(
+          reservedKeys.containsAll(publishedKeys),
+          "content.edit has a blob that this writer has not reserved");
+      if (!Contents.applyEdit(change, edit, principal, nowMicros)) {
+        return reportConflict(transaction, file, writer.getReadable());
+      }
+      writer.setCommitNumber(Math.max(commitNumber, writer.getCommitNumber()));
+      reservedKeys.removeAll(publishedKeys);
+      if (!writer.getReadable() && isWorthCompacting(change.getFile().getContent())) {
+        change.getFile().getContentBuilder().setCompactionRequested(true);
+      }
+    }
+    FileContent.Builder changed = change.getFile().getContentBuilder().removeWriters(writerIndex);
+    content.getReleasedKeysList().forEach(reservedKeys::remove);
+    ContentReply.Builder reply;
+    if (content.getClose()) {
+      change.discardBlobs(reservedKeys);
+      reply = ContentReplies.createReply(change.getFile(), writer.getReadable());
+    } else {
+      List<ByteString> addedKeys = content.getWriter().getReservedKeysList();
+      reservedKeys.addAll(addedKeys);
+      Writers.renewWriter(writer.clearReservedKeys().addAllReservedKeys(reservedKeys), nowMicros);
+      Writers.addWriter(changed, writer.build());
+      reply =
+          ContentReplies.createWriterReply(
+              change.getFile(), writer.build(), addedKeys, location.toLocator());
+    }
+    ByteString encoded = Contents.putChange(transaction, location, file, change);
+    transaction.recordLoad(path, path.getParent().getDepth());
+    publishedKeys.stream().findFirst().ifPresent(reply::setPublishedKey);
+    return createReply(encoded).setContent(reply);
+  }
+
+  /** A writer that cannot read cannot rewrite a blob of format 1, so the collector is asked to. */
+  private ClientReply.Builder reportConflict(
+      Transaction transaction, Attributes file, boolean readable) {
+    if (!readable) {
+      ContentChange marking = ExtentPages.startChange(transaction, location, file);
+      marking.getFile().getContentBuilder().setCompactionRequested(true);
+      Contents.putChange(transaction, location, file, marking);
+    }
+    return createReply(file.toByteString())
+        .setContent(
+            ContentReplies.createReply(file, readable).setResult(ContentReply.Result.CONFLICT));
+  }
+
+  private static boolean isWorthCompacting(FileContent content) {
+    List<Extent> root = content.getExtentsList();
+    return root.stream().anyMatch(Extent::hasPage)
+        || ExtentMap.isMostlyUnused(content.getUnusedBytes(), ExtentMap.countDataBytes(root));
+  }
+
+  private ContentReply consumeForwardingRecord(Transaction transaction) {
+    // The lock stops the file from returning and leaving again, which would replace the record.
+    transaction.lockEntry(location.directory(), location.name());
+    ByteString key = Writers.encodeForwardingKey(content.getWriter(), content.getLocator());
+    for (ByteString value :
+        transaction
+            .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))
+            .getValuesList()) {
+      ContentReply forwarding = Messages.parse(ClientReply.parser(), value).getContent();
+      if (forwarding.getResult() == ContentReply.Result.MOVED) {
+        transaction.getWrites().writeRow(Table.OUTCOMES, key, ByteString.EMPTY);
+        return forwarding;
+      }
+      if (forwarding.getResult() == ContentReply.Result.EXPIRED) {
+        throw new OperationException(
+            Status.ID_MISMATCH,
+            "this writer was silent for longer than content.lease.timeout, and has expired");
+      }
+    }
+    throw new OperationException(
+        Status.NOT_FOUND, "the file was deleted or replaced, or this writer has closed it");
+  }
+}

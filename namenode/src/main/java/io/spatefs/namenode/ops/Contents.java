@@ -1,0 +1,136 @@
+package io.spatefs.namenode.ops;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.ContentRequests;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Garbage;
+
+/** Stores changes of {@link Attributes#getContent} with their pages, garbage and markers. */
+final class Contents {
+  private Contents() {}
+
+  /** Returns the edit that a superuser's {@code content.adopted} stands for. */
+  static ContentEdit createAdoption(ClientRequest request, Principal principal) {
+    Permissions.require(principal.superuser());
+    return Arguments.parse(
+        () -> ContentRequests.createAdoption(request.getContent().getAdopted(), request.getSize()));
+  }
+
+  /** Applies {@code edit} with its effect on times and mode. Returns false if it conflicts. */
+  static boolean applyEdit(
+      ContentChange change, ContentEdit edit, Principal writer, long nowMicros) {
+    Attributes.Builder file = change.getFile();
+    if (!change.applyEdit(edit)) {
+      return false;
+    }
+    Arguments.require(
+        file.getSize() <= ExtentMap.MAX_FILE_SIZE, "size would exceed " + ExtentMap.MAX_FILE_SIZE);
+    if (!edit.hasExpectedVersion()) {
+      AttributeRules.recordWrite(file, edit, writer, nowMicros);
+    } else if (!writer.superuser()) {
+      // Nothing proves that a compaction keeps the bytes, so it must not go unnoticed.
+      file.setMode(AttributeRules.removeSetIdBits(file, writer))
+          .setCtimeMicros(file.getCtimeMicros() + 1);
+    }
+    return true;
+  }
+
+  /** Buffers {@code change} of {@code previous}. Returns the encoded attributes. */
+  static ByteString putChange(
+      Transaction transaction, EntryLocation location, Attributes previous, ContentChange change) {
+    WriteSet writes = transaction.getWrites();
+    change
+        .getPages()
+        .getCreatedPages()
+        .forEach(
+            (key, page) ->
+                transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
+    addGarbage(writes, change.buildGarbage());
+    Attributes.Builder file = change.getFile();
+    if (file.getContent().equals(FileContent.getDefaultInstance())) {
+      file.clearContent();
+    }
+    if (needsMaintenance(previous.getContent()) && !needsMaintenance(file.getContent())) {
+      removeMarker(writes, location);
+    }
+    return location.putEntry(writes, file.build());
+  }
+
+  static void addGarbage(WriteSet writes, Garbage.Builder garbage) {
+    if (garbage.getBlobKeysCount()
+            + garbage.getOwnedSourcesCount()
+            + garbage.getPagesCount()
+            + garbage.getSubtreesCount()
+        > 0) {
+      writes.addGarbage(garbage.build());
+    }
+  }
+
+  /**
+   * Lists an entry that is being written for the collector, if it has writers or unfinished work.
+   * The marker has the time since which it may need attention. A stale marker is harmless.
+   */
+  static void putMarker(WriteSet writes, EntryLocation location, FileContent content) {
+    if (needsMaintenance(content)) {
+      long idleSinceMicros =
+          hasUnfinishedWork(content)
+              ? 0
+              : content.getWritersList().stream()
+                  .mapToLong(ContentWriter::getRenewalMicros)
+                  .min()
+                  .orElseThrow();
+      writes.writeRow(
+          encodeMarkerKey(location), ByteString.copyFrom(Longs.toByteArray(idleSinceMicros)));
+    }
+  }
+
+  static void removeMarker(WriteSet writes, EntryLocation location) {
+    writes.writeRow(encodeMarkerKey(location), ByteString.EMPTY);
+  }
+
+  static boolean needsMaintenance(FileContent content) {
+    return content.getWritersCount() > 0 || hasUnfinishedWork(content);
+  }
+
+  /** Tells each writer of a renamed file where it went. */
+  static void forwardWriters(
+      WriteSet writes,
+      Attributes file,
+      EntryLocation source,
+      EntryLocation destination,
+      SpatePath destinationPath) {
+    if (needsMaintenance(file.getContent())) {
+      removeMarker(writes, source);
+      Writers.putForwardingRecords(
+          writes,
+          file.getContent().getWritersList(),
+          source.toLocator(),
+          ContentReply.newBuilder()
+              .setResult(ContentReply.Result.MOVED)
+              .setLocator(destination.toLocator())
+              .setMovedPath(destinationPath.encode()));
+    }
+  }
+
+  private static ByteString encodeMarkerKey(EntryLocation location) {
+    return RecordKeys.encodeMaintenanceKey(location.directory().getId(), location.name().bytes());
+  }
+
+  private static boolean hasUnfinishedWork(FileContent content) {
+    return content.getDetachedPagesCount() > 0 || content.getCompactionRequested();
+  }
+}

@@ -1,0 +1,40 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.removal.RemovalRules;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+
+/**
+ * Removes an entry. A directory's descendants become unreachable at once and are reclaimed later.
+ */
+final class Delete extends ClientOperation {
+  Delete(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Arguments.require(!path.isRoot(), "the root cannot be deleted");
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    EntryLocation location = resolveLocation(transaction);
+    Attributes entry = location.getEntry(transaction);
+    requireExpectedId(entry);
+    if (request.hasExpectDirectory()) {
+      PutEntry.requireReplaceable(
+          request.getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE, entry, true);
+    }
+    Permissions.requireRemovable(principal, location.directory(), entry);
+    if (entry.getType() == EntryType.DIRECTORY && !request.getRecursive()) {
+      DirectoryChecks.requireEmpty(transaction, location, entry);
+    } else if (!new RemovalRules(principal).isProvenRemovable(entry)) {
+      transaction.requireRemovableSubtree(principal, path, location.directory(), entry);
+    }
+
+    location.removeEntry(transaction.getWrites());
+    Disposal.disposeEntry(transaction.getWrites(), entry);
+    return createReply(entry.toByteString());
+  }
+}

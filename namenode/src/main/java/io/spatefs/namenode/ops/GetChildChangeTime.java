@@ -1,0 +1,24 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+
+/** Returns when a child was last added to or removed from a directory. */
+final class GetChildChangeTime extends ClientOperation {
+  GetChildChangeTime(ClientRequest request, Principal principal) {
+    super(request, principal);
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    Attributes directory = resolveDirectory(transaction);
+    long micros = transaction.readChildChangeMicros(directory);
+    long creationMicros =
+        directory.getBirthMicros() != 0 ? directory.getBirthMicros() : directory.getMtimeMicros();
+    return createReply(directory.toByteString())
+        .setChildChangeMicros(micros != 0 ? micros : creationMicros);
+  }
+}

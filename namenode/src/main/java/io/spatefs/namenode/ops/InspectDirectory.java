@@ -1,0 +1,90 @@
+package io.spatefs.namenode.ops;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import java.util.List;
+
+/**
+ * Summarizes one range of a directory for an operation that may remove it. The first page comes
+ * from the cache. Later ranges are scanned by the store, which omits most files and evicts nothing
+ * here.
+ */
+record InspectDirectory(PartitionRequest request) implements Operation<PartitionReply.Builder> {
+  /** Part of the encoded attributes of every directory, and by chance of a few files. */
+  private static final ByteString DIRECTORY_PATTERN =
+      Attributes.newBuilder().setType(EntryType.DIRECTORY).build().toByteString();
+
+  /** Occupies one of the store's read threads for about 20 ms. */
+  private static final int MAX_SKIPPED_COUNT = 64_000;
+
+  @Override
+  public PartitionReply.Builder run(Transaction transaction) {
+    Name start = Name.decode(request.getName());
+    PartitionReply.Builder summary =
+        start.equals(Name.MIN)
+            ? summarizePage(
+                transaction.readPage(request.getDirectory(), start, request.getLimit()),
+                request.getRequiredOwner())
+            : scanStore(transaction, start);
+    if (request.getFencedEpoch() != transaction.getEpoch()) {
+      // The answer may let the caller remove the directory (L7).
+      transaction.requireLatestEpoch();
+    }
+    return summary.setEpoch(transaction.getEpoch());
+  }
+
+  private PartitionReply.Builder scanStore(Transaction transaction, Name start) {
+    ReadResult rows =
+        transaction.scanEntries(
+            request.getDirectory(),
+            start,
+            Read.newBuilder()
+                .setLimit(request.getLimit())
+                .setValuePattern(DIRECTORY_PATTERN)
+                // Under the sticky bit the owner of every file matters.
+                .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
+    List<Name> names =
+        Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
+    Name end = names.size() < request.getLimit() ? Name.MAX : names.getLast().getSuccessor();
+    return summarizeEntries(names, rows.getValuesList(), request.getRequiredOwner(), end);
+  }
+
+  static PartitionReply.Builder summarizePage(Page page, String requiredOwner) {
+    return summarizeEntries(
+        Lists.transform(page.entries(), CachedEntry::getName),
+        Lists.transform(page.entries(), CachedEntry::getEncoded),
+        requiredOwner,
+        page.end());
+  }
+
+  private static PartitionReply.Builder summarizeEntries(
+      List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
+    PartitionReply.Builder summary =
+        PartitionReply.newBuilder().setEndName(end.encode()).setEntryCount(entries.size());
+    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
+    for (int index = 0; index < entries.size(); index++) {
+      Attributes attributes = Messages.parse(Attributes.parser(), entries.get(index));
+      if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {
+        summary.setHasForeignEntry(true);
+      }
+      if (attributes.getType() == EntryType.DIRECTORY) {
+        subdirectories.addNames(names.get(index).encode()).addAttributes(entries.get(index));
+      }
+    }
+    return summary;
+  }
+}

@@ -1,0 +1,71 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.PinSet;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+
+/** Lists a partition's pins and the entries that are due for maintenance. Deletes expired pins. */
+final class ListContentRecords extends ClientOperation {
+  private static final int PAGE_SIZE = 100;
+
+  /** The tags of pin sets and of markers are adjacent, so one scan reads both. */
+  private static final ByteString START_KEY =
+      ByteString.copyFrom(new byte[] {RecordKeys.PIN_SET_TAG});
+
+  private static final ByteString END_KEY =
+      ByteString.copyFrom(new byte[] {RecordKeys.MAINTENANCE_TAG + 1});
+
+  ListContentRecords(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Permissions.require(principal.superuser());
+    ByteString startKey = request.getContent().getStartKey();
+    Arguments.require(
+        startKey.isEmpty()
+            || startKey.byteAt(0) == RecordKeys.PIN_SET_TAG
+            || startKey.byteAt(0) == RecordKeys.MAINTENANCE_TAG,
+        "start_key is not the next_key of a reply");
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    ByteString startKey = request.getContent().getStartKey();
+    ReadResult rows =
+        transaction.readRows(
+            Read.newBuilder()
+                .setKey(startKey.isEmpty() ? START_KEY : startKey)
+                .setEndKey(END_KEY)
+                .setLimit(PAGE_SIZE));
+    long expiredMicros = transaction.getTimeMicros() - request.getContent().getMinAgeMicros();
+    ContentReply.Builder reply =
+        ContentReply.newBuilder().setPartitionCount(transaction.getPartitionCount());
+    for (int index = 0; index < rows.getKeysCount(); index++) {
+      ByteString key = rows.getKeys(index);
+      if (key.byteAt(0) == RecordKeys.PIN_SET_TAG) {
+        PinSet pins = Messages.parse(PinSet.parser(), rows.getValues(index));
+        if (pins.getRenewalMicros() > expiredMicros) {
+          reply.addAllPins(pins.getPinsList());
+        } else {
+          transaction.getWrites().writeRow(key, ByteString.EMPTY);
+        }
+      } else if (rows.getValues(index).asReadOnlyByteBuffer().getLong() <= expiredMicros) {
+        reply
+            .addMaintainedEntriesBuilder()
+            .setPartition(transaction.getPartitionIndex())
+            .setDirectoryId(RecordKeys.decodeDirectoryId(key))
+            .setName(ByteString.copyFrom(RecordKeys.decodeName(key)));
+      }
+    }
+    if (rows.getKeysCount() == PAGE_SIZE) {
+      reply.setNextKey(rows.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1])));
+    }
+    return ClientReply.newBuilder().setContent(reply);
+  }
+}

@@ -1,0 +1,49 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.StoredAttributes;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+
+/** Returns one atomic page of a directory. */
+final class ListDirectory extends ClientOperation {
+  private final Name start;
+  private final int limit;
+
+  ListDirectory(ClientRequest request, Principal principal) {
+    super(request, principal);
+    ByteString startAfter = request.getStartAfter();
+    Arguments.require(
+        startAfter.size() <= SpatePath.MAX_ESCAPED_NAME_BYTES && startAfter.isValidUtf8(),
+        "start_after is not a valid name");
+    start = startAfter.isEmpty() ? Name.MIN : Name.decode(startAfter).getSuccessor();
+    limit =
+        request.getLimit() <= 0
+            ? Page.MAX_ENTRY_COUNT
+            : Math.min(request.getLimit(), Page.MAX_ENTRY_COUNT);
+  }
+
+  @Override
+  public boolean isReplicaRead() {
+    return true;
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    Attributes directory = resolveDirectory(transaction);
+    Permissions.requireAccess(principal, directory, Permissions.READ);
+    return ClientReply.newBuilder()
+        .setPage(
+            transaction.readEncodedPage(
+                directory,
+                start,
+                limit,
+                page -> page.encode(StoredAttributes::removeContent).toByteString()));
+  }
+}

@@ -1,0 +1,65 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.FileContent;
+import java.util.List;
+
+/**
+ * The collector's step on a marked entry: ends the registrations of dead writers, deletes the file
+ * if it was the temporary file of one, and releases some detached pages. The reply has the work
+ * that is left.
+ */
+final class MaintainContent extends ClientOperation {
+  private final EntryLocation location;
+
+  MaintainContent(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Permissions.require(principal.superuser());
+    location = EntryLocation.decode(request.getContent().getLocator(), request.getPartition());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    WriteSet writes = transaction.getWrites();
+    Attributes file = location.findEntry(transaction);
+    if (file == null || !Contents.needsMaintenance(file.getContent())) {
+      Contents.removeMarker(writes, location);
+      return ClientReply.newBuilder();
+    }
+    long nowMicros = transaction.getTimeMicros();
+    long expiredMicros = nowMicros - request.getContent().getMinAgeMicros();
+    ContentChange change = ExtentPages.startChange(transaction, location, file);
+    List<ContentWriter> expired =
+        Writers.removeWriters(change, writer -> writer.getRenewalMicros() <= expiredMicros);
+    Writers.putForwardingRecords(
+        writes,
+        expired,
+        location.toLocator(),
+        ContentReply.newBuilder().setResult(ContentReply.Result.EXPIRED));
+    if (expired.stream()
+        .anyMatch(writer -> writer.getTemporaryName().equals(location.name().encode()))) {
+      location.removeEntry(writes);
+      Disposal.disposeEntry(writes, file);
+      Contents.removeMarker(writes, location);
+      return createReply(file.toByteString());
+    }
+    change.releaseDetachedPages();
+    FileContent content = change.getFile().getContent();
+    ClientReply.Builder reply =
+        createReply(Contents.putChange(transaction, location, file, change));
+    reply
+        .getContentBuilder()
+        .getContentBuilder()
+        .addAllDetachedPages(content.getDetachedPagesList())
+        .setCompactionRequested(content.getCompactionRequested());
+    return reply;
+  }
+}

@@ -1,0 +1,78 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.ContentReplies;
+import io.spatefs.namenode.content.ContentRequests;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentRequest;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Status;
+
+/**
+ * Checks write permission and registers a writer of an existing file, which it may truncate. With a
+ * locator in place of a path, it gives the collector a file whose compaction was requested.
+ */
+final class OpenForWrite extends ClientOperation {
+  private final ContentRequest content;
+  private final ContentEdit edit;
+
+  OpenForWrite(ClientRequest request, Principal principal) {
+    super(request, principal);
+    content = request.getContent();
+    Arguments.validate(() -> ContentRequests.validateWriter(content.getWriter()));
+    edit = Arguments.parse(() -> ContentRequests.completeEdit(content.getEdit()));
+    Arguments.require(edit.getExtentsCount() == 0, "the edit of an open cannot have extents");
+    Permissions.require(principal.superuser() || !content.hasLocator());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    boolean located = content.hasLocator();
+    EntryLocation location =
+        located
+            ? EntryLocation.decode(content.getLocator(), request.getPartition())
+            : resolveLocation(transaction);
+    Attributes file = location.getEntry(transaction);
+    stopAtFollowedSymlink(location.directory(), file);
+    requireExpectedId(file);
+    if (file.getType() == EntryType.DIRECTORY) {
+      throw new OperationException(Status.IS_DIRECTORY);
+    }
+    Arguments.require(file.getType() == EntryType.FILE, "only a regular file can be opened");
+    Permissions.requireAccess(principal, file, Permissions.WRITE);
+    long nowMicros = transaction.getTimeMicros();
+    ContentChange change = ExtentPages.startChange(transaction, location, file);
+    Arguments.require(
+        !content.hasEdit() || Contents.applyEdit(change, edit, principal, nowMicros),
+        "content.edit cannot be applied");
+    Arguments.require(
+        file.hasContent() || change.getFile().getSize() == 0,
+        "the file has a size but no contents, so it can only be truncated to 0");
+    // Frees the slots of dead writers even where no collector runs.
+    Writers.removeWriters(change, writer -> writer.getExpiryMicros() < nowMicros);
+    FileContent.Builder opened = change.getFile().getContentBuilder();
+    if (located) {
+      opened.clearCompactionRequested();
+    }
+    // A file with a second writer is no longer the first one's to delete.
+    opened.getWritersBuilderList().forEach(ContentWriter.Builder::clearTemporaryName);
+    ContentWriter writer =
+        Writers.createWriter(
+            content.getWriter(), principal.hasAccess(file, Permissions.READ), nowMicros);
+    Writers.addWriter(opened, writer);
+    ByteString encoded = Contents.putChange(transaction, location, file, change);
+    return createReply(encoded)
+        .setContent(
+            ContentReplies.createWriterReply(
+                change.getFile(), writer, writer.getReservedKeysList(), location.toLocator()));
+  }
+}

@@ -1,0 +1,76 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+
+/** Creates the operation that a request asks for. */
+public final class Operations {
+  private Operations() {}
+
+  /** Throws {@link OperationException} if {@code request} is malformed. */
+  public static Operation<ClientReply.Builder> createOperation(
+      ClientRequest request, Principal principal) {
+    return switch (request.getType()) {
+      case STAT -> new Stat(request, principal);
+      case LIST -> new ListDirectory(request, principal);
+      case GET_CHILD_CHANGE_TIME -> new GetChildChangeTime(request, principal);
+      case CREATE -> new Create(request, principal, EntryType.FILE, 0644);
+      case MKDIR -> new Create(request, principal, EntryType.DIRECTORY, 0755);
+      case CREATE_SYMLINK -> new Create(request, principal, EntryType.SYMLINK, 0777);
+      case RENAME -> new Rename(request, principal);
+      case DELETE -> new Delete(request, principal);
+      case SET_ATTRIBUTES -> new SetAttributes(request, principal);
+      case OPEN_FOR_READ -> new OpenForRead(request, principal);
+      case OPEN_FOR_WRITE -> new OpenForWrite(request, principal);
+      case COMMIT_CONTENT -> new CommitContent(request, principal);
+      case COLLECT_GARBAGE -> new CollectGarbage(request, principal);
+      case READ_EXTENT_PAGE -> new ReadExtentPage(request, principal);
+      case PIN_FILES -> new PinFiles(request, principal);
+      case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
+      case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
+      default ->
+          throw new OperationException(
+              Status.INVALID_ARGUMENT, "unknown operation type " + request.getTypeValue());
+    };
+  }
+
+  /** Returns the operation for a peer's {@code request}, which must be of a kind that has one. */
+  public static Operation<PartitionReply.Builder> createOperation(PartitionRequest request) {
+    return switch (request.getKindCase()) {
+      case INSPECT_DIRECTORY -> new InspectDirectory(request);
+      case PROVE_OBSTACLE -> new ProveObstacle(request);
+      case CLEAR_REMOVABLE_FLAG ->
+          new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));
+      case READ_ROW -> transaction -> ExtentPages.readRow(transaction, request.getReadRow());
+      case PREPARE -> Steps.createOperation(request.getPrepare());
+      default -> throw new IllegalArgumentException("unexpected kind " + request.getKindCase());
+    };
+  }
+
+  /** Returns the writes that {@code intent} has prepared. */
+  public static WriteSet decodeIntent(Intent intent) {
+    if (intent.hasWrites()) {
+      return WriteSet.decode(intent.getWrites());
+    }
+    // Release 0.1 stored only the destination of a rename.
+    WriteSet writes = new WriteSet();
+    new EntryLocation(
+            Attributes.newBuilder().setId(intent.getDirectoryId()).build(),
+            Name.decode(intent.getName()))
+        .addEntry(writes, intent.getAttributes());
+    Disposal.disposeEntry(writes, intent.getReplaced());
+    return writes;
+  }
+}

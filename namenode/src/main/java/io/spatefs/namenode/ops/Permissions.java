@@ -1,0 +1,62 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Status;
+
+/** POSIX permission checks. */
+final class Permissions {
+  static final int READ = 4;
+  static final int WRITE = 2;
+  static final int EXECUTE = 1;
+  static final int STICKY = 01000;
+  static final int SET_GROUP_ID = 02000;
+
+  private Permissions() {}
+
+  static void requireAccess(Principal principal, Attributes attributes, int access) {
+    require(principal.hasAccess(attributes, access));
+  }
+
+  static boolean isOwner(Principal principal, Attributes attributes) {
+    return principal.superuser() || principal.user().equals(attributes.getOwner());
+  }
+
+  /**
+   * Returns the owner that an entry of {@code directory} must have for {@code principal} to remove
+   * it, under the sticky bit, or the empty string if any will do.
+   */
+  static String getRequiredOwner(Principal principal, Attributes directory) {
+    return (directory.getMode() & STICKY) == 0 || isOwner(principal, directory)
+        ? ""
+        : principal.user();
+  }
+
+  static void requireOwner(String requiredOwner, Attributes entry) {
+    require(requiredOwner.isEmpty() || requiredOwner.equals(entry.getOwner()));
+  }
+
+  static void requireRemovable(Principal principal, Attributes directory, Attributes entry) {
+    requireAccess(principal, directory, WRITE);
+    requireOwner(getRequiredOwner(principal, directory), entry);
+  }
+
+  /**
+   * As {@code fs.protected_symlinks} of Linux: a link that anyone could plant redirects no write.
+   */
+  static void requireTrustedLink(Principal principal, Attributes directory, Attributes link) {
+    if ((directory.getMode() & (STICKY | WRITE)) == (STICKY | WRITE)
+        && !link.getOwner().equals(principal.user())
+        && !link.getOwner().equals(directory.getOwner())) {
+      throw new OperationException(
+          Status.PERMISSION_DENIED, "another user's symbolic link in a sticky directory");
+    }
+  }
+
+  static void require(boolean permitted) {
+    if (!permitted) {
+      throw new OperationException(Status.PERMISSION_DENIED);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
+
+/** Puts an entry at a name that may be taken, by the rules of POSIX rename. */
+record PutEntry(EntryLocation location, Step.PutEntry step)
+    implements Operation<PartitionReply.Builder> {
+  static void requireReplaceable(EntryType type, Attributes existing, boolean replace) {
+    if (!replace) {
+      throw new OperationException(Status.ALREADY_EXISTS);
+    }
+    if ((type == EntryType.DIRECTORY) != (existing.getType() == EntryType.DIRECTORY)) {
+      throw new OperationException(
+          type == EntryType.DIRECTORY ? Status.NOT_DIRECTORY : Status.IS_DIRECTORY);
+    }
+  }
+
+  @Override
+  public PartitionReply.Builder run(Transaction transaction) {
+    Attributes replaced = location.findEntry(transaction);
+    if (replaced != null) {
+      requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());
+      Permissions.requireOwner(step.getRequiredOwner(), replaced);
+      if (replaced.getType() == EntryType.DIRECTORY) {
+        DirectoryChecks.requireEmpty(transaction, location, replaced);
+      }
+      Disposal.disposeEntry(transaction.getWrites(), replaced);
+    }
+    location.addEntry(transaction.getWrites(), step.getEntry());
+    return PartitionReply.newBuilder();
+  }
+}

@@ -1,0 +1,38 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.content.ContentReplies;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import java.util.List;
+
+/** Returns a page of extents. Its key, which only readers of its file get, is the permission. */
+final class ReadExtentPage extends ClientOperation {
+
+  ReadExtentPage(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Arguments.require(request.getContent().getPageKeysCount() == 1, "page_keys must have one key");
+    Permissions.require(principal.superuser() || !request.getContent().getWithSecrets());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    ByteString key = RecordKeys.encodePageKey(request.getContent().getPageKeys(0));
+    List<Extent> extents =
+        Messages.parse(ExtentPage.parser(), ExtentPages.readRow(transaction, key).getRow())
+            .getExtentsList();
+    ClientReply.Builder reply = ClientReply.newBuilder();
+    reply
+        .getContentBuilder()
+        .getPageBuilder()
+        .addAllExtents(
+            request.getContent().getWithSecrets() ? extents : ContentReplies.restrictKeys(extents));
+    return reply;
+  }
+}

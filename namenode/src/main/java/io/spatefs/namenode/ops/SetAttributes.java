@@ -1,0 +1,111 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.ExtendedAttributes;
+import io.spatefs.protocol.RemovableSubtrees;
+import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+
+/** Changes the mode, owner, group, size, times or an extended attribute of an entry. */
+final class SetAttributes extends ClientOperation {
+  SetAttributes(ClientRequest request, Principal principal) {
+    super(request, principal);
+    Arguments.validateAttributes(request);
+    Arguments.require(
+        isValidExtraNanos(request.getMtimeExtraNanos())
+            && isValidExtraNanos(request.getAtimeExtraNanos()),
+        "mtime_extra_nanos and atime_extra_nanos must be from 0 to 999");
+    if (request.hasXattrChange()) {
+      Arguments.validate(
+          () -> ExtendedAttributes.validateName(request.getXattrChange().getXattr().getName()));
+    }
+  }
+
+  private static boolean isValidExtraNanos(int nanos) {
+    return nanos >= 0 && nanos < Timestamps.NANOS_PER_MICRO;
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    EntryLocation location = resolveLocation(transaction);
+    Attributes current = location.getEntry(transaction);
+    stopAtFollowedSymlink(location.directory(), current);
+    requireExpectedId(current);
+    if (request.hasSize() && current.getType() == EntryType.DIRECTORY) {
+      throw new OperationException(Status.IS_DIRECTORY);
+    }
+    Arguments.require(
+        !request.hasSize() || current.getType() == EntryType.FILE,
+        "only a regular file has a settable size");
+    requirePermissions(current);
+    Arguments.require(
+        !request.hasSize() || !current.hasContent() || request.getContent().hasAdopted(),
+        "size cannot be set on a file that has contents; truncate it");
+
+    Attributes.Builder updated =
+        AttributeRules.applyChanges(current, request, principal, transaction.getTimeMicros());
+    if (request.hasXattrChange()) {
+      Xattrs.applyChange(current, request.getXattrChange(), principal, updated);
+    }
+    if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
+      updateRemovableFlag(transaction, location, current, updated);
+    }
+    if (request.getContent().hasAdopted()) {
+      Arguments.require(request.hasSize(), "content.adopted needs a size");
+      ContentEdit adoption = Contents.createAdoption(request, principal);
+      ContentChange change =
+          ExtentPages.startChange(
+              transaction, location, updated.setSize(current.getSize()).build());
+      change.applyEdit(adoption);
+      return createReply(Contents.putChange(transaction, location, current, change));
+    }
+    return createReply(location.putEntry(transaction.getWrites(), updated.build()));
+  }
+
+  private void updateRemovableFlag(
+      Transaction transaction,
+      EntryLocation location,
+      Attributes current,
+      Attributes.Builder updated) {
+    boolean eligible = RemovableSubtrees.isEligible(updated) && !path.isRoot();
+    boolean wasEligible =
+        RemovableSubtrees.isEligible(current) && current.getOwner().equals(updated.getOwner());
+    updated.setOwnerRemovable(current.getOwnerRemovable() && eligible && wasEligible);
+    SubtreeGuard.prepareUpdate(transaction, path, location.directory(), updated);
+    if (eligible && !wasEligible) {
+      // chown -R changes a directory after its children, and so restores the flags of a whole tree.
+      updated.setOwnerRemovable(
+          DirectoryChecks.hasOnlyRemovableChildren(transaction, location, updated.build()));
+    }
+  }
+
+  private void requirePermissions(Attributes current) {
+    if (principal.superuser()) {
+      return;
+    }
+    boolean owner = Permissions.isOwner(principal, current);
+    boolean writer = principal.hasAccess(current, Permissions.WRITE);
+    boolean ownerOnly =
+        request.hasMode()
+            || request.hasOwner()
+            || request.hasGroup()
+            || (request.hasMtimeMicros() && !request.getMtimeNow())
+            || (request.hasAtimeMicros() && !request.getAtimeNow());
+    Permissions.require(owner || (writer && !ownerOnly));
+    Permissions.require(writer || !request.hasSize());
+    Permissions.require(!request.hasOwner() || request.getOwner().equals(current.getOwner()));
+    Permissions.require(
+        !request.hasGroup()
+            || request.getGroup().equals(current.getGroup())
+            || principal.groups().contains(request.getGroup()));
+  }
+}

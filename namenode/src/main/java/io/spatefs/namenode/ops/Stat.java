@@ -1,0 +1,34 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+
+/** Returns the attributes of an entry. */
+final class Stat extends ClientOperation {
+  Stat(ClientRequest request, Principal principal) {
+    super(request, principal);
+  }
+
+  @Override
+  public boolean isReplicaRead() {
+    return true;
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    EntryLocation location = resolveLocation(transaction);
+    CachedEntry entry = transaction.lookUp(location.directory(), location.name());
+    if (!entry.exists()) {
+      // Polling for a missing file is common, so it avoids the cost of an exception.
+      return ClientReply.newBuilder().setStatus(Status.NOT_FOUND);
+    }
+    if (request.getFollowSymlink()) {
+      stopAtFollowedSymlink(location.directory(), entry.getAttributes());
+    }
+    return createReply(entry.getEncoded());
+  }
+}

@@ -1,0 +1,39 @@
+package io.spatefs.namenode.ops;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
+
+/** The parts of operations that may have to run in another partition than the operation's own. */
+final class Steps {
+  private Steps() {}
+
+  /** Starts a step on the entry at {@code location}. */
+  static Step.Builder createStep(EntryLocation location) {
+    return Step.newBuilder()
+        .setDirectory(PeerClient.identifyDirectory(location.directory()))
+        .setName(location.name().encode());
+  }
+
+  /** Runs {@code step} as a part of {@code transaction}, wherever its entry is. */
+  static PartitionReplyOrBuilder runStep(Transaction transaction, Step step) {
+    int partition = step.getDirectory().getChildPartition();
+    return partition == transaction.getPartitionIndex()
+        ? createOperation(step).run(transaction)
+        : transaction.prepareStep(partition, step);
+  }
+
+  static Operation<PartitionReply.Builder> createOperation(Step step) {
+    EntryLocation location = new EntryLocation(step.getDirectory(), Name.decode(step.getName()));
+    return switch (step.getKindCase()) {
+      case PUT_ENTRY -> new PutEntry(location, step.getPutEntry());
+      case KIND_NOT_SET -> throw new OperationException(Status.UNAVAILABLE, "unknown kind of step");
+    };
+  }
+}

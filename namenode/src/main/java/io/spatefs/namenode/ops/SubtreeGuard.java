@@ -1,0 +1,131 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.RemovableSubtrees;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.SubtreeChange;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * What a write owes to recursive deletes of its ancestors. It first clears the flags that it would
+ * make untrue (D1), and announces itself to the checks that are running (D2).
+ */
+final class SubtreeGuard {
+  private SubtreeGuard() {}
+
+  /** Returns once a new {@code entry} may be put at {@code path}, in {@code parent}. */
+  static void prepareCreation(
+      Transaction transaction, SpatePath path, Attributes parent, AttributesOrBuilder entry) {
+    prepare(transaction, path, parent, entry, _ -> SubtreeChange.Kind.CREATE);
+  }
+
+  /** Returns once the entry at {@code path} may get the mode, owner and group of {@code entry}. */
+  static void prepareUpdate(
+      Transaction transaction, SpatePath path, Attributes parent, AttributesOrBuilder entry) {
+    prepare(transaction, path, parent, entry, _ -> SubtreeChange.Kind.SET_ATTRIBUTES);
+  }
+
+  /** Returns once {@code entry} may move from {@code source} to {@code path}. */
+  static void prepareMove(
+      Transaction transaction,
+      SpatePath source,
+      SpatePath path,
+      Attributes parent,
+      AttributesOrBuilder entry) {
+    prepare(
+        transaction,
+        path,
+        parent,
+        entry,
+        depth ->
+            source.startsWith(path.getPrefix(depth))
+                ? SubtreeChange.Kind.MOVE_WITHIN
+                : SubtreeChange.Kind.MOVE_INTO);
+  }
+
+  private static void prepare(
+      Transaction transaction,
+      SpatePath path,
+      Attributes parent,
+      AttributesOrBuilder entry,
+      IntFunction<SubtreeChange.Kind> kindByTopDepth) {
+    boolean breaksFlag =
+        parent.getOwnerRemovable()
+            && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), entry);
+    if (path.isRoot() || !(breaksFlag || entry.getWatchId() != 0 || transaction.hasPassedWatch())) {
+      return;
+    }
+    List<Attributes> entries = transaction.resolveAncestors(path);
+    entries.add(selectCheckedFields(entry).setWatchId(entry.getWatchId()).build());
+    if (breaksFlag) {
+      throw clearHighestFlag(transaction, path, entries);
+    }
+    for (int depth = 1; depth < entries.size(); depth++) {
+      if (entries.get(depth).getWatchId() != 0) {
+        announce(transaction, path, entries, depth, kindByTopDepth.apply(depth));
+      }
+    }
+  }
+
+  private static RuntimeException clearHighestFlag(
+      Transaction transaction, SpatePath path, List<Attributes> entries) {
+    int depth = 1;
+    while (!entries.get(depth).getOwnerRemovable()) {
+      depth++;
+    }
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setPartition(entries.get(depth - 1).getChildPartition())
+            .setClearRemovableFlag(path.getPrefix(depth).encode())
+            .build();
+    transaction.callWithoutLocks(request);
+    // The flag is still there, so the path changed meanwhile.
+    return transaction.repeatCall(request);
+  }
+
+  private static void announce(
+      Transaction transaction,
+      SpatePath path,
+      List<Attributes> entries,
+      int topDepth,
+      SubtreeChange.Kind kind) {
+    SubtreeChange.Builder change = SubtreeChange.newBuilder().setKind(kind);
+    for (int depth = topDepth; depth < entries.size(); depth++) {
+      change.addEntries(selectCheckedFields(entries.get(depth)));
+      if (depth > topDepth) {
+        change.addNames(ByteString.copyFrom(path.getNameBytes(depth - 1)));
+      }
+    }
+    if (kind == SubtreeChange.Kind.CREATE) {
+      // The time differs from run to run, and an equal request must find the earlier reply.
+      change.getEntriesBuilder(change.getEntriesCount() - 1).clearBirthMicros();
+    }
+    PartitionRequest request =
+        PeerClient.createRequest(
+                entries.get(topDepth - 1), new Name(path.getNameBytes(topDepth - 1)))
+            .setAnnounceChange(change)
+            .build();
+    if (transaction.callWithoutLocks(request).getWatchId() != entries.get(topDepth).getWatchId()) {
+      throw transaction.repeatCall(request);
+    }
+  }
+
+  private static Attributes.Builder selectCheckedFields(AttributesOrBuilder entry) {
+    return Attributes.newBuilder()
+        .setId(entry.getId())
+        .setType(entry.getType())
+        .setMode(entry.getMode())
+        .setOwner(entry.getOwner())
+        .setGroup(entry.getGroup())
+        .setChildPartition(entry.getChildPartition())
+        .setBirthMicros(entry.getBirthMicros())
+        .setOwnerRemovable(entry.getOwnerRemovable());
+  }
+}

@@ -1,0 +1,154 @@
+package io.spatefs.namenode.partition;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.PartitionCache;
+import io.spatefs.namenode.coherence.LockTable;
+import io.spatefs.namenode.coherence.SharerTable;
+import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PendingRecord;
+
+/** The state of one partition while this instance owns one epoch of it. */
+public final class OwnedPartition {
+  private final int index;
+  private final CommitLog log;
+  private final PartitionCache cache;
+  private final SharerTable sharers;
+  private final LockTable locks;
+  private final OwnedPartitions owner;
+  private final RecordListener listener;
+
+  /** Does the background work that pending records stand for, whichever owner wrote them. */
+  public interface RecordListener {
+    /** {@code record} is stored by commit {@code sequence}, or by an earlier epoch if that is 0. */
+    void onRecord(OwnedPartition partition, PendingRecord record, long sequence);
+  }
+
+  public OwnedPartition(
+      int index,
+      CommitLog log,
+      PartitionCache cache,
+      SharerTable sharers,
+      OwnedPartitions owner,
+      RecordListener listener) {
+    this.index = index;
+    this.log = log;
+    this.cache = cache;
+    this.sharers = sharers;
+    this.locks = new LockTable(cache);
+    this.owner = owner;
+    this.listener = listener;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public CommitLog getLog() {
+    return log;
+  }
+
+  public SharerTable getSharers() {
+    return sharers;
+  }
+
+  public LockTable getLocks() {
+    return locks;
+  }
+
+  public PartitionCache getCache() {
+    return cache;
+  }
+
+  /** Returns false from the start of a handoff, or after a loss. Nothing may be appended then. */
+  public boolean isServing() {
+    return owner.getServing(index) == this;
+  }
+
+  /** Returns the cache of {@code directory}. A new directory needs no store read. */
+  public CachedDirectory openDirectory(Attributes directory) {
+    long birthMicros = directory.getBirthMicros();
+    long watermarkMicros =
+        Math.min(cache.getUncachedBirthMicros(), log.getHeader().getBirthWatermarkMicros());
+    return cache.openDirectory(directory.getId(), birthMicros, birthMicros > watermarkMicros);
+  }
+
+  /** Records that {@code directory} can no longer be assumed empty on a cache miss. */
+  public void markWritten(Attributes directory) {
+    PartitionHeader.Builder header = log.getHeader();
+    header.setBirthWatermarkMicros(
+        Math.max(header.getBirthWatermarkMicros(), directory.getBirthMicros()));
+  }
+
+  /**
+   * Decides {@code writes}, whose entries have no shared copy (C1): puts them in the cache and in
+   * the log. Returns the commit that stores them.
+   *
+   * @param recoverable whether durable records already imply them, so that readers need not wait
+   */
+  public long apply(WriteSet writes, long nowMicros, boolean recoverable) {
+    checkState(isServing(), "partition %s is not being served", index);
+    for (WriteSet.EntryWrite write : writes.getEntries()) {
+      applyEntry(write, recoverable);
+    }
+    for (Attributes directory : writes.getChangedDirectories()) {
+      openDirectory(directory).setChildChangeMicros(nowMicros);
+      log.appendChildChange(directory.getId(), nowMicros);
+    }
+    for (long id : writes.getDroppedDirectoryIds()) {
+      log.awaitDurable(log.appendChildChangeRemoval(id), _ -> cache.dropReclaimed(id));
+    }
+    writes.getRows().forEach(log::append);
+    applyGarbage(writes, nowMicros);
+    for (PendingRecord record : writes.getPendingRecords()) {
+      listener.onRecord(this, record, log.appendRecord(record));
+    }
+    return log.getLastSequence();
+  }
+
+  private void applyEntry(WriteSet.EntryWrite write, boolean recoverable) {
+    Name name = write.name();
+    if (write.reachable()) {
+      checkState(
+          recoverable || !sharers.isShared(write.getKey()),
+          "an entry is written while it is shared");
+    } else {
+      sharers.removeUnreachable(write.getKey());
+    }
+    CachedDirectory cached = openDirectory(write.directory());
+    markWritten(write.directory());
+    long sequence =
+        log.append(RecordKeys.encodeEntryKey(cached.getId(), name.bytes()), write.value());
+    cached.write(
+        name,
+        recoverable
+            ? CachedEntry.createRecoverable(name, write.value(), sequence)
+            : CachedEntry.createDecided(name, write.value(), sequence));
+    if (write.value().isEmpty()) {
+      log.awaitDurable(sequence, _ -> cached.purgeTombstone(name));
+    }
+  }
+
+  private void applyGarbage(WriteSet writes, long nowMicros) {
+    PartitionHeader.Builder header = log.getHeader();
+    for (Garbage garbage : writes.getGarbage()) {
+      log.append(
+          RecordKeys.encodeGarbageKey(header.getGarbageEndIndex()),
+          garbage.toBuilder().setTimestampMicros(nowMicros).build().toByteString());
+      header.setGarbageEndIndex(header.getGarbageEndIndex() + 1);
+    }
+    while (header.getGarbageStartIndex() < writes.getGarbageStartIndex()) {
+      log.append(RecordKeys.encodeGarbageKey(header.getGarbageStartIndex()), ByteString.EMPTY);
+      header.setGarbageStartIndex(header.getGarbageStartIndex() + 1);
+    }
+  }
+}

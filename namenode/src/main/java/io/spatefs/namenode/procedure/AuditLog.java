@@ -1,0 +1,12 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
+
+/** Receives every mutation that this instance decides, before it is durable. */
+public interface AuditLog {
+  AuditLog DISABLED = (_, _, _, _) -> {};
+
+  void record(long timeMicros, Principal principal, ClientRequest request, Status status);
+}

@@ -1,0 +1,110 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.namenode.txn.Procedure;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.RelayedRequest;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** One attempt of a client's operation. As it is, it serves those that may run twice. */
+class ClientProcedure implements Procedure<ClientReply.Builder> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Operation<ClientReply.Builder> operation;
+  private final Principal principal;
+  private ClientRequest request;
+  private Consumer<ClientReply.Builder> responder;
+
+  ClientProcedure(
+      Operation<ClientReply.Builder> operation,
+      ClientRequest request,
+      Principal principal,
+      Consumer<ClientReply.Builder> responder) {
+    this.operation = operation;
+    this.request = request;
+    this.principal = principal;
+    this.responder = responder;
+  }
+
+  final ClientRequest getRequest() {
+    return request;
+  }
+
+  final Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Answers the attempt of {@code retry} from now on, and lets that answer the present one. */
+  final void exchangeAttempts(ClientProcedure retry) {
+    Consumer<ClientReply.Builder> superseded = responder;
+    responder = retry.responder;
+    request = request.toBuilder().setAttempt(retry.request.getAttempt()).build();
+    retry.responder = superseded;
+  }
+
+  @Override
+  public ClientReply.Builder run(OwnerTransaction transaction) {
+    return operation.run(transaction);
+  }
+
+  @Override
+  public RequestClass getRequestClass() {
+    return RequestClass.CLIENT_READ;
+  }
+
+  @Override
+  public final boolean isReplicaRead() {
+    return operation.isReplicaRead();
+  }
+
+  @Override
+  public final int getPartitionIndex() {
+    return request.getPartition();
+  }
+
+  @Override
+  public final long getPriority() {
+    return request.getTimestampMicros() << 10
+        | ((request.getSessionId() + request.getSequence()) & 1023);
+  }
+
+  @Override
+  public final Duration getTimeout() {
+    return TIMEOUT;
+  }
+
+  @Override
+  public final ClientReply.Builder createError(OperationException error) {
+    return error.toReply();
+  }
+
+  @Override
+  public final void respond(ClientReply.Builder reply) {
+    responder.accept(reply);
+  }
+
+  @Override
+  public final PartitionRequest.Builder encodeRequest() {
+    return PartitionRequest.newBuilder()
+        .setHopCount(Math.max(0, request.getHopCount()))
+        .setRelayed(
+            RelayedRequest.newBuilder()
+                .setRequest(request)
+                .setUser(principal.user())
+                .addAllGroups(principal.groups())
+                .setSuperuser(principal.superuser()));
+  }
+
+  @Override
+  public final ClientReply.Builder decodeReply(PartitionReply reply, long routingVersion) {
+    return reply.getClientReply().toBuilder().setRoutingVersion(routingVersion);
+  }
+}

@@ -1,0 +1,74 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.namenode.coherence.LockHolder;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.namenode.txn.Procedure;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * A step of another instance's operation, or of background work, that runs at a partition's owner.
+ */
+record PeerProcedure(
+    PartitionRequest request, Body body, Consumer<PartitionReply.Builder> responder)
+    implements Procedure<PartitionReply.Builder> {
+  /** What the procedure does in one run. */
+  interface Body {
+    PartitionReply.Builder run(OwnerTransaction transaction);
+  }
+
+  @Override
+  public PartitionReply.Builder run(OwnerTransaction transaction) {
+    return body.run(transaction);
+  }
+
+  /** No client waits for these replies. */
+  @Override
+  public boolean isDeferrable(PartitionReply.Builder reply) {
+    return request.hasResolve() || (request.hasReclaimDirectory() && !reply.getPage().getHasMore());
+  }
+
+  @Override
+  public int getPartitionIndex() {
+    return request.getPartition();
+  }
+
+  @Override
+  public RequestClass getRequestClass() {
+    return RequestClass.PEER;
+  }
+
+  @Override
+  public long getPriority() {
+    return request.hasPriority() ? request.getPriority() : LockHolder.NO_PRIORITY;
+  }
+
+  @Override
+  public Duration getTimeout() {
+    return Duration.ofMillis(request.getTimeoutMillis());
+  }
+
+  @Override
+  public PartitionReply.Builder createError(OperationException error) {
+    return PartitionReply.newBuilder().setStatus(error.getStatus());
+  }
+
+  @Override
+  public void respond(PartitionReply.Builder reply) {
+    responder.accept(reply);
+  }
+
+  @Override
+  public PartitionRequest.Builder encodeRequest() {
+    return request.toBuilder();
+  }
+
+  @Override
+  public PartitionReply.Builder decodeReply(PartitionReply reply, long routingVersion) {
+    return reply.toBuilder();
+  }
+}

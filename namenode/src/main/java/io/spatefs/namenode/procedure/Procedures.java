@@ -1,0 +1,136 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.ops.Operations;
+import io.spatefs.namenode.ops.ReclaimDirectory;
+import io.spatefs.namenode.partition.OwnedPartitions;
+import io.spatefs.namenode.removal.Reclaimer;
+import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.twophase.StoredIntent;
+import io.spatefs.namenode.twophase.TransactionCoordinator;
+import io.spatefs.namenode.twophase.TransactionParticipant;
+import io.spatefs.namenode.txn.Operation;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.namenode.txn.Procedure;
+import io.spatefs.namenode.txn.TransactionServices;
+import io.spatefs.protocol.OperationTypes;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Resolution;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.TransactionId;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Turns the requests of clients and peers into procedures for the executor. */
+public final class Procedures {
+  private static final int EXPIRY_SWEEPS_PER_RETENTION = 16;
+
+  private final Environment environment;
+  private final TransactionCoordinator coordinator;
+  private final SubtreeWatches watches;
+  private final TransactionParticipant participant;
+  private final Reclaimer reclaimer;
+  private final AuditLog auditLog;
+  private final DeduplicationTable outcomes;
+  private final SharingRequests sharing;
+
+  public Procedures(
+      TransactionServices services,
+      TransactionParticipant participant,
+      Reclaimer reclaimer,
+      long instanceId,
+      AuditLog auditLog) {
+    this.environment = services.environment();
+    this.coordinator = services.coordinator();
+    this.watches = services.watches();
+    this.participant = participant;
+    this.reclaimer = reclaimer;
+    this.auditLog = auditLog;
+    this.outcomes = new DeduplicationTable(environment);
+    this.sharing = new SharingRequests(instanceId, environment.meter());
+  }
+
+  /** Starts to delete the expired outcomes of idle partitions. */
+  public void startExpiry(OwnedPartitions partitions) {
+    environment
+        .loop()
+        .scheduleRepeating(
+            environment.options().outcomeRetention().dividedBy(EXPIRY_SWEEPS_PER_RETENTION),
+            () ->
+                IntStream.range(0, environment.options().partitionCount())
+                    .mapToObj(partitions::getServing)
+                    .filter(Objects::nonNull)
+                    .forEach(outcomes::expireIdle));
+  }
+
+  /** Throws {@link OperationException} if {@code request} is malformed. */
+  public Procedure<?> createProcedure(
+      ClientRequest request, Principal principal, Consumer<ClientReply.Builder> responder) {
+    Operation<ClientReply.Builder> operation = Operations.createOperation(request, principal);
+    if (request.getPartition() < 0
+        || request.getPartition() >= environment.options().partitionCount()) {
+      throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");
+    }
+    return OperationTypes.isMutation(request.getType())
+        ? new MutationProcedure(operation, request, principal, responder, outcomes, auditLog)
+        : new ClientProcedure(operation, request, principal, responder);
+  }
+
+  public Procedure<?> createProcedure(
+      PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
+    PeerProcedure.Body body =
+        switch (request.getKindCase()) {
+          case SHARE_ENTRY_WITH -> transaction -> sharing.shareEntry(transaction, request);
+          case SHARE_PAGE_WITH -> transaction -> sharing.sharePage(transaction, request);
+          case WOUND -> transaction -> SharingRequests.contestLock(transaction, request);
+          case PREPARE -> new PrepareStep(participant, request);
+          case RESOLVE -> transaction -> resolveIntent(transaction, request);
+          case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getTransactionId());
+          case UPDATE_WATCH, ANNOUNCE_CHANGE -> new UpdateWatch(watches, request);
+          case RECLAIM_DIRECTORY ->
+              transaction -> reclaimDirectory(transaction, request.getDirectory());
+          default -> Operations.createOperation(request)::run;
+        };
+    return new PeerProcedure(request, body, responder);
+  }
+
+  /** The reply lets the coordinator drop its decision. */
+  private PartitionReply.Builder resolveIntent(
+      OwnerTransaction transaction, PartitionRequest request) {
+    StoredIntent intent =
+        participant.findIntent(transaction.getPartition(), request.getTransactionId());
+    if (intent != null) {
+      intent.resolve(request.getResolve());
+    }
+    if (request.getResolve().hasCommittedIntentId()) {
+      // Covers the intent's writes. A replaced owner lacks the intent too, and must not reply (L7).
+      transaction.requireLatestEpoch();
+    }
+    return PartitionReply.newBuilder();
+  }
+
+  private PartitionReply.Builder answerQuery(OwnerTransaction transaction, TransactionId id) {
+    Resolution resolution = coordinator.resolveQuery(transaction.getPartition(), id);
+    if (resolution.hasCommittedIntentId()) {
+      transaction
+          .getReadSet()
+          .requireDurable(transaction.getPartition().getLog().getLastSequence());
+    }
+    return PartitionReply.newBuilder().setResolution(resolution);
+  }
+
+  private PartitionReply.Builder reclaimDirectory(
+      OwnerTransaction transaction, Attributes directory) {
+    PartitionReply.Builder reply =
+        new ReclaimDirectory(directory, reclaimer.getPageLimit()).run(transaction);
+    transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));
+    return reply;
+  }
+}

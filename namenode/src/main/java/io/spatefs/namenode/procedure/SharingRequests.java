@@ -1,0 +1,115 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.coherence.SharerTable;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.load.LoadMeter;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.resolve.Resolver;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+
+/** The owner's answers to instances that want copies of its entries. */
+final class SharingRequests {
+  private final long instanceId;
+  private final LoadMeter meter;
+
+  SharingRequests(long instanceId, LoadMeter meter) {
+    this.instanceId = instanceId;
+    this.meter = meter;
+  }
+
+  /** Gives a copy of one entry, or of its absence, and records the sharer. */
+  PartitionReply.Builder shareEntry(OwnerTransaction transaction, PartitionRequest request) {
+    OwnedPartition partition = transaction.getPartition();
+    Attributes directory =
+        request.hasDirectory()
+            ? request.getDirectory()
+            : findByPathHash(partition, request.getDirectoryPathHash());
+    EntryKey key = new EntryKey(directory.getId(), Name.decode(request.getName()));
+    Lock lock = partition.getLocks().find(key.directoryId(), key.name());
+    if (lock != null) {
+      throw transaction.suspendOn(lock);
+    }
+    CachedEntry entry = transaction.lookUp(directory, key.name());
+    if (request.hasDirectory() && request.getDirectoryPathHash() != 0) {
+      partition.openDirectory(directory).setPathHash(request.getDirectoryPathHash());
+    }
+    Resolver.awaitDurable(transaction, partition, key, entry);
+    registerSharer(transaction, key, request.getShareEntryWith(), request.getPinMillis());
+    return PartitionReply.newBuilder()
+        .setDirectoryId(directory.getId())
+        .setAttributes(entry.getEncoded());
+  }
+
+  /**
+   * Gives a read replica a page of a directory. Any later write in the directory invalidates it.
+   */
+  PartitionReply.Builder sharePage(OwnerTransaction transaction, PartitionRequest request) {
+    Name start = Name.decode(request.getName());
+    Page page = transaction.readPage(request.getDirectory(), start, request.getLimit());
+    Lock lock =
+        transaction
+            .getPartition()
+            .getLocks()
+            .findInRange(page.directoryId(), start, page.end(), Lock.Mode.WRITE);
+    if (lock != null) {
+      throw transaction.suspendOn(lock);
+    }
+    registerSharer(
+        transaction,
+        new EntryKey(page.directoryId(), Name.LISTING),
+        request.getSharePageWith(),
+        request.getPinMillis());
+    return PartitionReply.newBuilder().setPage(page.encode()).setEndName(page.end().encode());
+  }
+
+  /**
+   * Contests the lock of an entry for a remote transaction that holds locks and waits to fetch it.
+   */
+  static PartitionReply.Builder contestLock(
+      OwnerTransaction transaction, PartitionRequest request) {
+    Lock lock =
+        transaction
+            .getPartition()
+            .getLocks()
+            .find(request.getDirectory().getId(), Name.decode(request.getName()));
+    if (lock != null) {
+      lock.contest(transaction.getPriority());
+    }
+    return PartitionReply.newBuilder();
+  }
+
+  /** Records that {@code sharer} has {@code key}, once no invalidation of it is in progress. */
+  private void registerSharer(
+      OwnerTransaction transaction, EntryKey key, Holder sharer, int pinMillis) {
+    SharerTable sharers = transaction.getPartition().getSharers();
+    transaction.awaitIfPresent(sharers.findFetchQueue(key));
+    // This instance's own fetch was voided when it became the owner.
+    if (sharer.getInstanceId() != instanceId) {
+      sharers.register(key, sharer, Duration.ofMillis(pinMillis));
+      meter.recordShare(transaction.getPartitionIndex());
+    }
+  }
+
+  private static Attributes findByPathHash(OwnedPartition partition, int pathHash) {
+    CachedDirectory cached = partition.getCache().findByPathHash(pathHash);
+    if (cached == null) {
+      throw new OperationException(Status.NOT_FOUND);
+    }
+    return Attributes.newBuilder()
+        .setId(cached.getId())
+        .setChildPartition(partition.getIndex())
+        .build();
+  }
+}

@@ -1,0 +1,44 @@
+package io.spatefs.namenode.procedure;
+
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.removal.WatchedSubtree;
+import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+
+/**
+ * Writes the watch id that a directory's checks have asked for, or removes one that has no check.
+ * Then it records a writer's announcement, if the request has one (D2).
+ */
+record UpdateWatch(SubtreeWatches watches, PartitionRequest request) implements PeerProcedure.Body {
+  @Override
+  public PartitionReply.Builder run(OwnerTransaction transaction) {
+    Attributes parent = request.getDirectory();
+    Name name = Name.decode(request.getName());
+    Attributes found = transaction.findEntry(parent, name);
+    Attributes entry = found != null && found.getType() == EntryType.DIRECTORY ? found : null;
+    WatchedSubtree subtree =
+        watches.find(transaction.getPartition(), new EntryKey(parent.getId(), name), entry);
+    PartitionReply.Builder reply = PartitionReply.newBuilder();
+    if (entry == null) {
+      return reply;
+    }
+    if (subtree == null) {
+      if (entry.getWatchId() != 0) {
+        transaction.getWrites().putEntry(parent, name, entry.toBuilder().clearWatchId().build());
+      }
+    } else if (request.hasAnnounceChange()) {
+      transaction.awaitIfPresent(subtree.announce(request.getAnnounceChange()));
+      reply.setWatchId(entry.getWatchId());
+    } else if (subtree.isRoundRequested()) {
+      Attributes watched = entry.toBuilder().setWatchId(transaction.allocateId()).build();
+      transaction.getWrites().putEntry(parent, name, watched);
+      transaction.runAfterCommit(() -> subtree.beginRound(watched));
+    }
+    return reply;
+  }
+}

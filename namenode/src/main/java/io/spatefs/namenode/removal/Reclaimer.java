@@ -1,0 +1,112 @@
+package io.spatefs.namenode.removal;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.wait.TokenBucket;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Reclamation;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Drives and paces the removal of the children of deleted directories. */
+public final class Reclaimer {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MIN_CALL_LIMIT = 8;
+  private static final int MAX_CALL_LIMIT = 1024;
+  private static final int PAGE_LIMIT = 128;
+  private static final int ENTRIES_PER_SECOND = 10_000;
+
+  /** Past this backlog, pages shrink, so that a wide tree does not turn into records at once. */
+  private static final int MAX_BACKLOG = 16_384;
+
+  private final PeerClient peers;
+  private final EventLoop loop;
+  private final TokenBucket entryBudget;
+  private final Deque<Item> backlog = new ArrayDeque<>();
+  private int callCount;
+
+  /** A congestion window: refused calls cost the owners CPU time and remove nothing. */
+  private int callLimit = MIN_CALL_LIMIT;
+
+  private record Item(OwnedPartition partition, PendingRecord record) {}
+
+  public Reclaimer(PeerClient peers, EventLoop loop) {
+    this.peers = peers;
+    this.loop = loop;
+    this.entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
+  }
+
+  /** Starts the work of {@code record} once commit {@code sequence} is durable. */
+  public void trackReclamation(OwnedPartition partition, PendingRecord record, long sequence) {
+    partition
+        .getLog()
+        .awaitDurable(
+            sequence,
+            durable -> {
+              if (durable) {
+                backlog.add(new Item(partition, record));
+                sendCalls();
+              }
+            });
+  }
+
+  /** Returns how many entries this instance may remove now, or throws a retryable error. */
+  public int getPageLimit() {
+    if (!entryBudget.hasTokens()) {
+      throw new OperationException(Status.OVERLOADED);
+    }
+    return backlog.size() < MAX_BACKLOG ? PAGE_LIMIT : 1;
+  }
+
+  public void recordRemovals(int entryCount) {
+    entryBudget.consume(entryCount);
+  }
+
+  private void sendCalls() {
+    while (callCount < callLimit && !backlog.isEmpty()) {
+      Item item = backlog.removeFirst();
+      if (item.partition.isServing()) {
+        Reclamation reclamation = item.record.getReclamation();
+        Attributes directory =
+            Attributes.newBuilder()
+                .setId(reclamation.getDirectoryId())
+                .setChildPartition(reclamation.getChildPartition())
+                .build();
+        callCount++;
+        peers.call(
+            PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true),
+            reply -> onReply(item, reply));
+      }
+    }
+  }
+
+  private void onReply(Item item, PartitionReply.Builder reply) {
+    if (reply.getStatus() == Status.OVERLOADED) {
+      callLimit = Math.max(MIN_CALL_LIMIT, callLimit / 2);
+    } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
+      callLimit = Math.min(MAX_CALL_LIMIT, callLimit + 1);
+    }
+    if (reply.getStatus() != Status.OK) {
+      loop.schedule(RETRY_DELAY, () -> endCall(item, false));
+    } else {
+      endCall(item, !reply.getPage().getHasMore());
+    }
+  }
+
+  private void endCall(Item item, boolean reclaimed) {
+    if (!reclaimed) {
+      backlog.add(item);
+    } else if (item.partition.isServing()) {
+      item.partition.getLog().appendRecordRemoval(item.record);
+    }
+    callCount--;
+    sendCalls();
+  }
+}

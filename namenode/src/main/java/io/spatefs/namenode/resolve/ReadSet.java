@@ -1,0 +1,126 @@
+package io.spatefs.namenode.resolve;
+
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.protocol.SpatePath;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one transaction has read in its current run, and what stays cached for its next one. */
+public final class ReadSet {
+  /** How long owners keep the records of copies that a transaction has had to fetch twice. */
+  public static final Duration PIN_DURATION = Duration.ofSeconds(10);
+
+  private final List<CachedDirectory> directories = new ArrayList<>();
+  private final List<CachedEntry> entries = new ArrayList<>();
+  private List<CachedDirectory> pins = List.of();
+
+  /** The directories of the run that got furthest. */
+  private List<CachedDirectory> furthestPins = List.of();
+
+  private long requiredSequence;
+  private int maxDirectoryCount;
+  private int prefetchedPathHash;
+  private boolean passedWatch;
+  private boolean missedCache;
+  private boolean lostCopies;
+
+  public void beginRun() {
+    directories.clear();
+    entries.clear();
+    requiredSequence = 0;
+    passedWatch = false;
+  }
+
+  /**
+   * Returns the versions read in this run. An identical one in a later run was valid throughout.
+   */
+  public List<CachedEntry> getEntries() {
+    return entries;
+  }
+
+  /**
+   * Returns the commit of the transaction's partition that must be durable before its reply (C2).
+   */
+  public long getRequiredSequence() {
+    return requiredSequence;
+  }
+
+  public void requireDurable(long sequence) {
+    requiredSequence = Math.max(requiredSequence, sequence);
+  }
+
+  /** Returns whether a path of this run led through a watched directory (D2). */
+  public boolean hasPassedWatch() {
+    return passedWatch;
+  }
+
+  /**
+   * Keeps the directories of this run, and those of the furthest run, cached. Returns whether this
+   * run got further than all earlier ones.
+   */
+  public boolean pinDirectories() {
+    if (directories.size() < maxDirectoryCount) {
+      lostCopies = true;
+      pins = replacePins(pins, directories);
+      return false;
+    }
+    boolean progressed = directories.size() > maxDirectoryCount;
+    maxDirectoryCount = directories.size();
+    furthestPins = replacePins(furthestPins, directories);
+    return progressed;
+  }
+
+  public void unpinDirectories() {
+    pins = replacePins(pins, List.of());
+    furthestPins = replacePins(furthestPins, List.of());
+  }
+
+  void addDirectory(CachedDirectory directory) {
+    directories.add(directory);
+  }
+
+  CachedDirectory getLastDirectory() {
+    return directories.getLast();
+  }
+
+  void recordWatch() {
+    passedWatch = true;
+  }
+
+  boolean hasMissedCache() {
+    return missedCache;
+  }
+
+  /** Returns whether this is the transaction's first miss. */
+  boolean recordMiss() {
+    boolean first = !missedCache;
+    missedCache = true;
+    return first;
+  }
+
+  /** Returns whether the previous prefetch was for another path. */
+  boolean recordPrefetch(SpatePath path) {
+    boolean other = prefetchedPathHash != path.hashCode();
+    prefetchedPathHash = path.hashCode();
+    return other;
+  }
+
+  /** Owners evict sharer records by age, and a long path can take longer than that to fetch. */
+  int getPinMillis() {
+    return lostCopies ? (int) PIN_DURATION.toMillis() : 0;
+  }
+
+  private static List<CachedDirectory> replacePins(
+      List<CachedDirectory> pinned, List<CachedDirectory> replacements) {
+    if (!pinned.isEmpty()) {
+      pinned.forEach(CachedDirectory::unpin);
+    }
+    if (replacements.isEmpty()) {
+      return List.of();
+    }
+    replacements.forEach(CachedDirectory::pin);
+    return List.copyOf(replacements);
+  }
+}

@@ -1,0 +1,288 @@
+package io.spatefs.namenode.resolve;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedDirectory;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Fetch;
+import io.spatefs.namenode.cache.MetadataCache;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.cache.PathMemo;
+import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.coherence.LockHolder;
+import io.spatefs.namenode.coherence.LockTable;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.partition.OwnedPartitions;
+import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads entries, paths and pages from cache, and suspends the reader for what is not valid. */
+public final class Resolver {
+  private static final int SEARCH_ACCESS = 1;
+
+  private static final Attributes ROOT_PARENT =
+      Attributes.newBuilder()
+          .setId(RecordKeys.ROOT_PARENT_ID)
+          .setChildPartition(Partitioning.ROOT_PARTITION)
+          .build();
+
+  /** Holds an entry's lock until its last write is durable. It waits for no lock itself. */
+  private static final LockHolder COMMIT_HOLDER =
+      new LockHolder() {
+        @Override
+        public long getPriority() {
+          return Long.MIN_VALUE;
+        }
+
+        @Override
+        public void wound() {}
+      };
+
+  private final MetadataCache cache;
+  private final OwnedPartitions partitions;
+  private final CacheLoader loader;
+  private final PathMemo memo;
+
+  public Resolver(
+      MetadataCache cache, PathMemo memo, OwnedPartitions partitions, CacheLoader loader) {
+    this.cache = cache;
+    this.memo = memo;
+    this.partitions = partitions;
+    this.loader = loader;
+  }
+
+  /** Returns the directory that holds the entry at {@code path}, which the user may search. */
+  public Attributes resolveParent(Reader reader, Principal principal, SpatePath path) {
+    if (path.isRoot()) {
+      return ROOT_PARENT;
+    }
+    Attributes parent = resolveDirectory(reader, principal, path.getParent());
+    requireSearchable(principal, parent);
+    return parent;
+  }
+
+  public Attributes resolveDirectory(Reader reader, Principal principal, SpatePath path) {
+    // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
+    CachedEntry[] entries = reader.getReadSet().hasMissedCache() ? null : memo.find(path);
+    if (entries == null) {
+      return walk(reader, principal, path);
+    }
+    int depth = entries.length - 1;
+    for (int index = 0; index < depth; index++) {
+      if (!entries[index].isSearchableByAll()) {
+        requireSearchable(principal, entries[index].getAttributes());
+      }
+    }
+    if (reader.getRequestClass() != RequestClass.CLIENT_READ) {
+      // Only a two-phase commit compares versions.
+      Collections.addAll(reader.getReadSet().getEntries(), entries);
+    }
+    return entries[depth].getAttributes();
+  }
+
+  /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
+  public List<Attributes> resolveAncestors(Reader reader, SpatePath path) {
+    List<CachedEntry> entries = reader.getReadSet().getEntries();
+    int firstIndex = entries.size();
+    walk(reader, Principal.SERVER, path.getParent());
+    return new ArrayList<>(
+        Lists.transform(entries.subList(firstIndex, entries.size()), CachedEntry::getAttributes));
+  }
+
+  private Attributes walk(Reader reader, Principal principal, SpatePath path) {
+    ReadSet reads = reader.getReadSet();
+    int firstIndex = reads.getEntries().size();
+    Attributes directory = lookUp(reader, ROOT_PARENT, Name.MIN).getAttributes();
+    for (int index = 0; index < path.getDepth(); index++) {
+      requireSearchable(principal, directory);
+      CachedEntry entry = findCached(reader, directory, new Name(path.getNameBytes(index)));
+      if (entry == null) {
+        throw loader.loadAncestor(reader, directory, reads.getLastDirectory(), path, index);
+      }
+      if (!entry.exists()) {
+        throw new OperationException(
+            ClientReply.newBuilder().setStatus(Status.NOT_FOUND).setMissingDepth(index + 1));
+      }
+      directory = entry.getAttributes();
+      if (directory.getType() != EntryType.DIRECTORY) {
+        throw OperationException.createNotDirectory(path.getPrefix(index + 1), directory);
+      }
+      if (directory.getWatchId() != 0) {
+        reads.recordWatch();
+      }
+    }
+    // Otherwise an entry on the path may be watched, not durable yet, or under the reader's
+    // barrier.
+    if (!reads.hasPassedWatch()
+        && reads.getRequiredSequence() == 0
+        && reader.getWaitPriority() == LockHolder.NO_PRIORITY) {
+      List<CachedEntry> entries = reads.getEntries().subList(firstIndex, reads.getEntries().size());
+      entries.forEach(entry -> entry.setTraversable(true));
+      memo.put(path, entries);
+    }
+    return directory;
+  }
+
+  private static void requireSearchable(Principal principal, Attributes directory) {
+    if (!principal.hasAccess(directory, SEARCH_ACCESS)) {
+      throw new OperationException(Status.PERMISSION_DENIED);
+    }
+  }
+
+  /** Returns the entry, which may be an absent one. */
+  public CachedEntry lookUp(Reader reader, Attributes directory, Name name) {
+    CachedEntry entry = findCached(reader, directory, name);
+    if (entry == null) {
+      throw loader.load(
+          reader, directory, reader.getReadSet().getLastDirectory(), new Fetch.Key(name, 0));
+    }
+    return entry;
+  }
+
+  /** Returns null on a cache miss. */
+  private @Nullable CachedEntry findCached(Reader reader, Attributes directory, Name name) {
+    OwnedPartition owner = partitions.getOwned(directory.getChildPartition());
+    CachedDirectory cached = open(reader, directory, owner);
+    Lock lock = owner == null ? null : owner.getLocks().find(directory.getId(), name);
+    if (lock != null && lock.blocks(reader, Lock.Mode.BARRIER)) {
+      throw reader.suspendOn(lock);
+    }
+    CachedEntry entry = cached.get(name);
+    if (entry == null) {
+      return null;
+    }
+    if (owner != null && entry.getRequiredSequence() > owner.getLog().getDurableSequence()) {
+      if (owner == reader.findPartition()) {
+        reader.getReadSet().requireDurable(entry.getRequiredSequence());
+      } else {
+        awaitDurable(reader, owner, new EntryKey(directory.getId(), name), entry);
+      }
+    }
+    reader.getReadSet().getEntries().add(entry);
+    return entry;
+  }
+
+  /** Suspends until {@code entry} may leave its partition (C2), ahead of later writes to it. */
+  public static void awaitDurable(
+      Reader reader, OwnedPartition owner, EntryKey key, CachedEntry entry) {
+    long sequence = entry.getRequiredSequence();
+    if (sequence <= owner.getLog().getDurableSequence()) {
+      return;
+    }
+    LockTable locks = owner.getLocks();
+    Waiter waiter = reader.createWaiter();
+    if (locks.find(key.directoryId(), key.name()) == null) {
+      locks.assign(key, COMMIT_HOLDER, Lock.Mode.WRITE);
+    }
+    owner
+        .getLog()
+        .awaitDurable(
+            sequence,
+            _ -> {
+              waiter.wake();
+              locks.release(key, COMMIT_HOLDER);
+            });
+    throw new Suspension();
+  }
+
+  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
+  public Page readPage(Reader reader, Attributes directory, Name start, int limit) {
+    CachedDirectory cached = open(reader, directory);
+    Page page = cached.readPage(start, limit);
+    if (page.hasMore() && page.entries().size() < limit) {
+      // One more than is missing, to learn whether the listing ends there.
+      throw loader.load(
+          reader, directory, cached, new Fetch.Key(page.end(), limit - page.entries().size() + 1));
+    }
+    requireListable(reader, cached, start, page.end());
+    return page;
+  }
+
+  /** Like {@link #readPage}. Keeps the encoding of a whole directory until that changes. */
+  public ByteString readEncodedPage(
+      Reader reader,
+      Attributes directory,
+      Name start,
+      int limit,
+      Function<Page, ByteString> encoder) {
+    CachedDirectory cached = open(reader, directory);
+    ByteString encoded = start == Name.MIN ? cached.getEncodedListing(limit) : ByteString.EMPTY;
+    if (!encoded.isEmpty()) {
+      requireListable(reader, cached, Name.MIN, Name.MAX);
+      return encoded;
+    }
+    Page page = readPage(reader, directory, start, limit);
+    int readCount = reader.getReadSet().getEntries().size();
+    encoded = encoder.apply(page);
+    // An encoding that depends on other entries would not be invalidated with them.
+    if (start == Name.MIN
+        && !page.hasMore()
+        && readCount == reader.getReadSet().getEntries().size()) {
+      cached.setEncodedListing(encoded, page.entries().size());
+    }
+    return encoded;
+  }
+
+  /** Returns when a child of the owned {@code directory} last changed, or 0 if none has. */
+  public long readChildChangeMicros(Reader reader, Attributes directory) {
+    CachedDirectory cached = open(reader, directory);
+    long micros = cached.getChildChangeMicros();
+    if (micros == CachedDirectory.UNKNOWN_TIME) {
+      throw loader.load(reader, directory, cached, CacheLoader.CHILD_CHANGE_TIME);
+    }
+    requireListable(reader, cached, Name.MIN, Name.MAX);
+    return micros;
+  }
+
+  /** Suspends while an entry of {@code directory} from {@code start} on is in doubt. */
+  public void requireListable(Reader reader, Attributes directory, Name start) {
+    requireListable(reader, open(reader, directory), start, Name.MAX);
+  }
+
+  private static void requireListable(Reader reader, CachedDirectory cached, Name start, Name end) {
+    OwnedPartition partition = reader.findPartition();
+    if (partition == null) {
+      return;
+    }
+    LockTable locks = partition.getLocks();
+    Lock lock = locks.findInRange(cached.getId(), start, end, Lock.Mode.IN_DOUBT);
+    if (lock != null) {
+      locks.awaitListable(cached.getId(), reader.createWaiter());
+      lock.contest(reader.getWaitPriority());
+      throw new Suspension();
+    }
+    reader.getReadSet().requireDurable(cached.getRequiredSequence());
+  }
+
+  private CachedDirectory open(Reader reader, Attributes directory) {
+    return open(reader, directory, partitions.getOwned(directory.getChildPartition()));
+  }
+
+  private CachedDirectory open(
+      Reader reader, Attributes directory, @Nullable OwnedPartition owner) {
+    CachedDirectory cached =
+        owner != null
+            ? owner.openDirectory(directory)
+            : cache
+                .getPartition(directory.getChildPartition())
+                .openDirectory(directory.getId(), 0, false);
+    reader.getReadSet().addDirectory(cached);
+    return cached;
+  }
+}

@@ -1,0 +1,77 @@
+package io.spatefs.namenode.txn;
+
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.coherence.SharerTable;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.resolve.Reader;
+import io.spatefs.namenode.wait.WaitList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The entry locks of one transaction. Taking one also invalidates the entry's copies (C1). */
+final class LockSet {
+  private final Reader holder;
+  private final OwnedPartition partition;
+  private final List<EntryKey> keys = new ArrayList<>();
+
+  LockSet(Reader holder, OwnedPartition partition) {
+    this.holder = holder;
+    this.partition = partition;
+  }
+
+  boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  /**
+   * Returns only if the transaction may apply {@code writes} in this run: no one else has their
+   * locks, and no sharer has them or a listing of their directories.
+   *
+   * @param mode the lock to hold in any case, or null to lock only what has to be waited for
+   */
+  void prepareWrites(WriteSet writes, Lock.@Nullable Mode mode) {
+    WaitList invalidation = null;
+    for (WriteSet.EntryWrite write : writes.getEntries()) {
+      if (write.reachable()) {
+        WaitList started = startInvalidation(write.getKey(), mode);
+        invalidation = invalidation != null ? invalidation : started;
+      }
+    }
+    holder.awaitIfPresent(invalidation);
+  }
+
+  void lock(EntryKey key, Lock.Mode mode) {
+    holder.awaitIfPresent(startInvalidation(key, mode));
+  }
+
+  void releaseAll() {
+    keys.forEach(key -> partition.getLocks().release(key, holder));
+    keys.clear();
+  }
+
+  /** Returns the list in which to wait for an invalidation, or null if {@code key} has no copy. */
+  private @Nullable WaitList startInvalidation(EntryKey key, Lock.@Nullable Mode mode) {
+    SharerTable sharers = partition.getSharers();
+    holder.awaitIfPresent(sharers.findTakeoverQueue());
+    Lock lock = partition.getLocks().find(key.directoryId(), key.name());
+    if (lock != null && lock.blocks(holder, Lock.Mode.WRITE)) {
+      throw holder.suspendOn(lock);
+    }
+    holder.awaitIfPresent(sharers.ping(key));
+    WaitList entryInvalidation = sharers.invalidate(key);
+    WaitList listingInvalidation =
+        sharers.invalidate(new EntryKey(key.directoryId(), Name.LISTING));
+    WaitList invalidation = entryInvalidation != null ? entryInvalidation : listingInvalidation;
+    if (mode != null || invalidation != null) {
+      partition.getLocks().assign(key, holder, mode == null ? Lock.Mode.WRITE : mode);
+      if (!keys.contains(key)) {
+        keys.add(key);
+      }
+    }
+    return invalidation;
+  }
+}

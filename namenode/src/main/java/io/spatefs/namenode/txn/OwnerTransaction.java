@@ -1,0 +1,439 @@
+package io.spatefs.namenode.txn;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.resolve.ReadSet;
+import io.spatefs.namenode.resolve.Reader;
+import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Step;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction at the owner of its partition, or at a read replica. Each run reads from cache,
+ * under a valid lease, and either suspends or commits. The run that commits is the decision point.
+ *
+ * <p>Most transactions are one cached read, so the parts that others need are created on demand.
+ */
+public final class OwnerTransaction implements Transaction, Reader {
+  private final TransactionServices services;
+  private final Procedure<?> procedure;
+  private final Runnable resume;
+  private final ReadSet reads = new ReadSet();
+  private @Nullable OwnedPartition partition;
+  private @Nullable WriteSet writes;
+  private @Nullable LockSet locks;
+  private @Nullable AwaitedResults results;
+  private @Nullable PreparedSteps steps;
+  private @Nullable SubtreePermission subtreePermission;
+  private @Nullable Runnable commitAction;
+  private @Nullable Waiter waiter;
+  private long[] ids = LongArrays.EMPTY_ARRAY;
+  private int usedIdCount;
+  private long timeMicros;
+  private int woundCount;
+  private boolean loadRecorded;
+  private boolean progressed;
+
+  /** {@code resume} schedules the next run of {@code procedure}. */
+  public OwnerTransaction(TransactionServices services, Procedure<?> procedure, Runnable resume) {
+    this.services = services;
+    this.procedure = procedure;
+    this.resume = resume;
+  }
+
+  /** Moves to {@code next}, or to no partition, and releases all that the transaction holds. */
+  public void bind(@Nullable OwnedPartition next) {
+    cancelWaiter();
+    reads.unpinDirectories();
+    if (partition != null) {
+      releaseLocks();
+      procedure.onUnbind();
+    }
+    partition = next;
+    locks = null;
+    results = null;
+    ids = LongArrays.EMPTY_ARRAY;
+  }
+
+  public void beginRun() {
+    reads.beginRun();
+    rollBack();
+    if (steps == null || steps.isEmpty()) {
+      timeMicros = 0;
+    }
+  }
+
+  /** Discards what this run has buffered. */
+  public void rollBack() {
+    writes = null;
+    commitAction = null;
+    usedIdCount = 0;
+    if (steps != null) {
+      steps.rewind();
+    }
+  }
+
+  /** Decides the writes and the steps of this run, or suspends until it may. */
+  public void commit() {
+    boolean distributed = steps != null && !steps.isEmpty();
+    if (writes != null || distributed) {
+      WriteSet decided = getWrites();
+      prepareWrites();
+      if (steps != null) {
+        steps.commit(decided);
+      }
+      long nowMicros = distributed ? services.environment().clock().issueMicros() : getTimeMicros();
+      reads.requireDurable(getPartition().apply(decided, nowMicros, /* recoverable= */ false));
+    }
+    if (commitAction != null) {
+      commitAction.run();
+    }
+  }
+
+  /** Returns only if the buffered writes may be applied in this run (C1). */
+  public void prepareWrites() {
+    if (writes != null && !writes.getEntries().isEmpty()) {
+      getLocks().prepareWrites(writes, null);
+    }
+  }
+
+  /** Runs {@code action} right after the writes of this run are applied, if they are. */
+  public void runAfterCommit(Runnable action) {
+    checkState(commitAction == null, "the run already has a commit action");
+    commitAction = action;
+  }
+
+  /** Pins what a run that has suspended read. Returns whether the transaction has made progress. */
+  public boolean recordSuspension() {
+    boolean result = reads.pinDirectories() || progressed;
+    progressed = false;
+    return result;
+  }
+
+  /** Postpones the timeout, because the caller has asked again. */
+  public void recordProgress() {
+    progressed = true;
+  }
+
+  public OwnedPartition getPartition() {
+    checkState(partition != null, "a read replica has no partition to lock or write");
+    return Objects.requireNonNull(partition);
+  }
+
+  public boolean wasWounded() {
+    return woundCount > 0;
+  }
+
+  /** Like {@link #readRows}, for several reads at once. */
+  public List<ReadResult> readAllRows(List<Read> requested) {
+    return getResults().awaitRows(requested);
+  }
+
+  /** Resumes after a short random delay, in which the winner of a conflict can proceed. */
+  Suspension backOff() {
+    resumeAfterRandomDelay(1);
+    return new Suspension();
+  }
+
+  boolean holdsLocks() {
+    return (locks != null && !locks.isEmpty()) || (steps != null && !steps.isEmpty());
+  }
+
+  void releaseLocks() {
+    if (!holdsLocks()) {
+      return;
+    }
+    if (locks != null) {
+      locks.releaseAll();
+    }
+    if (steps != null) {
+      steps.abortAll();
+    }
+    if (results != null) {
+      results.discardUnderLock();
+    }
+  }
+
+  AwaitedResults getResults() {
+    if (results == null) {
+      results = new AwaitedResults(services, this);
+    }
+    return results;
+  }
+
+  private LockSet getLocks() {
+    if (locks == null) {
+      locks = new LockSet(this, getPartition());
+    }
+    return locks;
+  }
+
+  private void resumeAfterRandomDelay(int delayFactor) {
+    EventLoop loop = services.environment().loop();
+    loop.schedule(
+        Duration.ofMillis(2 + loop.getRandom().nextInt(10 * delayFactor)), createWaiter()::wake);
+  }
+
+  private void cancelWaiter() {
+    if (waiter != null) {
+      waiter.cancel();
+      waiter = null;
+    }
+  }
+
+  @Override
+  public ReadSet getReadSet() {
+    return reads;
+  }
+
+  @Override
+  public RequestClass getRequestClass() {
+    return procedure.getRequestClass();
+  }
+
+  @Override
+  public @Nullable OwnedPartition findPartition() {
+    return partition;
+  }
+
+  @Override
+  public long getPriority() {
+    return procedure.getPriority();
+  }
+
+  /** A peer's step waits on behalf of the locks that its sender holds. */
+  @Override
+  public long getWaitPriority() {
+    return holdsLocks() || getRequestClass() == RequestClass.PEER ? getPriority() : NO_PRIORITY;
+  }
+
+  @Override
+  public void wound() {
+    releaseLocks();
+    // Repeated wounds mean that the winner needs longer, for example to fetch the rest of its path.
+    resumeAfterRandomDelay(1 << Math.clamp(woundCount++ - 1L, 0, 6));
+  }
+
+  @Override
+  public Waiter createWaiter() {
+    cancelWaiter();
+    Waiter created = new Waiter(resume);
+    waiter = created;
+    return created;
+  }
+
+  @Override
+  public int getPartitionIndex() {
+    return procedure.getPartitionIndex();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return services.environment().options().partitionCount();
+  }
+
+  @Override
+  public PartitionHeaderOrBuilder getHeader() {
+    return getPartition().getLog().getHeader();
+  }
+
+  @Override
+  public long getEpoch() {
+    return getPartition().getLog().getEpoch();
+  }
+
+  @Override
+  public long getTimeMicros() {
+    if (timeMicros == 0) {
+      timeMicros = services.environment().clock().issueMicros();
+    }
+    return timeMicros;
+  }
+
+  @Override
+  public long allocateId() {
+    if (usedIdCount == ids.length) {
+      ids = Arrays.copyOf(ids, usedIdCount + 1);
+      ids[usedIdCount] = getPartition().getLog().allocateId();
+    }
+    return ids[usedIdCount++];
+  }
+
+  @Override
+  public WriteSet getWrites() {
+    if (writes == null) {
+      writes = new WriteSet();
+    }
+    return writes;
+  }
+
+  @Override
+  public Attributes resolveParent(Principal principal, SpatePath path) {
+    return services.resolver().resolveParent(this, principal, path);
+  }
+
+  @Override
+  public Attributes resolveDirectory(Principal principal, SpatePath path) {
+    return services.resolver().resolveDirectory(this, principal, path);
+  }
+
+  @Override
+  public List<Attributes> resolveAncestors(SpatePath path) {
+    return services.resolver().resolveAncestors(this, path);
+  }
+
+  @Override
+  public boolean hasPassedWatch() {
+    return reads.hasPassedWatch();
+  }
+
+  @Override
+  public CachedEntry lookUp(Attributes directory, Name name) {
+    WriteSet.EntryWrite buffered =
+        writes == null || directory.getChildPartition() != getPartitionIndex()
+            ? null
+            : writes.findEntry(directory.getId(), name);
+    return buffered != null
+        ? CachedEntry.createDurable(name, buffered.value())
+        : services.resolver().lookUp(this, directory, name);
+  }
+
+  @Override
+  public Page readPage(Attributes directory, Name start, int limit) {
+    return services.resolver().readPage(this, directory, start, limit);
+  }
+
+  @Override
+  public ByteString readEncodedPage(
+      Attributes directory, Name start, int limit, Function<Page, ByteString> encoder) {
+    return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
+  }
+
+  @Override
+  public long readChildChangeMicros(Attributes directory) {
+    return services.resolver().readChildChangeMicros(this, directory);
+  }
+
+  @Override
+  public ReadResult readRows(Read.Builder read) {
+    return readAllRows(List.of(read.build())).getFirst();
+  }
+
+  @Override
+  public ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter) {
+    services.resolver().requireListable(this, directory, start);
+    return readRows(
+        filter
+            .setKey(RecordKeys.encodeEntryKey(directory.getId(), start.bytes()))
+            .setEndKey(RecordKeys.encodeEntryKey(directory.getId(), Name.MAX.bytes())));
+  }
+
+  @Override
+  public @Nullable ByteString findImmutableRow(ByteString key) {
+    return services.immutableRows().getIfPresent(key);
+  }
+
+  @Override
+  public void putImmutableRow(ByteString key, ByteString value) {
+    getWrites().writeRow(key, value);
+    services.immutableRows().put(key, value);
+  }
+
+  @Override
+  public void lockEntry(Attributes directory, Name name) {
+    getLocks().lock(new EntryKey(directory.getId(), name), Lock.Mode.WRITE);
+  }
+
+  @Override
+  public void lockSubtree(Attributes directory, Name name) {
+    getLocks().lock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
+  }
+
+  @Override
+  public List<PartitionReply> callAll(List<PartitionRequest> requests) {
+    return getResults().awaitReplies(requests);
+  }
+
+  @Override
+  public PartitionReply callWithoutLocks(PartitionRequest request) {
+    if (!getResults().hasReply(request)) {
+      releaseLocks();
+    }
+    return call(request);
+  }
+
+  @Override
+  public Suspension repeatCall(PartitionRequest request) {
+    releaseLocks();
+    getResults().discardCall(request);
+    return backOff();
+  }
+
+  @Override
+  public PartitionReply prepareStep(int otherPartition, Step step) {
+    checkState(
+        otherPartition != getPartitionIndex(), "a step in the own partition needs no intent");
+    getLocks().prepareWrites(getWrites(), Lock.Mode.WRITE);
+    if (steps == null) {
+      steps = new PreparedSteps(services.coordinator(), this);
+    }
+    return steps.awaitPrepared(otherPartition, step);
+  }
+
+  @Override
+  public void requireRemovableSubtree(
+      Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+    if (subtreePermission == null) {
+      subtreePermission = new SubtreePermission(services.watches(), this);
+    }
+    subtreePermission.requireRemovable(remover, path, parent, entry);
+  }
+
+  @Override
+  public void requireLatestEpoch() {
+    reads.requireDurable(getPartition().getLog().appendFence());
+  }
+
+  @Override
+  public void recordLoad(SpatePath path, int depth) {
+    if (!loadRecorded) {
+      loadRecorded = true;
+      services
+          .environment()
+          .meter()
+          .recordOperation(
+              getPartitionIndex(), getRequestClass() == RequestClass.CLIENT_MUTATION, path, depth);
+    }
+  }
+
+  @Override
+  public void recordPath(Attributes directory, SpatePath path) {
+    getPartition().openDirectory(directory).setPathHash(path.hashCode());
+  }
+}

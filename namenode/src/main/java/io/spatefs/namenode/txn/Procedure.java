@@ -1,0 +1,53 @@
+package io.spatefs.namenode.txn;
+
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+
+/**
+ * A request for the owner of one partition: how it runs, and where its result of type {@code R}
+ * goes.
+ */
+public interface Procedure<R> {
+  int getPartitionIndex();
+
+  RequestClass getRequestClass();
+
+  /** Returns a value that is fixed across retries. The lower value wins a lock conflict. */
+  long getPriority();
+
+  /** Returns how long the procedure may stay suspended without being woken. */
+  Duration getTimeout();
+
+  /** Runs once, up to the commit. It may suspend, and is then called again. */
+  R run(OwnerTransaction transaction);
+
+  R createError(OperationException error);
+
+  void respond(R result);
+
+  /** Returns the procedure as a request to another instance. */
+  PartitionRequest.Builder encodeRequest();
+
+  R decodeReply(PartitionReply reply, long routingVersion);
+
+  default void refuse(Status status, String message) {
+    respond(createError(new OperationException(status, message)));
+  }
+
+  /** Returns whether a read replica may run the procedure. */
+  default boolean isReplicaRead() {
+    return false;
+  }
+
+  /** Returns whether {@code result} can wait for a commit that other writes cause. */
+  default boolean isDeferrable(R result) {
+    return false;
+  }
+
+  /** Discards whatever was learned from the partition that the transaction is leaving. */
+  default void onUnbind() {}
+}

@@ -1,0 +1,79 @@
+package io.spatefs.namenode.txn;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.removal.Obstacle;
+import io.spatefs.namenode.removal.RemovalCheck;
+import io.spatefs.namenode.removal.RemovalRules;
+import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.removal.WatchedSubtree;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+import org.jspecify.annotations.Nullable;
+
+/** One recursive delete's use of the {@link RemovalCheck} that it shares with others. */
+final class SubtreePermission {
+  private final SubtreeWatches watches;
+  private final OwnerTransaction transaction;
+  private @Nullable Proof proof;
+
+  private record Proof(
+      WatchedSubtree subtree, RemovalCheck check, Obstacle obstacle, PartitionRequest request) {
+    boolean isAbout(Attributes parent, Attributes top) {
+      return request.getProveObstacle().getTopParentId() == parent.getId()
+          && request.getProveObstacle().getTopId() == top.getId();
+    }
+  }
+
+  SubtreePermission(SubtreeWatches watches, OwnerTransaction transaction) {
+    this.watches = watches;
+    this.transaction = transaction;
+  }
+
+  void requireRemovable(Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+    while (true) {
+      if (proof != null && proof.isAbout(parent, entry)) {
+        requireRefuted(proof, new RemovalRules(remover));
+      }
+      WatchedSubtree subtree =
+          watches.open(transaction.getPartition(), parent, Name.ofEntry(path), entry);
+      RemovalCheck check = subtree.joinCheck(remover);
+      if (check.hasPassed()) {
+        return;
+      }
+      // The next round has to write the entry.
+      transaction.releaseLocks();
+      Obstacle obstacle = check.findObstacle();
+      if (obstacle == null) {
+        throw transaction.suspendOn(subtree.getDeleteQueue());
+      }
+      PartitionRequest.Builder request = check.createProofRequest(obstacle);
+      request
+          .getProveObstacleBuilder()
+          .setTopPath(path.encode())
+          .setTopParentId(parent.getId())
+          .setTopId(entry.getId());
+      proof = new Proof(subtree, check, obstacle, request.build());
+    }
+  }
+
+  private void requireRefuted(Proof awaited, RemovalRules rules) {
+    PartitionReply reply = transaction.call(awaited.request);
+    transaction.getResults().discardCall(awaited.request);
+    proof = null;
+    Attributes directory =
+        reply.getStatus() == Status.OK
+            ? Messages.parse(Attributes.parser(), reply.getAttributes())
+            : null;
+    if (directory != null && rules.isObstacle(directory, reply)) {
+      awaited.subtree.endCheck(awaited.check);
+      throw new OperationException(Status.PERMISSION_DENIED);
+    }
+    awaited.check.refuteObstacle(awaited.obstacle, directory);
+  }
+}

@@ -1,0 +1,157 @@
+package io.spatefs.namenode.txn;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link Operation} sees of the namespace. All reads of one run are of one instant, at
+ * which its writes take effect. A method that has to wait ends the run by throwing, and the
+ * operation runs again later; operations never catch that.
+ *
+ * <p>A transaction reads entries of any partition, and writes to its own. It writes to others
+ * through {@link #prepareStep}.
+ */
+public interface Transaction {
+  int getPartitionIndex();
+
+  int getPartitionCount();
+
+  /** Returns the header of the transaction's partition. */
+  PartitionHeaderOrBuilder getHeader();
+
+  /** Returns the time of this run. It stays the same while a step is prepared. */
+  long getTimeMicros();
+
+  /** Returns an id that no other transaction gets. The n-th call of each run returns the same. */
+  long allocateId();
+
+  /** Returns the buffer of writes to the transaction's partition. */
+  WriteSet getWrites();
+
+  /** Returns the directory that holds the entry at {@code path}, which the user may search. */
+  Attributes resolveParent(Principal principal, SpatePath path);
+
+  Attributes resolveDirectory(Principal principal, SpatePath path);
+
+  /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
+  List<Attributes> resolveAncestors(SpatePath path);
+
+  /** Returns whether a path of this run led through a directory with a watch id (D2). */
+  boolean hasPassedWatch();
+
+  /**
+   * Returns the entry, which may be an absent one. It is the only read that sees buffered writes.
+   */
+  CachedEntry lookUp(Attributes directory, Name name);
+
+  default @Nullable Attributes findEntry(Attributes directory, Name name) {
+    CachedEntry entry = lookUp(directory, name);
+    return entry.exists() ? entry.getAttributes() : null;
+  }
+
+  default Attributes getEntry(Attributes directory, Name name) {
+    Attributes entry = findEntry(directory, name);
+    if (entry == null) {
+      throw new OperationException(Status.NOT_FOUND);
+    }
+    return entry;
+  }
+
+  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
+  Page readPage(Attributes directory, Name start, int limit);
+
+  /**
+   * Like {@link #readPage}. {@code encoder} must be the same for every caller: its result is
+   * cached.
+   */
+  ByteString readEncodedPage(
+      Attributes directory, Name start, int limit, Function<Page, ByteString> encoder);
+
+  /** Returns when a child of {@code directory} last changed, or 0 if none has. */
+  long readChildChangeMicros(Attributes directory);
+
+  /**
+   * Reads rows of the transaction's partition from the store. The result has every write that was
+   * decided before the first run that asked for it, and is not of this run's instant unless a lock
+   * protects it.
+   */
+  ReadResult readRows(Read.Builder read);
+
+  /** Like {@link #readRows}, for the entries of {@code directory} from {@code start} on. */
+  ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter);
+
+  /** Returns the value of a row that never changes, if this instance has written it recently. */
+  @Nullable ByteString findImmutableRow(ByteString key);
+
+  /** Buffers a row that is never overwritten, and keeps it for {@link #findImmutableRow}. */
+  void putImmutableRow(ByteString key, ByteString value);
+
+  /**
+   * Locks an entry of the transaction's partition until the transaction ends or loses a conflict.
+   * Writes need no such call. It serves to keep the result of a call or of a store read valid.
+   */
+  void lockEntry(Attributes directory, Name name);
+
+  /** Like {@link #lockEntry}. No other operation resolves a path through the entry meanwhile. */
+  void lockSubtree(Attributes directory, Name name);
+
+  /** Returns the replies of partitions' owners, none of which is a retryable refusal. */
+  List<PartitionReply> callAll(List<PartitionRequest> requests);
+
+  /**
+   * Like {@link #callAll}. The peer inherits the priority of the locks that the transaction holds.
+   */
+  default PartitionReply call(PartitionRequest request) {
+    return callAll(List.of(request)).getFirst();
+  }
+
+  /** Like {@link #call}, for a peer that locks ancestors. Releases all locks if it has to wait. */
+  PartitionReply callWithoutLocks(PartitionRequest request);
+
+  /** Returns what to throw so that a later run sends {@code request} again. */
+  RuntimeException repeatCall(PartitionRequest request);
+
+  /**
+   * Runs {@code step} in another partition, as a part of this transaction, and returns its reply or
+   * throws its error. The entries in {@link #getWrites} are locked first. The step must be equal in
+   * every run, and may depend only on entries that it writes.
+   */
+  PartitionReply prepareStep(int partition, Step step);
+
+  /**
+   * Returns if {@code remover} may remove all that is below {@code entry}, which is at {@code
+   * path}.
+   */
+  void requireRemovableSubtree(
+      Principal remover, SpatePath path, Attributes parent, Attributes entry);
+
+  /** Delays the reply until the store has confirmed that this owner has not been replaced (L7). */
+  void requireLatestEpoch();
+
+  long getEpoch();
+
+  /**
+   * Counts the operation as load on the directory at the first {@code depth} names of {@code path}.
+   */
+  void recordLoad(SpatePath path, int depth);
+
+  /** Lets other instances prefetch the entries of {@code directory} by its path. */
+  void recordPath(Attributes directory, SpatePath path);
+}

@@ -1,0 +1,32 @@
+package io.spatefs.namenode.txn;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.resolve.Resolver;
+import io.spatefs.namenode.resolve.StoreReader;
+import io.spatefs.namenode.twophase.TransactionCoordinator;
+
+/** The components that all transactions of an instance use. */
+public record TransactionServices(
+    Environment environment,
+    Resolver resolver,
+    StoreReader storeReader,
+    PeerClient peers,
+    TransactionCoordinator coordinator,
+    SubtreeWatches watches,
+    Cache<ByteString, ByteString> immutableRows) {
+  private static final long MAX_IMMUTABLE_ROW_BYTES = 4 << 20;
+
+  /** Creates the cache of recently written extent pages, which a file's next edit mostly needs. */
+  public static Cache<ByteString, ByteString> createRowCache() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(MAX_IMMUTABLE_ROW_BYTES)
+        .<ByteString, ByteString>weigher((_, value) -> value.size())
+        .build();
+  }
+}

@@ -1,0 +1,246 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Read;
+import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One partition in a sorted map, on which operations run one at a time and never wait. */
+final class InMemoryNamespace {
+  private static final Attributes ROOT_PARENT = Attributes.getDefaultInstance();
+
+  private final Map<Long, NavigableMap<Name, ByteString>> directories = new HashMap<>();
+  private final Transaction transaction = new InMemoryTransaction();
+  private WriteSet writes = new WriteSet();
+  private long lastId = RecordKeys.ROOT_ID;
+
+  InMemoryNamespace() {
+    getChildren(ROOT_PARENT).put(Name.MIN, RecordKeys.DEFAULT_ROOT.toByteString());
+  }
+
+  /** Runs {@code request}, and applies its writes unless it fails. */
+  ClientReply execute(Principal principal, ClientRequest.Builder request) {
+    writes = new WriteSet();
+    try {
+      ClientReply reply =
+          Operations.createOperation(request.build(), principal).run(transaction).build();
+      applyWrites();
+      return reply;
+    } catch (OperationException e) {
+      return e.toReply().build();
+    } catch (Suspension _) {
+      return execute(principal, request);
+    }
+  }
+
+  /** Returns what the last operation buffered. */
+  WriteSet getLastWrites() {
+    return writes;
+  }
+
+  private void applyWrites() {
+    for (WriteSet.EntryWrite write : writes.getEntries()) {
+      getChildren(write.directory())
+          .compute(write.name(), (_, _) -> write.value().isEmpty() ? null : write.value());
+    }
+  }
+
+  private NavigableMap<Name, ByteString> getChildren(Attributes directory) {
+    return directories.computeIfAbsent(directory.getId(), _ -> new TreeMap<>());
+  }
+
+  private final class InMemoryTransaction implements Transaction {
+    @Override
+    public int getPartitionIndex() {
+      return 0;
+    }
+
+    @Override
+    public int getPartitionCount() {
+      return 1;
+    }
+
+    @Override
+    public PartitionHeaderOrBuilder getHeader() {
+      return PartitionHeader.getDefaultInstance();
+    }
+
+    @Override
+    public long getTimeMicros() {
+      return lastId;
+    }
+
+    @Override
+    public long allocateId() {
+      return ++lastId;
+    }
+
+    @Override
+    public WriteSet getWrites() {
+      return writes;
+    }
+
+    @Override
+    public Attributes resolveParent(Principal principal, SpatePath path) {
+      if (path.isRoot()) {
+        return ROOT_PARENT;
+      }
+      Attributes parent = resolveDirectory(principal, path.getParent());
+      Permissions.requireAccess(principal, parent, Permissions.EXECUTE);
+      return parent;
+    }
+
+    @Override
+    public Attributes resolveDirectory(Principal principal, SpatePath path) {
+      Attributes directory = getEntry(resolveParent(principal, path), Name.ofEntry(path));
+      if (directory.getType() != EntryType.DIRECTORY) {
+        throw OperationException.createNotDirectory(path, directory);
+      }
+      return directory;
+    }
+
+    @Override
+    public List<Attributes> resolveAncestors(SpatePath path) {
+      return IntStream.range(0, path.getDepth())
+          .mapToObj(depth -> resolveDirectory(Principal.SERVER, path.getPrefix(depth)))
+          .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    @Override
+    public boolean hasPassedWatch() {
+      return false;
+    }
+
+    @Override
+    public CachedEntry lookUp(Attributes directory, Name name) {
+      WriteSet.EntryWrite buffered = writes.findEntry(directory.getId(), name);
+      return CachedEntry.createDurable(
+          name,
+          buffered != null
+              ? buffered.value()
+              : getChildren(directory).getOrDefault(name, ByteString.EMPTY));
+    }
+
+    @Override
+    public Page readPage(Attributes directory, Name start, int limit) {
+      List<Name> names = List.copyOf(getChildren(directory).tailMap(start).keySet());
+      return new Page(
+          directory.getId(),
+          names.stream().limit(limit).map(name -> lookUp(directory, name)).toList(),
+          names.size() > limit ? names.get(limit) : Name.MAX);
+    }
+
+    @Override
+    public ByteString readEncodedPage(
+        Attributes directory, Name start, int limit, Function<Page, ByteString> encoder) {
+      return encoder.apply(readPage(directory, start, limit));
+    }
+
+    @Override
+    public long readChildChangeMicros(Attributes directory) {
+      return 0;
+    }
+
+    @Override
+    public ReadResult readRows(Read.Builder read) {
+      return ReadResult.getDefaultInstance();
+    }
+
+    @Override
+    public ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter) {
+      throw new UnsupportedOperationException("no directory has a second page");
+    }
+
+    @Override
+    public ByteString findImmutableRow(ByteString key) {
+      return null;
+    }
+
+    @Override
+    public void putImmutableRow(ByteString key, ByteString value) {
+      writes.writeRow(key, value);
+    }
+
+    @Override
+    public void lockEntry(Attributes directory, Name name) {}
+
+    @Override
+    public void lockSubtree(Attributes directory, Name name) {}
+
+    @Override
+    public List<PartitionReply> callAll(List<PartitionRequest> requests) {
+      WriteSet callerWrites = writes;
+      writes = new WriteSet();
+      List<PartitionReply> replies =
+          requests.stream()
+              .map(request -> Operations.createOperation(request).run(this).build())
+              .toList();
+      applyWrites();
+      writes = callerWrites;
+      return replies;
+    }
+
+    @Override
+    public PartitionReply callWithoutLocks(PartitionRequest request) {
+      return call(request);
+    }
+
+    @Override
+    public RuntimeException repeatCall(PartitionRequest request) {
+      return new Suspension();
+    }
+
+    @Override
+    public PartitionReply prepareStep(int partition, Step step) {
+      throw new UnsupportedOperationException("there is one partition");
+    }
+
+    @Override
+    public void requireRemovableSubtree(
+        Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+      throw new OperationException(Status.UNAVAILABLE, "the subtree needs a visit");
+    }
+
+    @Override
+    public void requireLatestEpoch() {}
+
+    @Override
+    public long getEpoch() {
+      return 1;
+    }
+
+    @Override
+    public void recordLoad(SpatePath path, int depth) {}
+
+    @Override
+    public void recordPath(Attributes directory, SpatePath path) {}
+  }
+}
