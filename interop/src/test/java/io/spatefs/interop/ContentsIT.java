@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
-import io.spatefs.client.SpateException;
 import io.spatefs.client.content.GarbageCollector;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.SpatePath;
@@ -27,41 +26,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The guarantees of file contents, through the Java client. */
-class ContentsIT {
-  private final String directory = "/contents-" + UUID.randomUUID();
-  private final String path = directory + "/f";
-  private TestCluster cluster;
-  private JavaDriver alice;
-  private JavaDriver bob;
-
-  @BeforeEach
-  void connectUsers() throws IOException {
-    cluster = TestCluster.getShared();
-    alice = new JavaDriver(cluster.getUserConfig("alice"));
-    bob = new JavaDriver(cluster.getUserConfig("bob"));
-    alice.client.mkdir(directory);
-  }
-
-  @AfterEach
-  void disconnectUsers() {
-    alice.close();
-    bob.close();
-  }
-
+class ContentsIT extends ContentsFixture {
   @Test
   void matchesByteArrayUnderRandomEdits() throws IOException {
     Random random = new Random(1);
@@ -72,7 +47,12 @@ class ContentsIT {
         if (choice == 0) {
           expected = Arrays.copyOf(expected, random.nextInt(20_000));
           file.truncate(expected.length);
-        } else if (choice < 8) {
+        } else if (choice < 3 && expected.length > 0) {
+          int start = random.nextInt(expected.length);
+          int length = random.nextInt(500);
+          Arrays.fill(expected, start, Math.min(expected.length, start + length), (byte) 0);
+          file.punchHole(start, length);
+        } else if (choice < 10) {
           file.publish();
           assertThat(bob.readFile(path)).isEqualTo(expected);
         } else {
@@ -92,6 +72,8 @@ class ContentsIT {
     }
     assertThat(bob.readFile(path)).isEqualTo(expected);
     long id = alice.client.delete(path).getId();
+    // Waits for the end of the readers' pins.
+    bob.contents.close();
     collectGarbage(Duration.ZERO);
     assertThat(findBlobs(id)).isEmpty();
   }
@@ -207,9 +189,7 @@ class ContentsIT {
         assertThat(findBlobs(id)).hasSize(1);
       }
       for (long id : ids.values()) {
-        while (!findBlobs(id).isEmpty()) {
-          collectGarbage(Duration.ZERO);
-        }
+        collectUntilNoBlobs(id);
       }
       assertThat(JavaDriver.readAllBytes(reader)).isEqualTo("deleted".getBytes(UTF_8));
     }
@@ -232,6 +212,92 @@ class ContentsIT {
       writer.close();
     }
     assertThat(readText(path)).isEqualTo(expected.toString());
+  }
+
+  @Test
+  void acceptsAnyNumberOfAppendsWithoutReadPermission() throws IOException {
+    long id = alice.client.create(path, 0622, false).getId();
+    StringBuilder expected = new StringBuilder();
+    for (int index = 0; index < 300; index++) {
+      try (OpenFile file = bob.contents.openForWrite(path)) {
+        file.append(UTF_8.encode(index + "\n"));
+      }
+      expected.append(index).append('\n');
+    }
+    assertThat(readText(path)).isEqualTo(expected.toString());
+    alice.contents.close();
+    collectGarbage(Duration.ZERO);
+    assertThat(findBlobs(id)).hasSize(1);
+    assertThat(readText(path)).isEqualTo(expected.toString());
+  }
+
+  @Test
+  void publishesThousandsOfScatteredWrites() throws IOException {
+    byte[] expected = createBytes(20_000);
+    alice.writeFile(path, expected);
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.truncate(19_000);
+      file.extend(20_000);
+      Arrays.fill(expected, 19_000, 20_000, (byte) 0);
+      for (int offset = 15_000; offset >= 0; offset -= 5) {
+        expected[offset] = 1;
+        file.write(ByteBuffer.wrap(expected, offset, 1), offset);
+      }
+    }
+    assertThat(bob.readFile(path)).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsHolesUnallocated() throws IOException {
+    long offset = 1L << 40;
+    try (OpenFile file = createAndWrite("0123456789")) {
+      file.write(UTF_8.encode("end"), offset);
+      file.publish();
+      file.punchHole(2, 3);
+      file.extend(5);
+    }
+    try (OpenFile file = bob.contents.openForRead(path)) {
+      assertThat(file.getSize()).isEqualTo(offset + 3);
+      assertThat(file.getAllocatedBytes()).isEqualTo(10);
+      assertThat(
+              List.of(
+                  file.findHole(0), file.findData(2), file.findData(10), file.findData(offset + 3)))
+          .containsExactly(2L, 5L, offset, -1L);
+    }
+  }
+
+  @Test
+  void keepsWritingLocallyAfterDetach() throws IOException {
+    try (OpenFile file = createAndWrite("a")) {
+      long id = alice.client.delete(path).getId();
+      assertFailure(Status.NOT_FOUND, file::publish);
+      file.detach();
+      file.append(UTF_8.encode("b"));
+      file.publish();
+      assertThat(JavaDriver.readAllBytes(file)).isEqualTo("ab".getBytes(UTF_8));
+      collectUntilNoBlobs(id);
+    }
+  }
+
+  @Test
+  void keepsModeAndOwnerWhenCopyOverwrites(@TempDir Path local) throws IOException {
+    Path source = Files.writeString(local.resolve("source"), "new");
+    for (int mode : List.of(0600, 0440)) {
+      alice.writeFile(path, "old".getBytes(UTF_8));
+      alice.client.setAttributes(path, new AttributeChanges().setMode(mode).setGroup("lab"));
+      TestCluster.runSpate(
+          cluster.getUserConfig("alice"), "fs", "put", "-f", source.toString(), path);
+      assertThat(readText(path)).isEqualTo("new");
+      assertThat(alice.client.stat(path))
+          .extracting(Attributes::getMode, Attributes::getOwner, Attributes::getGroup)
+          .containsExactly(mode, "alice", "lab");
+    }
+    setMode(0644);
+    Path copy = Files.writeString(local.resolve("copy"), "old");
+    Files.setAttribute(copy, "unix:mode", 0600);
+    TestCluster.runSpate(cluster.getUserConfig("alice"), "fs", "get", "-f", path, copy.toString());
+    assertThat(copy).hasContent("new");
+    assertThat((int) Files.getAttribute(copy, "unix:mode") & 0777).isEqualTo(0600);
   }
 
   @Test
@@ -322,35 +388,5 @@ class ContentsIT {
                 TestCluster.REPOSITORY.resolve("examples/java/PublishOutput.java").toString(),
                 cluster.getOperatorConfig().toString()))
         .contains("counts.tsv has 8 bytes: chr1\t42");
-  }
-
-  private OpenFile createAndWrite(String text) throws IOException {
-    OpenFile file = alice.contents.create(path, 0644, true);
-    file.append(UTF_8.encode(text));
-    return file;
-  }
-
-  private String readText(String filePath) throws IOException {
-    return new String(alice.readFile(filePath), UTF_8);
-  }
-
-  private void collectGarbage(Duration retention) throws IOException {
-    TestCluster.runSpate(
-        cluster.getOperatorConfig(),
-        "collector",
-        "--once",
-        "--set=content.retention=" + retention.toSeconds() + "s");
-  }
-
-  private List<Path> findBlobs(long fileId) throws IOException {
-    try (Stream<Path> blobs = Files.walk(cluster.getContentDirectory())) {
-      return blobs.filter(blob -> blob.getFileName().toString().startsWith(fileId + "-")).toList();
-    }
-  }
-
-  private static void assertFailure(Status expected, ThrowingCallable operation) {
-    assertThatThrownBy(operation)
-        .isInstanceOfSatisfying(
-            SpateException.class, failure -> assertThat(failure.getStatus()).isEqualTo(expected));
   }
 }

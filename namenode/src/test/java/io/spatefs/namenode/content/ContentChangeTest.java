@@ -55,7 +55,7 @@ class ContentChangeTest {
             blob.toBuilder()
                 .setFileOffset(offset)
                 .setLength(length)
-                .setBlobOffset(index << 20)
+                .setBlobOffset((long) index << 20)
                 .build();
         boolean hole = index > 0 && random.nextInt(10) == 0;
         edit.addExtents(hole ? ExtentMap.createHole(offset, length) : extent);

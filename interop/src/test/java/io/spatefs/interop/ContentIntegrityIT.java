@@ -1,0 +1,216 @@
+package io.spatefs.interop;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.Requests;
+import io.spatefs.client.content.ContentException;
+import io.spatefs.client.content.ExternalSources;
+import io.spatefs.client.content.FileSnapshot;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.PageReference;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reader gets the file's bytes or an error, and never bytes that were removed. */
+class ContentIntegrityIT extends ContentsFixture {
+  @TempDir Path sources;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"truncate", "overwrite", "punch", "unpublished"})
+  void withholdsRemovedBytesFromLaterReader(String removal) throws IOException {
+    String text = "public".repeat(1000) + "secret";
+    alice.client.create(path, 0622, false);
+    // Bob cannot read the file, so he cannot copy what he keeps of it.
+    try (OpenFile file = bob.contents.openForWrite(path)) {
+      file.append(UTF_8.encode(text));
+      if (!removal.equals("unpublished")) {
+        file.publish();
+      }
+      switch (removal) {
+        case "truncate" -> file.truncate(6000);
+        case "punch" -> file.punchHole(6000, 6);
+        default -> file.write(UTF_8.encode("------"), 6000);
+      }
+    }
+    setMode(0644);
+
+    try (OpenFile file = bob.contents.openForRead(path)) {
+      assertThat(new String(JavaDriver.readAllBytes(file), UTF_8))
+          .startsWith(text.substring(0, 6000))
+          .doesNotContain("secret");
+      long id = file.getSnapshot().attributes().getId();
+      Extent kept = file.getSnapshot().reply().getContent().getExtents(0);
+      assertThat(kept.getSeal().getSecret()).isEmpty();
+      assertThat(kept.getGrantsList())
+          .isNotEmpty()
+          .allMatch(grant -> grant.getBlobOffset() + grant.getLength() <= 6000);
+      for (Path blob : findBlobs(id)) {
+        assertThat(Files.readString(blob, ISO_8859_1)).doesNotContain("secret");
+      }
+    }
+  }
+
+  @Test
+  void withholdsRemovedBytesInPages() throws IOException {
+    alice.writeFile(path, createBytes(10_000));
+    setMode(0622);
+    try (OpenFile file = bob.contents.openForWrite(path)) {
+      for (int offset = 0; offset < 10_000; offset += 100) {
+        file.punchHole(offset, 10);
+      }
+    }
+    setMode(0644);
+    PageReference page =
+        FileSnapshot.decode(bob.client.execute(Requests.openForRead(SpatePath.parse(path))))
+            .reply()
+            .getContent()
+            .getExtents(0)
+            .getPage();
+    ClientRequest.Builder request =
+        Requests.stat(SpatePath.ROOT).setType(OperationType.READ_EXTENT_PAGE);
+    request
+        .getContentBuilder()
+        .addPageKeys(page.getKey())
+        .getLocatorBuilder()
+        .setPartition(page.getPartition());
+    assertThat(bob.client.execute(request).getContent().getPage().getExtentsList())
+        .isNotEmpty()
+        .allMatch(
+            extent ->
+                extent.getSeal().getSecret().isEmpty() && extent.getGrants(0).getLength() <= 90);
+    request.getContentBuilder().setWithSecrets(true);
+    assertFailure(Status.PERMISSION_DENIED, () -> bob.client.execute(request));
+  }
+
+  @Test
+  void cutsOneByteWithoutCopying() throws IOException {
+    byte[] bytes = createBytes(5_000_000);
+    alice.writeFile(path, bytes);
+    long id = alice.client.stat(path).getId();
+    List<Path> blobs = findBlobs(id);
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.truncate(bytes.length - 1);
+    }
+    assertThat(findBlobs(id)).isEqualTo(blobs);
+    assertThat(bob.readFile(path)).isEqualTo(Arrays.copyOf(bytes, bytes.length - 1));
+  }
+
+  @Test
+  void refusesBlobThatItsWriterAltered() throws IOException {
+    alice.writeFile(path, "approved".getBytes(UTF_8));
+    root.client.setAttributes(path, new AttributeChanges().setOwner("root").setMode(0444));
+    Path blob = findBlobs(root.client.stat(path).getId()).get(0);
+    Files.setAttribute(blob, "unix:mode", 0644);
+    Files.writeString(blob, "tampered");
+    assertThatThrownBy(() -> bob.readFile(path))
+        .isInstanceOf(ContentException.class)
+        .hasMessageContaining("checksum");
+    assertThatThrownBy(() -> TestCluster.runSpate(cluster.getUserConfig("bob"), "fs", "cat", path))
+        .hasMessageContaining("checksum")
+        .hasMessageNotContaining("tampered");
+    root.client.delete(path);
+  }
+
+  @Test
+  void writesAdoptedFileWithoutTouchingSource() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "adopted bytes");
+    long id = adoptFile(source, false);
+    assertThat(readText(path)).isEqualTo("adopted bytes");
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.write(UTF_8.encode("_"), 7);
+      file.truncate(12);
+      file.append(UTF_8.encode("!"));
+    }
+    assertThat(readText(path)).isEqualTo("adopted_byte!");
+    alice.client.delete(path);
+    collectUntilNoBlobs(id);
+    assertThat(source).hasContent("adopted bytes");
+  }
+
+  @Test
+  void reportsChangedSourceUnlessFileWasRewritten() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "first");
+    adoptFile(source, false);
+    Files.writeString(source, "second");
+    assertThatThrownBy(() -> readText(path)).hasMessageContaining("has changed");
+
+    alice.client.delete(path);
+    adoptFile(source, false);
+    Attributes adopted = alice.client.stat(path);
+    TestCluster.runSpate(cluster.getOperatorConfig(), "fs", "rewrite", "-R", directory);
+    Files.delete(source);
+    assertThat(readText(path)).isEqualTo("second");
+    assertThat(alice.client.stat(path)).isEqualTo(adopted);
+  }
+
+  @Test
+  void deletesOwnedSourceWithItsLastExtent() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "owned");
+    adoptFile(source, true);
+    ClientRequest.Builder again = Requests.setAttributes(SpatePath.parse(path));
+    root.client.execute(addAdoption(again, source, true));
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.write(UTF_8.encode("_"), 2);
+      file.publish();
+      file.truncate(3);
+    }
+    collectGarbage(Duration.ZERO);
+    assertThat(readText(path)).isEqualTo("ow_");
+    alice.client.delete(path);
+    collectGarbage(Duration.ZERO);
+    assertThat(source).doesNotExist();
+  }
+
+  @Test
+  void refusesAdoptionByOrdinaryUser() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "private");
+    SpatePath target = SpatePath.parse(path);
+    assertFailure(
+        Status.PERMISSION_DENIED,
+        () ->
+            alice.client.execute(addAdoption(Requests.create(target, 0644, false), source, false)));
+    alice.client.create(path);
+    assertFailure(
+        Status.PERMISSION_DENIED,
+        () -> alice.client.execute(addAdoption(Requests.setAttributes(target), source, false)));
+    ClientRequest.Builder open = Requests.openForWrite(target, false);
+    FileContent forged = ExternalSources.createContent(ExternalSources.describeFile(source, false));
+    open.getContentBuilder().getEditBuilder().setMinSize(7).addAllExtents(forged.getExtentsList());
+    assertFailure(Status.INVALID_ARGUMENT, () -> alice.contents.openForWrite(open));
+  }
+
+  private long adoptFile(Path source, boolean owned) throws IOException {
+    ClientRequest.Builder create =
+        Requests.create(SpatePath.parse(path), 0644, false).setOwner("alice");
+    return FileSnapshot.decode(root.client.execute(addAdoption(create, source, owned)))
+        .attributes()
+        .getId();
+  }
+
+  private static ClientRequest.Builder addAdoption(
+      ClientRequest.Builder request, Path source, boolean owned) throws IOException {
+    request
+        .getContentBuilder()
+        .setAdopted(ExternalSources.createContent(ExternalSources.describeFile(source, owned)));
+    return request.setSize(Files.size(source));
+  }
+}

@@ -1,0 +1,235 @@
+package io.spatefs.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.client.Requests;
+import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.Status;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The collector removes everything that nobody uses, and nothing else. */
+@Timeout(120)
+class ContentReclamationIT extends ContentsFixture {
+  @TempDir Path local;
+
+  @Test
+  void keepsDeletedFileReadableUntilItIsClosed() throws IOException {
+    byte[] expected = writeFragmentedFile();
+    long id = alice.client.stat(path).getId();
+    try (OpenFile reader = bob.contents.openForRead(path)) {
+      alice.client.mkdir(directory + "/moved");
+      alice.client.rename(path, directory + "/moved/f");
+      try (OpenFile writer = alice.contents.openForWrite(directory + "/moved/f")) {
+        writer.truncate(10);
+      }
+      alice.client.delete(directory + "/moved/f");
+      collectGarbage(Duration.ZERO);
+      assertThat(JavaDriver.readAllBytes(reader)).isEqualTo(expected);
+    }
+    collectUntilNoBlobs(id);
+  }
+
+  @Test
+  void pinsLongOpenFileInBackground() throws IOException {
+    alice.writeFile(path, createBytes(10));
+    long id = alice.client.stat(path).getId();
+    Settings settings =
+        Settings.load(cluster.getUserConfig("bob")).with(Setting.CONTENT_RETENTION, "1s");
+    try (FileContents contents = new FileContents(bob.client, settings);
+        OpenFile reader = contents.openForRead(path)) {
+      while (!isPinned(id)) {
+        assertThat(findBlobs(id)).hasSize(1);
+      }
+      alice.client.delete(path);
+      collectGarbage(Duration.ZERO);
+      // On NFS an open descriptor would not keep a deleted blob.
+      assertThat(findBlobs(id)).hasSize(1);
+      assertThat(JavaDriver.readAllBytes(reader)).isEqualTo(createBytes(10));
+    }
+    collectUntilNoBlobs(id);
+  }
+
+  @Test
+  void expiresSilentWriterButNotIdleOne() throws IOException {
+    Settings settings =
+        Settings.load(cluster.getUserConfig("alice")).with(Setting.CONTENT_LEASE_TIMEOUT, "1s");
+    alice.client.create(path);
+    long id = alice.client.stat(path).getId();
+    try (FileContents renewing = new FileContents(alice.client, settings);
+        OpenFile idle = renewing.openForWrite(path)) {
+      idle.append(UTF_8.encode("kept"));
+      OpenFile silent = alice.contents.openForWrite(path);
+      silent.append(UTF_8.encode("lost"));
+      alice.client.mkdir(directory + "/moved");
+      alice.client.rename(path, directory + "/moved/f");
+      while (findBlobs(id).size() > 1) {
+        collectGarbage(Duration.ZERO, Duration.ofSeconds(3));
+      }
+      assertFailure(Status.ID_MISMATCH, silent::close);
+    }
+    assertThat(readText(directory + "/moved/f")).isEqualTo("kept");
+  }
+
+  @Test
+  void freesSpaceOfMostlyRemovedBlob() throws IOException {
+    setUpLargeFile(0666);
+    assertSpaceIsFreed();
+  }
+
+  @Test
+  void freesSpaceForWriterWithoutReadPermission() throws IOException {
+    setUpLargeFile(0622);
+    assertSpaceIsFreed();
+  }
+
+  @Test
+  void reclaimsRepeatedUploadWhoseAttemptsBothDied() throws IOException {
+    long timestampMicros = alice.client.create(path).getCtimeMicros();
+    long sessionId = new Random().nextLong();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      alice
+          .contents
+          .withRequestIds(sessionId, timestampMicros)
+          .openForWrite(path)
+          .append(UTF_8.encode("lost"));
+    }
+    long id = alice.client.stat(path).getId();
+    assertThat(findBlobs(id)).hasSize(2);
+    collectGarbage(Duration.ZERO, Duration.ZERO);
+    assertThat(findBlobs(id)).isEmpty();
+  }
+
+  @Test
+  void completesInterruptedUploadOnceWhenRepeated() throws IOException {
+    alice.writeFile(path, "old".getBytes(UTF_8));
+    long timestampMicros = alice.client.stat(path).getCtimeMicros();
+    long sessionId = new Random().nextLong();
+    InputStream closed = InputStream.nullInputStream();
+    closed.close();
+    InputStream interrupted =
+        new SequenceInputStream(new ByteArrayInputStream(createBytes(200_000)), closed);
+    assertThatThrownBy(() -> upload(sessionId, timestampMicros, interrupted))
+        .hasMessageContaining("closed");
+    assertThat(readText(path)).isEqualTo("old");
+    for (String text : List.of("new", "repeated")) {
+      upload(sessionId, timestampMicros, new ByteArrayInputStream(text.getBytes(UTF_8)));
+      alice.contents.close();
+    }
+    collectGarbage(Duration.ZERO, Duration.ZERO);
+    assertThat(readText(path)).isEqualTo("new");
+    assertThat(alice.listNames(directory)).containsExactly("f");
+    assertThat(findBlobs(alice.client.stat(path).getId())).hasSize(1);
+  }
+
+  @Test
+  void leavesNothingOfInterruptedOrKilledPut() throws Exception {
+    for (boolean kill : List.of(false, true)) {
+      Process put =
+          new ProcessBuilder(
+                  TestCluster.REPOSITORY.resolve("bin/spate").toString(),
+                  "fs",
+                  "put",
+                  "-",
+                  path,
+                  "--config=" + cluster.getUserConfig("alice"))
+              .redirectErrorStream(true)
+              .redirectOutput(local.resolve("put.log").toFile())
+              .start();
+      try (OutputStream input = put.getOutputStream()) {
+        // More than a pipe holds, so the blob exists when this returns.
+        input.write(createBytes(1 << 20));
+        input.flush();
+        long id = alice.client.list(directory).iterator().next().attributes().getId();
+        assertThat(findBlobs(id)).hasSize(1);
+        // Process.destroy would also close the input, which completes the copy.
+        assertThat(kill ? put.toHandle().destroyForcibly() : put.toHandle().destroy()).isTrue();
+        put.waitFor();
+        if (kill) {
+          collectGarbage(Duration.ZERO, Duration.ZERO);
+        }
+        assertThat(alice.listNames(directory)).isEmpty();
+        assertThat(findBlobs(id)).isEmpty();
+      } finally {
+        put.destroyForcibly();
+      }
+    }
+  }
+
+  private void upload(long sessionId, long timestampMicros, InputStream source) throws IOException {
+    alice
+        .contents
+        .withRequestIds(sessionId, timestampMicros)
+        .upload(Requests.create(SpatePath.parse(path), 0644, true), source);
+  }
+
+  private boolean isPinned(long fileId) throws IOException {
+    ClientRequest.Builder request =
+        Requests.stat(SpatePath.ROOT).setType(OperationType.LIST_CONTENT_RECORDS);
+    request.getContentBuilder().setMinAgeMicros(TimeUnit.HOURS.toMicros(1));
+    for (int partition = 0, partitionCount = 1; partition < partitionCount; partition++) {
+      request.getContentBuilder().getLocatorBuilder().setPartition(partition);
+      ContentReply records = root.client.execute(request).getContent();
+      partitionCount = records.getPartitionCount();
+      if (records.getPinsList().stream().anyMatch(pin -> pin.getFileId() == fileId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Writes more blobs than a reader holds open, in two levels of pages. */
+  private byte[] writeFragmentedFile() throws IOException {
+    byte[] expected = new byte[2 * 40 * 50 - 1];
+    try (OpenFile file = alice.contents.create(path, 0644, false)) {
+      for (int index = 0; index < 40 * 50; index++) {
+        expected[2 * index] = (byte) (index | 1);
+        file.write(ByteBuffer.wrap(expected, 2 * index, 1), 2L * index);
+        if (index % 50 == 0) {
+          file.publish();
+        }
+      }
+    }
+    return expected;
+  }
+
+  private void setUpLargeFile(int mode) throws IOException {
+    alice.writeFile(path, createBytes(3_000_000));
+    setMode(mode);
+  }
+
+  private void assertSpaceIsFreed() throws IOException {
+    try (OpenFile file = bob.contents.openForWrite(path)) {
+      file.truncate(100);
+    }
+    Attributes truncated = alice.client.stat(path);
+    collectGarbage(Duration.ZERO);
+    assertThat(findBlobs(truncated.getId())).extracting(Files::size).containsExactly(100L);
+    assertThat(alice.readFile(path)).isEqualTo(Arrays.copyOf(createBytes(3_000_000), 100));
+    assertThat(alice.client.stat(path)).isEqualTo(truncated);
+  }
+}
