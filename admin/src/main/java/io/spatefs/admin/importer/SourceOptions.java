@@ -126,7 +126,8 @@ final class SourceOptions {
     }
     return copy
         ? "the files are copies, and do not need " + directory
-        : "the files' bytes stay in %s: do not change, move or delete it".formatted(directory);
+        : "the files' bytes stay in %s: do not change, chmod, move or delete anything there"
+            .formatted(directory);
   }
 
   private Adoption getAdoption() {

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +21,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Reads an adopted file where it lies, and fails if it has changed.
@@ -31,8 +35,11 @@ final class SourceReader implements ExtentReader {
   private static final Path DESCRIPTOR_STATES = Path.of("/proc/self/fdinfo");
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** The kernel reuses the lowest free descriptor, so the last one found usually matches again. */
-  private static volatile String lastDescriptor = "0";
+  /**
+   * The kernel reuses the lowest free descriptor, so one of the last ones found usually matches
+   * again. A search of all descriptors takes a millisecond.
+   */
+  private static final Map<String, Boolean> RECENT_DESCRIPTORS = new LruMap<>(64);
 
   private final ExternalSource source;
   private final Path path;
@@ -54,10 +61,10 @@ final class SourceReader implements ExtentReader {
     long end = blobOffset + destination.remaining();
     while (destination.hasRemaining()) {
       if (channel.read(destination, end - destination.remaining()) < 0) {
-        throw createChangedException("it is shorter");
+        throw createChangedException(path, "it is shorter");
       }
     }
-    requireUnchanged();
+    requireUnchanged(source, path, descriptor);
   }
 
   /** Deletes the source, unless its name now belongs to another file. */
@@ -82,30 +89,32 @@ final class SourceReader implements ExtentReader {
     channel.close();
   }
 
+  /** Checks {@code source} by its path, which is enough for a caller that reads no byte. */
+  static void checkSource(ExternalSource source) throws IOException {
+    Path path = ExternalSources.getPath(source);
+    try {
+      requireRegularFile(path);
+      path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
+      requireUnchanged(source, path, path);
+      requireDirectPath(source, path, path);
+    } catch (FileSystemException e) {
+      throw explainFailure(path, e);
+    }
+  }
+
   private FileChannel openChannel() throws IOException {
     FileChannel opened;
     try {
       // Opening a FIFO would block.
-      if (!Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
-          .isRegularFile()) {
-        throw createChangedException("it is not a regular file");
-      }
+      requireRegularFile(path);
       opened = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
-    } catch (NoSuchFileException e) {
-      throw new ContentException(
-          ContentException.Kind.MISSING, "the adopted source " + path + " is missing");
-    } catch (AccessDeniedException e) {
-      throw new AccessDeniedException(
-          path.toString(),
-          null,
-          "this account cannot open the adopted source; one that can must run 'spate fs rewrite'");
+    } catch (FileSystemException e) {
+      throw explainFailure(path, e);
     }
     try {
       descriptor = findDescriptor(opened);
-      requireUnchanged();
-      if (source.getInode() == 0 && !Files.readSymbolicLink(descriptor).equals(path)) {
-        throw createChangedException("its path has a symbolic link");
-      }
+      requireUnchanged(source, path, descriptor);
+      requireDirectPath(source, path, descriptor);
       return opened;
     } catch (IOException e) {
       opened.close();
@@ -113,14 +122,44 @@ final class SourceReader implements ExtentReader {
     }
   }
 
-  private void requireUnchanged() throws IOException {
-    String change = ExternalSources.describeChange(source, descriptor);
-    if (change != null) {
-      throw createChangedException(change);
+  private static IOException explainFailure(Path path, FileSystemException failure) {
+    if (failure instanceof NoSuchFileException) {
+      return new ContentException(
+          ContentException.Kind.MISSING, "the adopted source " + path + " is missing");
+    }
+    return failure instanceof AccessDeniedException
+        ? new AccessDeniedException(
+            path.toString(),
+            null,
+            "this account cannot open the adopted source; one that can must run 'spate fs rewrite'")
+        : failure;
+  }
+
+  private static void requireRegularFile(Path path) throws IOException {
+    if (!Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .isRegularFile()) {
+      throw createChangedException(path, "it is not a regular file");
     }
   }
 
-  private ContentException createChangedException(String change) {
+  private static void requireUnchanged(ExternalSource source, Path path, Path link)
+      throws IOException {
+    String change = ExternalSources.describeChange(source, link);
+    if (change != null) {
+      throw createChangedException(path, change);
+    }
+  }
+
+  /** Without an inode number, only the path identifies the source. */
+  private static void requireDirectPath(ExternalSource source, Path path, Path link)
+      throws IOException {
+    if (source.getInode() == 0
+        && !(link.equals(path) ? path.toRealPath() : Files.readSymbolicLink(link)).equals(path)) {
+      throw createChangedException(path, "its path has a symbolic link");
+    }
+  }
+
+  private static ContentException createChangedException(Path path, String change) {
     return new ContentException(
         ContentException.Kind.CHANGED, "the adopted source " + path + " has changed: " + change);
   }
@@ -132,20 +171,31 @@ final class SourceReader implements ExtentReader {
     long position = (1L << 32) + RANDOM.nextLong(1L << 39);
     channel.position(position);
     String expected = "pos:\t" + position + "\n";
-    String candidate = lastDescriptor;
-    if (hasState(candidate, expected)) {
-      return DESCRIPTORS.resolve(candidate);
+    List<String> recentNames;
+    synchronized (RECENT_DESCRIPTORS) {
+      recentNames = List.copyOf(RECENT_DESCRIPTORS.keySet());
+    }
+    for (int index = recentNames.size() - 1; index >= 0; index--) {
+      if (hasState(recentNames.get(index), expected)) {
+        return rememberDescriptor(recentNames.get(index));
+      }
     }
     try (DirectoryStream<Path> links = Files.newDirectoryStream(DESCRIPTORS)) {
       for (Path link : links) {
-        candidate = String.valueOf(link.getFileName());
-        if (hasState(candidate, expected)) {
-          lastDescriptor = candidate;
-          return link;
+        String name = String.valueOf(link.getFileName());
+        if (hasState(name, expected)) {
+          return rememberDescriptor(name);
         }
       }
     }
     throw new IOException("the descriptor of an adopted source is not in " + DESCRIPTOR_STATES);
+  }
+
+  private static Path rememberDescriptor(String name) {
+    synchronized (RECENT_DESCRIPTORS) {
+      RECENT_DESCRIPTORS.put(name, true);
+    }
+    return DESCRIPTORS.resolve(name);
   }
 
   private static boolean hasState(String descriptorName, String prefix) {

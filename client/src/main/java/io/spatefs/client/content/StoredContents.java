@@ -103,7 +103,7 @@ public final class StoredContents {
    */
   public static void checkExtent(BlobStore store, long fileId, Extent extent) throws IOException {
     if (ExtentMap.isExternal(extent)) {
-      new SourceReader(extent.getSource()).close();
+      SourceReader.checkSource(extent.getSource());
       return;
     }
     try (BlobStore.Blob blob = ExtentReader.openBlob(store, fileId, extent)) {
