@@ -24,3 +24,15 @@ The load rises 80-fold in a minute, a new instance needs about 10 s to be useful
 After these changes, one small run on the oversubscribed machine (load average 95; 200 to 1,400 ops/s in 20 s, held for 15 s; target 200; at most 12) went from 2 to 14
 processes, and was back at 2 within 32 s of the load falling. No operation was wrong or unfinished. It cost 1.51 times the ideal, since the scale-in delay exceeds so short a peak.
 Its worst p99 was 6.7 s, during scale-out, with 16 lapses; the cause was not isolated from the machine's load. The two failed runs were not repeated.
+
+## The instance limit under freezes
+
+Only active instances counted toward the limit, so each silent one was replaced while it still existed. Freezing all six namenodes for 2 s led to 17 processes.
+
+| Option | Verdict |
+|---|---|
+| No process above the limit | Rejected: a fixed fleet could not start a replacement first, and a fleet of one could not be replaced without an outage |
+| **A tenth more, for all causes together** | Chosen. It is the share that is replaced at a time anyway. Three such freezes now reach 7 processes |
+
+If the allowance is used up, an instance that has been silent for 3 s is killed to make room. The first version counted the instances of an invoker that
+does not answer. They cannot be killed, so a lost machine would have blocked its own replacements.

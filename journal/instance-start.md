@@ -106,3 +106,9 @@ The first reply comes after 376 ms, and an entry takes 122 bytes instead of 136.
 
 With its defaults, two overloaded instances fell from 122k to 58–72k operations/s. The log showed an old collection every few seconds, and its pacer lets the allocating thread sleep.
 Without the pacer, with a 1.5 GiB heap and old collections at 60% growth, they served 100–131k against a capacity of 115k, with no pause above 0.8 ms. The three options were changed together.
+
+## A replaced jar
+
+With a two-class program, JDK 25 ran the cached class after its jar had been replaced, whether the class path or a manifest named that jar. The invoker computed the cache's
+key once, from the newest mtime. It now computes it at each start from every jar's size, inode and ctime, since an archive or `cp -p` can keep the mtime.
+Hashing the jars' contents would add their reading to each start. Both the invoker and `bin/spate` discard a cache whose jars changed during its training.

@@ -91,6 +91,9 @@ class GatewayIT {
     assertThat(first.sendRequest("DELETE", path + "?op=DELETE", "nonce", new byte[0]))
         .startsWith("400 ")
         .contains("Unix time");
+    assertThat(first.sendRequest("DELETE", path + "?op=DELETE", "9999999999-early", new byte[0]))
+        .startsWith("400 ")
+        .contains("the service's time");
     assertThat(first.getSize(path)).isEqualTo(1);
   }
 

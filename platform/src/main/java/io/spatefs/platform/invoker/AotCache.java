@@ -66,7 +66,7 @@ final class AotCache {
     }
   }
 
-  /** The JVM does not notice a replaced jar that only a manifest names, so each start checks. */
+  /** The JVM does not notice that a jar has been replaced, so each start checks. */
   Path locateCache() {
     return cacheDirectory.resolve(
         computeJarsPrefix()
