@@ -51,3 +51,17 @@ All five chaos scenarios passed on it, with a clean fsck each: `random` for 60 s
 node kills and freezes, `storm`, `zombie`, `subtree` and `stampede`, on 3 to 6 instances, 870,000
 operations in all. So did 40 s of `random` with three immediate restarts of the primary, where the slowest
 operation took 6.7 s.
+
+## Settings that change at run time
+
+With the standby stopped, clearing `synchronous_standby_names` released the waiting commits without a warning, and a promotion lost them. Nodes had checked the setting only at their start.
+
+| Check | Verdict |
+|---|---|
+| The setting, in the commit's statement | It can be cleared while the commit waits |
+| The setting, after the commit | It can be cleared and set again, so `pg_conf_load_time()` must be unchanged too. Chosen |
+| A synchronous standby's `flush_lsn`, after the commit | Chosen as well: sessions see a new setting before the checkpointer makes commits wait. It needs `pg_read_all_stats` |
+
+Requiring that role would have stopped existing installations, so without it the check sees only that a standby is connected. That leaves the moment between a reload that sets the
+setting and the checkpointer's reaction. The same query checks `fsync`, `synchronous_commit` and unlogged tables. It adds a round trip to each batch, and
+sometimes a wait for other sessions' later commits. The comparison above predates it.

@@ -69,3 +69,32 @@ Now complete table files are kept, and the same download finished after 4 pauses
 - A request for a snapshot that the leader has released cancels the download. JRaft would retry each remaining file for 2 s.
 
 Shards of several gigabytes were not measured.
+
+## An empty disk and a restart
+
+A restarted replica needs both other voters, and a wiped one never answers. So one empty disk and a restart, or `cluster down`, a wiped disk and `cluster up`, left every
+shard waiting for `store vouch`.
+
+| Option | Verdict |
+|---|---|
+| Vouch automatically once the third disk is known to be gone | An old copy, an empty disk and a lagging replica would lose commits silently |
+| Remove the wiped voter first, and add its successor later | The configuration would forget which node to add |
+| Recognize the disk by inode or boot id | A block-level snapshot has the same ones |
+| **The third replica answers for the lost one** | Chosen. It is valid once its log has reached the survivors' logs as polled after the loss |
+| **A marker of a clean stop, with each start recorded by the peers** | Chosen. The peers' record is what the marker alone lacked |
+
+A crash of one node together with the loss of another's disk still waits. The crashed node may have the only copy of the last commits, and nothing can show that its disk is current.
+
+The marker first held JRaft's term and last index. The in-process tests passed, and the first real `cluster down` left a shard waiting: a stopping leader had handed over to a stopping follower, whose term rose
+in memory only. The marker now has a fingerprint of the files.
+
+With two disks lost, `store salvage` forces the voters with JRaft's `resetPeers`. JRaft refuses pre-votes from outside a replica's configuration, and a new replica has none, so it now grants them while it knows no leader.
+
+## Two timeouts of `StoreFaultTest`
+
+The old-disk and the empty-disk test timed out once at 908fd8f, on an overloaded machine. Load and a dropped operation (120a0e3) were the suspects, and both were wrong. At that commit
+they failed in all 8 runs, 2 of them without added load. Their shared helper ended with `verifyReplicas`. That stops the commits, so the old-disk test's second call waited for commits that nobody sent. In the
+empty-disk test it ran before the `vouch` that the shard needed. With only that line removed, as 30f62e5 did, they passed all 12 runs on two cores shared with four busy loops.
+
+The tests had also slept for 2.5 s to show that no leader is elected, and for 4 s to show that a corrupt replica is not reopened. They now wait for 35 refused pre-votes per shard, and for a
+replica that failed later to be reopened twice. They fail with the gate open, and with corrupt replicas reopened.
