@@ -54,7 +54,7 @@ final class MountState {
   }
 
   /** Identifies the caller of a change, which must not become visible before its earlier writes. */
-  Caller beginChange(Request request) {
+  Caller beginChange(Request request) throws IOException {
     Caller caller = identifyCaller(request);
     openFiles.publishWritesOf(request.getThread());
     return caller;

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,8 +145,11 @@ final class OpenFiles {
   /**
    * Publishes all writes of {@code thread}'s user, so that its next change does not overtake them.
    */
-  void publishWritesOf(CallingThread thread) {
-    publishAll(inode -> inode.hasWritesOf(thread.uid()), thread.id());
+  void publishWritesOf(CallingThread thread) throws IOException {
+    List<Inode> failed = publishAll(inode -> inode.hasWritesOf(thread.uid()), thread.id());
+    if (failed.stream().anyMatch(Inode::isDirty)) {
+      throw new IOException("earlier writes of uid " + thread.uid() + " are not published yet");
+    }
   }
 
   /** Runs in the background, because the kernel may hold a page while it waits for the caller. */
@@ -162,7 +166,7 @@ final class OpenFiles {
         .filter(Inode::hasWriter)
         .forEach(inode -> pageInvalidator.accept(inode.getId()));
     stopping = true;
-    return publishAll(_ -> true, 0);
+    return publishAll(_ -> true, 0).isEmpty();
   }
 
   private synchronized void removeIfClosed(Inode inode) {
@@ -172,16 +176,22 @@ final class OpenFiles {
     }
   }
 
-  private boolean publishAll(Predicate<Inode> filter, int threadId) {
-    List<CompletableFuture<Boolean>> results =
+  /** Publishes the matching files in parallel, and returns those for which that failed. */
+  private List<Inode> publishAll(Predicate<Inode> filter, int threadId) {
+    Map<Inode, CompletableFuture<Boolean>> results =
         inodes.stream()
             .filter(filter)
-            .map(
-                inode ->
-                    CompletableFuture.supplyAsync(
-                        () -> tryPublish(inode, threadId), publicationPool))
-            .toList();
-    return !results.stream().map(CompletableFuture::join).toList().contains(false);
+            .distinct()
+            .collect(
+                Collectors.toMap(
+                    inode -> inode,
+                    inode ->
+                        CompletableFuture.supplyAsync(
+                            () -> tryPublish(inode, threadId), publicationPool)));
+    return results.entrySet().stream()
+        .filter(result -> !result.getValue().join())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** After an outage the file stays dirty. Any other failure reaches its writer later. */

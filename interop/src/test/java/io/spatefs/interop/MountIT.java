@@ -79,6 +79,27 @@ class MountIT {
   }
 
   @Test
+  void otherInterfacesShowFifoAsUnreadableEmptyEntry() throws IOException {
+    TestCluster.runCommand(
+        "mkfifo", Files.createDirectory(Path.of(userMount, "special")) + "/fifo");
+    assertThat(
+            TestCluster.runSpate(
+                cluster.getUserConfig("alice"), "fs", "stat", "--format=%F %A", "/special/fifo"))
+        .startsWith("fifo prw");
+    assertThat(requestWebHdfs("/special?op=LISTSTATUS"))
+        .contains("\"type\":\"FILE\"", "\"length\":0");
+    assertThat(requestWebHdfs("/special/fifo?op=OPEN")).contains("RemoteException", "is a fifo");
+    for (String interfaceName : List.of("java", "hadoop")) {
+      try (NamespaceDriver driver = NamespaceDriver.openDriver(interfaceName)) {
+        assertThat(driver.listNames("/special")).containsExactly("fifo");
+        assertThat(driver.getSize("/special/fifo")).isZero();
+        assertThatThrownBy(() -> driver.readFile("/special/fifo"))
+            .hasMessageContaining("is a fifo");
+      }
+    }
+  }
+
+  @Test
   void detectsStaleCachedDirectory() throws IOException {
     Path cached =
         cluster.getMount(
@@ -97,6 +118,15 @@ class MountIT {
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
     assertThatThrownBy(() -> TestCluster.runScriptAsNobody("! ls ${0%/*} || ls $0", userMount))
         .hasMessageContaining("Permission denied");
+  }
+
+  private String requestWebHdfs(String target) throws IOException {
+    return TestCluster.runCommand(
+        "curl",
+        "-sS",
+        "--oauth2-bearer",
+        cluster.getToken("alice"),
+        cluster.getGatewayUrl(0) + target);
   }
 
   private String getOperatorMount() throws IOException {
