@@ -1,5 +1,8 @@
 package io.spatefs.cli;
 
+import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.RetryableException;
+
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.GarbageCollector;
@@ -36,10 +39,6 @@ final class CollectorCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Settings settings = config.loadSettings();
-    int partitionCount =
-        settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
-    Duration partitionDelay =
-        settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(partitionCount);
     DirectoryBlobStore blobStore = new DirectoryBlobStore(settings);
     if (initialize) {
       blobStore.initialize();
@@ -53,31 +52,44 @@ final class CollectorCommand implements Callable<Integer> {
               blobStore,
               settings.getDuration(Setting.CONTENT_RETENTION),
               settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
-      do {
-        long deletedCount = 0;
-        for (int partition = 0; partition < partitionCount; partition++) {
-          deletedCount +=
-              once
-                  ? collector.collectPartition(partition)
-                  : collectAfterDelay(collector, partition, partitionDelay);
-        }
-        if (once || deletedCount > 0) {
-          System.out.println("deleted " + deletedCount + " blobs");
-        }
-      } while (!once);
+      int partitionCount =
+          settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
+      if (!once) {
+        collectForever(collector, settings, partitionCount);
+      }
+      long deletedCount = 0;
+      for (int partition = 0; partition < partitionCount; partition++) {
+        deletedCount += collector.collectPartition(partition);
+      }
+      System.out.println("deleted " + deletedCount + " blobs");
     }
     return 0;
   }
 
-  private static long collectAfterDelay(GarbageCollector collector, int partition, Duration delay)
+  private static void collectForever(GarbageCollector collector, Settings settings, int partitionCount)
       throws InterruptedException {
-    Thread.sleep(delay);
-    try {
-      return collector.collectPartition(partition);
-    } catch (IOException e) {
-      LOGGER.warn("partition {} is left for the next pass: {}", partition, e.toString());
-      Thread.sleep(FAILURE_DELAY);
-      return 0;
+    Duration partitionDelay =
+        settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(partitionCount);
+    boolean afterOutage = true;
+    while (true) {
+      long deletedCount = 0;
+      for (int partition = 0; partition < partitionCount; partition++) {
+        Thread.sleep(partitionDelay);
+        try {
+          if (afterOutage) {
+            collector.awaitRenewals(settings);
+            afterOutage = false;
+          }
+          deletedCount += collector.collectPartition(partition);
+        } catch (IOException e) {
+          LOGGER.warn("partition {} is left for the next pass: {}", partition, e.toString());
+          afterOutage |= e instanceof RetryableException || e instanceof OutcomeUnknownException;
+          Thread.sleep(FAILURE_DELAY);
+        }
+      }
+      if (deletedCount > 0) {
+        System.out.println("deleted " + deletedCount + " blobs");
+      }
     }
   }
 }

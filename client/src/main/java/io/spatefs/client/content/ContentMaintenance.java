@@ -46,7 +46,7 @@ final class ContentMaintenance {
 
   Pins startPass() throws SpateException {
     List<EntryLocator> dueEntries = new ArrayList<>();
-    Pins pins = readRecords(dueEntries);
+    Pins pins = readRecords(leaseTimeoutMicros, dueEntries);
     if (dueEntries.isEmpty()) {
       return pins;
     }
@@ -60,16 +60,21 @@ final class ContentMaintenance {
     }
     contents.close();
     // Only pins that are read now allow this pass to collect what the maintenance has left.
-    return readRecords(new ArrayList<>());
+    return readRecords(leaseTimeoutMicros, new ArrayList<>());
   }
 
-  private Pins readRecords(List<EntryLocator> dueEntries) throws SpateException {
+  /** Expires nothing. */
+  void contactAllPartitions() throws SpateException {
+    readRecords(Long.MAX_VALUE, new ArrayList<>());
+  }
+
+  private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries) throws SpateException {
     Pins pins = new Pins(new HashMap<>(), System.nanoTime());
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
       ClientRequest.Builder request =
           ContentCalls.createRequest(OperationType.LIST_CONTENT_RECORDS, partition);
-      request.getContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
+      request.getContentBuilder().setMinAgeMicros(timeoutMicros);
       do {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();

@@ -58,6 +58,16 @@ public final class GarbageCollector {
   }
 
   /**
+   * Waits until all partitions answer, and then until clients with {@code settings} have renewed
+   * their open files. Call it at the start and after an outage, during which they could not.
+   */
+  public void awaitRenewals(Settings settings) throws SpateException, InterruptedException {
+    pins = null;
+    maintenance.contactAllPartitions();
+    Thread.sleep(2 * Leases.getInterval(settings).toMillis());
+  }
+
+  /**
    * Returns the number of blobs deleted. A {@code partition} that is not above the previous one
    * starts a pass, which first expires the dead writers and reads the pins of all partitions.
    */

@@ -68,16 +68,17 @@ final class Leases {
 
   Leases(SpateClient client, Settings settings) {
     this.client = client;
+    interval = getInterval(settings);
+  }
+
+  static Duration getInterval(Settings settings) {
     Duration timeout =
         Collections.min(
             List.of(
                 settings.getDuration(Setting.CONTENT_RETENTION),
                 settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT)));
-    interval =
-        Collections.max(
-            List.of(
-                MIN_INTERVAL,
-                Collections.min(List.of(MAX_INTERVAL, timeout.dividedBy(RENEWALS_PER_TIMEOUT)))));
+    Duration interval = Collections.min(List.of(MAX_INTERVAL, timeout.dividedBy(RENEWALS_PER_TIMEOUT)));
+    return Collections.max(List.of(MIN_INTERVAL, interval));
   }
 
   void pinFile(FileView file, FileSnapshot snapshot) {
