@@ -2,7 +2,6 @@ package io.spatefs.cli;
 
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.RetryableException;
-
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.GarbageCollector;
@@ -66,7 +65,8 @@ final class CollectorCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void collectForever(GarbageCollector collector, Settings settings, int partitionCount)
+  private static void collectForever(
+      GarbageCollector collector, Settings settings, int partitionCount)
       throws InterruptedException {
     Duration partitionDelay =
         settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(partitionCount);

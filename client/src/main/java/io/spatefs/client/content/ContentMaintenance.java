@@ -68,7 +68,8 @@ final class ContentMaintenance {
     readRecords(Long.MAX_VALUE, new ArrayList<>());
   }
 
-  private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries) throws SpateException {
+  private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries)
+      throws SpateException {
     Pins pins = new Pins(new HashMap<>(), System.nanoTime());
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {

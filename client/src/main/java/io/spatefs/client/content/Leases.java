@@ -77,7 +77,8 @@ final class Leases {
             List.of(
                 settings.getDuration(Setting.CONTENT_RETENTION),
                 settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT)));
-    Duration interval = Collections.min(List.of(MAX_INTERVAL, timeout.dividedBy(RENEWALS_PER_TIMEOUT)));
+    Duration interval =
+        Collections.min(List.of(MAX_INTERVAL, timeout.dividedBy(RENEWALS_PER_TIMEOUT)));
     return Collections.max(List.of(MIN_INTERVAL, interval));
   }
 
