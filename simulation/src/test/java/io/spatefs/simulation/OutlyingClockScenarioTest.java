@@ -103,13 +103,15 @@ class OutlyingClockScenarioTest {
     assertOnlyOutlier(Source.COORDINATOR, days);
   }
 
-  @Test
-  void fastClocksDoNotAccumulateALead() {
-    scenario.cluster.getCoordinators().getFirst().setClockRate(1.02);
+  /** Each of the two processes extrapolates a sample for at most 2 s. */
+  @ParameterizedTest
+  @CsvSource({"1.02, 80000", "1.045, 130000"})
+  void fastClocksDoNotAccumulateALead(double coordinatorRate, long maxLeadMicros) {
+    scenario.cluster.getCoordinators().getFirst().setClockRate(coordinatorRate);
     scenario.getOwner(SpatePath.ROOT).setClockRate(1.02);
     scenario.scheduler.runFor(30 * Scheduler.SECOND);
 
-    assertThat(createFileAndMeasureLead()).isBetween(-TOLERANCE_MICROS, 100_000L);
+    assertThat(createFileAndMeasureLead()).isBetween(-TOLERANCE_MICROS, maxLeadMicros);
   }
 
   @Test
