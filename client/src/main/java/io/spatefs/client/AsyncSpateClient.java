@@ -143,6 +143,11 @@ public final class AsyncSpateClient implements AutoCloseable {
         path, parsed -> Requests.createSymlink(parsed, target, mountPoints.get()));
   }
 
+  public CompletableFuture<Attributes> link(String existing, String destination) {
+    return requestAttributes(
+        existing, parsed -> Requests.link(parsed, SpatePath.parse(destination)));
+  }
+
   public CompletableFuture<String> readSymlink(String path) {
     return requestAttributes(path, parsed -> Requests.stat(parsed).setFollowSymlink(false))
         .thenCompose(

@@ -5,6 +5,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.LinkRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.OperationType;
 import java.nio.charset.StandardCharsets;
@@ -73,6 +74,12 @@ public final class Requests {
     return createBuilder(OperationType.RENAME, source)
         .setDestination(destination.encode())
         .setReplace(replace);
+  }
+
+  /** Gives the file at {@code existing} the additional name {@code destination}. */
+  public static ClientRequest.Builder link(SpatePath existing, SpatePath destination) {
+    return createBuilder(OperationType.LINK, existing)
+        .setLink(LinkRequest.newBuilder().setDestination(destination.encode()));
   }
 
   public static ClientRequest.Builder delete(SpatePath path, boolean recursive) {

@@ -133,6 +133,14 @@ public final class SpateClient implements AutoCloseable {
   }
 
   /** Moves an entry and its subtree atomically; {@code ALREADY_EXISTS} if the name is in use. */
+  /**
+   * Creates a hard link: gives the file at {@code existing} the additional name {@code
+   * destination}.
+   */
+  public Attributes link(String existing, String destination) throws SpateException {
+    return waitFor(() -> async.link(existing, destination));
+  }
+
   public Attributes rename(String source, String destination) throws SpateException {
     return rename(source, destination, false);
   }

@@ -14,6 +14,7 @@ import io.spatefs.protocol.wire.Symlink;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs one request, and repeats it at the target of each symbolic link that a namenode reports. A
@@ -116,14 +117,21 @@ final class SymlinkFollower {
     ClientRequest.Builder next = request.toBuilder();
     SpatePath linkPath = SpatePath.parse(link.getPath());
     SpatePath path = SpatePath.decode(request.getPath());
-    if (request.getType() == OperationType.RENAME) {
-      // A rename acts on the last names themselves, and the link may be one of those too.
-      SpatePath destination = SpatePath.decode(request.getDestination());
-      if (destination.getParent().startsWith(linkPath)) {
-        next.setDestination(replacePrefix(destination, link, target).encode());
-      }
+    // These act on the last names themselves, and the link may be one of those too.
+    UnaryOperator<ByteString> redirect =
+        encoded -> {
+          SpatePath destination = SpatePath.decode(encoded);
+          return destination.getParent().startsWith(linkPath)
+              ? replacePrefix(destination, link, target).encode()
+              : encoded;
+        };
+    boolean rename = request.getType() == OperationType.RENAME;
+    if (rename) {
+      next.setDestination(redirect.apply(request.getDestination()));
+    } else if (request.hasLink()) {
+      next.getLinkBuilder().setDestination(redirect.apply(request.getLink().getDestination()));
     }
-    if (request.getType() != OperationType.RENAME || path.getParent().startsWith(linkPath)) {
+    if (!(rename || request.hasLink()) || path.getParent().startsWith(linkPath)) {
       next.setPath(replacePrefix(path, link, target).encode());
     }
     if (resumed) {

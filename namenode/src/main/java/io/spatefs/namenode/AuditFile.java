@@ -52,6 +52,9 @@ final class AuditFile implements AuditLog {
     if (!request.getDestination().isEmpty()) {
       line.put("destination", request.getDestination().toStringUtf8());
     }
+    if (request.hasLink()) {
+      line.put("destination", request.getLink().getDestination().toStringUtf8());
+    }
     if (request.getRecursive()) {
       line.put("recursive", true);
     }

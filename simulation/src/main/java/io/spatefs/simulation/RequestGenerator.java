@@ -73,6 +73,10 @@ final class RequestGenerator {
     addType(OperationType.CREATE_SYMLINK, 0, 2);
     addType(OperationType.OPEN_FOR_READ, 0, 2);
     addType(OperationType.GET_CHILD_CHANGE_TIME, 0, 1);
+    if (scheduler.drawBoolean(0.4)) {
+      addType(OperationType.LINK, 2, 12);
+      addType(OperationType.CREATE, 2, 5);
+    }
     withContents = scheduler.drawBoolean(0.25);
     if (withContents) {
       addType(OperationType.CREATE, 2, 6);
@@ -87,7 +91,12 @@ final class RequestGenerator {
     boolean hdfsOptions = ++requestCount % 3 == 0;
     OperationType type = scheduler.drawElement(types);
     SpatePath path =
-        drawPath(type == OperationType.MKDIR || type == OperationType.CREATE ? 0 : 0.5);
+        drawPath(
+            type == OperationType.MKDIR
+                    || type == OperationType.CREATE
+                    || type == OperationType.LINK
+                ? 0
+                : 0.5);
     long expectedId = scheduler.drawBoolean(0.1) ? observedIds.getOrDefault(path.encode(), 0L) : 0;
     return switch (type) {
       case LIST ->
@@ -124,6 +133,7 @@ final class RequestGenerator {
                   .setNamespaceTarget(hdfsOptions ? "/target" : "")
                   .setInheritGroup(hdfsOptions);
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
+      case LINK -> Requests.link(path, drawPath(0));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
       case SET_ATTRIBUTES ->
           drawChange(

@@ -13,6 +13,7 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
@@ -211,8 +212,12 @@ final class PartitionScanner {
         "xattr_count is %s; expected %s",
         attributes.getXattrCount(),
         attributes.getXattrsCount());
+    checkArgument(
+        (RecordKeys.decodeDirectoryId(key) == HardLinks.INODE_DIRECTORY_ID)
+            == (attributes.getLinkCount() > 0),
+        "exactly the inodes have a link count");
     checkRemovableFlag(attributes);
-    if (files != null) {
+    if (files != null && !HardLinks.isLink(attributes)) {
       files.addEntry(attributes);
     }
   }

@@ -40,6 +40,7 @@ final class SummaryMerger {
   private final List<ByteString> graphs = Collections.synchronizedList(new ArrayList<>());
 
   private final Map<Integer, List<PendingName>> pendingNames = new TreeMap<>();
+  private final LinkCounts linkCounts = new LinkCounts();
   private final Set<Decision> decisions = new HashSet<>();
   private final List<ImportPlan> unpublishedImports = new ArrayList<>();
   private long sizeOnlyCount;
@@ -86,6 +87,7 @@ final class SummaryMerger {
   synchronized FsckReport createReport(int threadCount) {
     List<FsckReport.OpenIntent> openIntents = resolvePendingNames();
     checkIdCounters();
+    linkCounts.reportMismatches(problems);
     var tree = new DirectoryTree(directoryIds, this::getHeader, unpublishedImports, problems);
     tree.checkGraphs(graphs, threadCount);
     return new FsckReport(
@@ -110,6 +112,7 @@ final class SummaryMerger {
         largestIds.accumulateAndGet(origin, lastId, Math::max);
       }
     }
+    linkCounts.addBalances(summary.getLinkBalancesList());
     DirectoryGraph graph = summary.getGraph();
     long directory = 0;
     for (int index = 0; index < graph.getDirectoryDeltasCount(); index++) {

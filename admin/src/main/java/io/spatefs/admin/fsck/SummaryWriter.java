@@ -1,5 +1,6 @@
 package io.spatefs.admin.fsck;
 
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.DirectoryGraph;
 import io.spatefs.protocol.wire.EntryType;
@@ -32,8 +33,31 @@ final class SummaryWriter {
 
   void addEntry(long parentId, Attributes attributes) {
     long position = IdSet.toPosition(attributes.getId());
+    if (parentId == HardLinks.INODE_DIRECTORY_ID) {
+      addLinkBalance(attributes, summary.getPartition(), attributes.getLinkCount());
+      positions.add(position);
+    } else if (HardLinks.isLink(attributes)) {
+      addLinkBalance(attributes, attributes.getInodePartition(), -1);
+      addChild(parentId, position, attributes);
+    } else {
+      positions.add(position);
+      addChild(parentId, position, attributes);
+    }
+    if (positions.size() + summary.getLinkBalancesCount() >= MAX_ENTRIES_PER_SUMMARY) {
+      flush();
+    }
+  }
+
+  private void addLinkBalance(Attributes file, int inodePartition, int difference) {
+    summary
+        .addLinkBalancesBuilder()
+        .setFileId(file.getId())
+        .setInodePartition(inodePartition)
+        .setDifference(difference);
+  }
+
+  private void addChild(long parentId, long position, Attributes attributes) {
     long parent = IdSet.toPosition(parentId);
-    positions.add(position);
     DirectoryGraph.Builder graph = summary.getGraphBuilder();
     int lastIndex = graph.getChildCountsCount() - 1;
     if (lastIndex >= 0 && parent == previousPopulated) {
@@ -52,9 +76,6 @@ final class SummaryWriter {
       previousDirectory = position;
       previousParent = parent;
       previousBirthMicros = attributes.getBirthMicros();
-    }
-    if (positions.size() == MAX_ENTRIES_PER_SUMMARY) {
-      flush();
     }
   }
 

@@ -33,7 +33,8 @@ record ModelNode(
             .clearOwnerRemovable()
             .clearWatchId()
             .clearMtimeSetMicros()
-            .clearXattrs();
+            .clearXattrs()
+            .setLinkCount(Math.max(1, attributes.getLinkCount()));
     if (!visible.hasAtimeMicros()) {
       visible
           .setAtimeMicros(visible.getMtimeMicros())
@@ -62,6 +63,32 @@ record ModelNode(
 
   boolean isDirectory() {
     return attributes.getType() == EntryType.DIRECTORY;
+  }
+
+  /** Returns what all names of a file that has been linked have in common, or else 0. */
+  long getLinkKey() {
+    return attributes.getBirthMicros();
+  }
+
+  ModelNode withLinkKey(long key) {
+    return withAttributes(attributes.toBuilder().setBirthMicros(key).build());
+  }
+
+  int countNames(long linkKey) {
+    return getLinkKey() == linkKey
+        ? 1
+        : children.values().stream().mapToInt(child -> child.countNames(linkKey)).sum();
+  }
+
+  /** Puts {@code file} at every name that has its link key. */
+  ModelNode withLinkedFile(ModelNode file) {
+    ModelNode result =
+        getLinkKey() == file.getLinkKey() && fingerprint != file.fingerprint ? file : this;
+    for (Map.Entry<ByteString, ModelNode> child : children.entrySet()) {
+      result =
+          result.withDescendant(List.of(child.getKey()), child.getValue().withLinkedFile(file));
+    }
+    return result;
   }
 
   /** Returns the node with {@code id}, if there is one, and appends its names to {@code path}. */
@@ -121,13 +148,14 @@ record ModelNode(
     text.append(
         String.format(
                 Locale.ROOT,
-                "{%s id=%d mode=%o %s:%s size=%d mtime=%d ctime=%d",
+                "{%s id=%d mode=%o %s:%s size=%d links=%d mtime=%d ctime=%d",
                 attributes.getType(),
                 attributes.getId(),
                 attributes.getMode(),
                 attributes.getOwner(),
                 attributes.getGroup(),
                 attributes.getSize(),
+                attributes.getLinkCount(),
                 attributes.getMtimeMicros(),
                 attributes.getCtimeMicros())
             .replace(Long.toString(UNKNOWN), "?"));

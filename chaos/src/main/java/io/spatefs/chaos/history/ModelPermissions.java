@@ -42,7 +42,23 @@ record ModelPermissions(Principal caller) {
     return node.children().isEmpty()
         || (mayAccess(node, READ | WRITE | EXECUTE)
             && node.children().values().stream()
-                .allMatch(child -> mayChangeChild(node, child) && mayDeleteSubtree(child)));
+                .allMatch(child -> mayRemoveDescendant(node, child) && mayDeleteSubtree(child)));
+  }
+
+  /** Under the sticky bit, a file that has been linked counts as another user's. */
+  private boolean mayRemoveDescendant(ModelNode parent, ModelNode child) {
+    return mayChangeChild(
+        parent,
+        child.getLinkKey() == 0 ? child : child.withAttributes(Attributes.getDefaultInstance()));
+  }
+
+  boolean mayLink(ModelNode file) {
+    int mode = file.attributes().getMode();
+    return isOwner(file)
+        || (file.attributes().getType() == EntryType.FILE
+            && (mode & 04000) == 0
+            && (mode & 02010) != 02010
+            && mayAccess(file, READ | WRITE));
   }
 
   boolean maySetAttributes(ModelNode node, ClientRequest request) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sequential specification: one operation applied to one state of the file system. */
@@ -91,6 +92,7 @@ final class ModelStep {
       case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
       case CREATE_SYMLINK -> createEntry(path, EntryType.SYMLINK, 0777);
       case RENAME -> renameEntry(path, splitPath(request.getDestination()));
+      case LINK -> linkFile(path, splitPath(request.getLink().getDestination()));
       case DELETE -> deleteEntry(path);
       case SET_ATTRIBUTES -> setAttributes(path);
       case GET_CHILD_CHANGE_TIME -> {
@@ -132,12 +134,12 @@ final class ModelStep {
       Map.Entry<ByteString, ModelNode> child = remaining.next();
       requireMatch(child.getKey().equals(page.getNames(index)));
       Attributes observed = Messages.parse(Attributes.parser(), page.getAttributes(index));
-      ModelNode matched = matchAttributes(child.getValue(), observed);
-      directory = directory.withDescendant(List.of(child.getKey()), matched);
+      List<ByteString> childPath = Stream.concat(path.stream(), Stream.of(child.getKey())).toList();
+      putNode(childPath, matchAttributes(getNode(childPath), observed));
     }
     requireMatch(page.getHasMore() ? nameCount > 0 : !remaining.hasNext());
     Attributes observed = directory.attributes().toBuilder().setId(page.getDirectoryId()).build();
-    putNode(path, matchAttributes(directory, observed));
+    putNode(path, matchAttributes(getNode(path), observed));
   }
 
   private void createEntry(List<ByteString> path, EntryType type, int defaultMode)
@@ -196,6 +198,7 @@ final class ModelStep {
           .setMode(inherited.getMode());
     }
     putNode(path, matchReply(ModelNode.fromAttributes(created.build())));
+    countRemovedName(existing);
   }
 
   private void deleteEntry(List<ByteString> path) throws StepFailure {
@@ -205,8 +208,43 @@ final class ModelStep {
     requirePermission(permissions.mayChangeChild(resolveParent(path), node));
     require(request.getRecursive() || node.children().isEmpty(), Status.NOT_EMPTY);
     requirePermission(permissions.mayDeleteSubtree(node));
-    matchReply(node);
+    ModelNode removed = matchReply(node);
     putNode(path, null);
+    countRemovedName(removed);
+  }
+
+  private void linkFile(List<ByteString> source, List<ByteString> destination) throws StepFailure {
+    ModelNode file = resolveNode(source);
+    requireExpectedId(file);
+    require(!file.isDirectory(), Status.IS_DIRECTORY);
+    require(findNode(destination) == null, Status.ALREADY_EXISTS);
+    requirePermission(
+        permissions.mayChangeChild(resolveParent(destination), null) && permissions.mayLink(file));
+    ModelNode linked =
+        changeLinkCount(
+            file.getLinkKey() != 0
+                ? file
+                : file.withLinkKey(
+                    operation.startNanos() * 64 + operation.client() | Long.MIN_VALUE),
+            1);
+    putNode(source, linked);
+    putNode(destination, linked);
+    putNode(destination, matchReply(linked));
+  }
+
+  private void countRemovedName(@Nullable ModelNode removed) {
+    if (removed != null && removed.getLinkKey() != 0) {
+      root = root.withLinkedFile(changeLinkCount(removed, -1));
+    }
+  }
+
+  private static ModelNode changeLinkCount(ModelNode file, int difference) {
+    Attributes attributes = file.attributes();
+    return file.withAttributes(
+        attributes.toBuilder()
+            .setLinkCount(attributes.getLinkCount() + difference)
+            .setCtimeMicros(UNKNOWN)
+            .build());
   }
 
   private void renameEntry(List<ByteString> source, List<ByteString> destination)
@@ -226,12 +264,21 @@ final class ModelStep {
       require(request.getReplace(), Status.ALREADY_EXISTS);
       require(!node.isDirectory() || replaced.isDirectory(), Status.NOT_DIRECTORY);
       require(node.isDirectory() || !replaced.isDirectory(), Status.IS_DIRECTORY);
+      if (node.getLinkKey() != 0 && node.getLinkKey() == replaced.getLinkKey()) {
+        putNode(source, matchReply(node));
+        return;
+      }
       requirePermission(permissions.mayChangeChild(resolveParent(destination), replaced));
       require(replaced.children().isEmpty(), Status.NOT_EMPTY);
     }
+    Attributes.Builder moved = node.attributes().toBuilder();
+    ModelNode matched =
+        matchReply(
+            node.withAttributes(
+                (node.getLinkKey() != 0 ? moved : moved.setCtimeMicros(UNKNOWN)).build()));
     putNode(source, null);
-    Attributes moved = node.attributes().toBuilder().setCtimeMicros(UNKNOWN).build();
-    putNode(destination, matchReply(node.withAttributes(moved)));
+    putNode(destination, matched);
+    countRemovedName(replaced);
   }
 
   private void setAttributes(List<ByteString> path) throws StepFailure {
@@ -344,6 +391,18 @@ final class ModelStep {
 
   private void putNode(List<ByteString> path, @Nullable ModelNode node) {
     root = root.withDescendant(path, node);
+    if (node != null && node.getLinkKey() != 0) {
+      root = root.withLinkedFile(node);
+    }
+  }
+
+  /** Returns a node that is known to exist, whatever the caller's permissions. */
+  private ModelNode getNode(List<ByteString> path) {
+    ModelNode node = root;
+    for (ByteString name : path) {
+      node = Objects.requireNonNull(node.children().get(name));
+    }
+    return node;
   }
 
   private ModelNode matchReply(ModelNode node) throws StepFailure {
@@ -359,6 +418,7 @@ final class ModelStep {
     Attributes observed =
         ModelNode.fromAttributes(reported).attributes().toBuilder()
             .addAllXattrs(node.attributes().getXattrsList())
+            .setBirthMicros(node.getLinkKey())
             .build();
     if (observed.equals(node.attributes())) {
       return node;
@@ -377,6 +437,10 @@ final class ModelStep {
     }
     if (expected.getCtimeMicros() == UNKNOWN) {
       expected.setCtimeMicros(observed.getCtimeMicros());
+    }
+    // The names below a deleted directory count until they are reclaimed.
+    if (node.getLinkKey() != 0 && observed.getLinkCount() < expected.getLinkCount()) {
+      expected.setLinkCount(Math.max(observed.getLinkCount(), root.countNames(node.getLinkKey())));
     }
     requireMatch(expected.build().equals(observed));
     return node.withAttributes(observed);

@@ -216,7 +216,7 @@ public final class Call {
       keepLiveRelay(nowNanos);
       scheduleResend(nowNanos, reply.getRetryDelayMillis());
     } else if (status == Status.REDIRECT && origin != Origin.TIME_QUERY) {
-      followRedirect(reply.getRedirectPartition(), nowNanos);
+      followRedirect(reply, nowNanos);
     } else if (status == Status.OUTCOME_UNKNOWN && !inDoubt) {
       // The time estimate was wrong. No attempt has executed or still can, so a new id is safe.
       core.clock.resetEstimate(reply, nowNanos);
@@ -233,8 +233,11 @@ public final class Call {
     }
   }
 
-  private void followRedirect(int partition, long nowNanos) {
-    core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
+  private void followRedirect(ClientReply reply, long nowNanos) {
+    int partition = reply.getRedirectPartition();
+    if (!reply.getRedirectToInode()) {
+      core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
+    }
     // If the old id may have been used before, so may the new one: its attempts count as retries.
     inDoubt = origin != Origin.NEW;
     request

@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.StoredAttributes;
@@ -42,6 +43,18 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     EntryLocation location = resolveLocation(transaction, path, request.getExpectedParentId());
     requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
     return location;
+  }
+
+  /**
+   * Resolves the entry at {@link #path}, whose attributes must be in the transaction's partition.
+   */
+  final LocatedFile resolveFile(Transaction transaction) {
+    EntryLocation name = resolveLocation(transaction, path, request.getExpectedParentId());
+    // Which partition that is depends on the entry, so another partition has to fetch it too.
+    Attributes entry = name.getEntry(transaction);
+    EntryLocation location = Inodes.locateFile(name, entry);
+    requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
+    return new LocatedFile(name.directory(), location, Inodes.readFile(transaction, entry));
   }
 
   /** Unless {@code expectedParentId} is 0, a missing parent is a mismatch too. */
@@ -92,7 +105,8 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
       throw new OperationException(
           ClientReply.newBuilder()
               .setStatus(Status.REDIRECT)
-              .setRedirectPartition(directory.getChildPartition()));
+              .setRedirectPartition(directory.getChildPartition())
+              .setRedirectToInode(directory.getId() == HardLinks.INODE_DIRECTORY_ID));
     }
     transaction.recordLoad(path, depth);
   }

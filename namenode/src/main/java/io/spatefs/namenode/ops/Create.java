@@ -8,6 +8,7 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
@@ -20,6 +21,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an entry of any type. */
@@ -81,8 +83,12 @@ final class Create extends ClientOperation {
     EntryLocation location = resolveLocation(transaction);
     Attributes parent = location.directory();
     Attributes replaced = location.findEntry(transaction);
-    requireCreatable(parent, replaced);
-    if (request.getContent().hasWriter() && !request.getContent().getTemporaryName().isEmpty()) {
+    boolean temporary =
+        request.getContent().hasWriter() && !request.getContent().getTemporaryName().isEmpty();
+    boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
+    requireCreatable(
+        parent, replaced == null || unlinks ? null : Inodes.readFile(transaction, replaced));
+    if (temporary) {
       location =
           new EntryLocation(parent, Arguments.decodeName(request.getContent().getTemporaryName()));
       if (location.findEntry(transaction) != null) {
@@ -100,7 +106,26 @@ final class Create extends ClientOperation {
     }
     ClientReply.Builder reply =
         createReply(location.addEntry(transaction.getWrites(), entry.build()));
+    if (replaced != null && unlinks) {
+      unlinkReplaced(transaction, parent, replaced);
+    }
     return content == null ? reply : reply.setContent(content);
+  }
+
+  /** Returns whether {@code existing} is a link whose inode decides if it may be replaced. */
+  private boolean replacesLink(Attributes existing) {
+    return HardLinks.isLink(existing)
+        && type == EntryType.FILE
+        && request.getReplace()
+        && !(request.getFollowSymlink() && existing.getType() == EntryType.SYMLINK);
+  }
+
+  private void unlinkReplaced(Transaction transaction, Attributes parent, Attributes link) {
+    Step.Unlink.Builder conditions = Inodes.createConditions(principal, parent);
+    if (request.getRequireWritable() && !principal.superuser()) {
+      conditions.setRequiredWriter(principal.user()).addAllWriterGroups(principal.groups());
+    }
+    Inodes.unlink(transaction, link, conditions);
   }
 
   private void requireCreatable(Attributes parent, @Nullable Attributes replaced) {

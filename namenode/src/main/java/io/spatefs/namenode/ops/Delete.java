@@ -2,6 +2,7 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.removal.RemovalRules;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -25,6 +26,13 @@ final class Delete extends ClientOperation {
     if (request.hasExpectDirectory()) {
       PutEntry.requireReplaceable(
           request.getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE, entry, true);
+    }
+    if (HardLinks.isLink(entry)) {
+      Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
+      location.removeEntry(transaction.getWrites());
+      return createReply(
+          Inodes.unlink(
+              transaction, entry, Inodes.createConditions(principal, location.directory())));
     }
     Permissions.requireRemovable(principal, location.directory(), entry);
     if (entry.getType() == EntryType.DIRECTORY && !request.getRecursive()) {

@@ -41,9 +41,12 @@ final class ListDirectory extends ClientOperation {
     return ClientReply.newBuilder()
         .setPage(
             transaction.readEncodedPage(
-                directory,
-                start,
-                limit,
-                page -> page.encode(StoredAttributes::removeContent).toByteString()));
+                directory, start, limit, page -> encodePage(transaction, page)));
+  }
+
+  private static ByteString encodePage(Transaction transaction, Page page) {
+    Inodes.loadInodes(transaction, page);
+    return page.encode(entry -> StoredAttributes.removeContent(Inodes.readFile(transaction, entry)))
+        .toByteString();
   }
 }

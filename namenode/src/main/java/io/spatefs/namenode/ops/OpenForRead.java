@@ -22,7 +22,7 @@ final class OpenForRead extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryLocation location = resolveLocation(transaction);
-    Attributes entry = location.getEntry(transaction);
+    Attributes entry = Inodes.readFile(transaction, location.getEntry(transaction));
     stopAtFollowedSymlink(location.directory(), entry);
     requireExpectedId(entry);
     return createReply(entry.toByteString())

@@ -6,6 +6,7 @@ import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -37,12 +38,10 @@ final class OpenForWrite extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     boolean located = content.hasLocator();
-    EntryLocation location =
-        located
-            ? EntryLocation.decode(content.getLocator(), request.getPartition())
-            : resolveLocation(transaction);
-    Attributes file = location.getEntry(transaction);
-    stopAtFollowedSymlink(location.directory(), file);
+    LocatedFile found = located ? readLocatedFile(transaction) : resolveFile(transaction);
+    EntryLocation location = found.location();
+    Attributes file = found.attributes();
+    stopAtFollowedSymlink(found.parent(), file);
     requireExpectedId(file);
     if (file.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);
@@ -74,5 +73,14 @@ final class OpenForWrite extends ClientOperation {
         .setContent(
             ContentReplies.createWriterReply(
                 change.getFile(), writer, writer.getReservedKeysList(), location.toLocator()));
+  }
+
+  private LocatedFile readLocatedFile(Transaction transaction) {
+    EntryLocation location = EntryLocation.decode(content.getLocator(), request.getPartition());
+    Attributes entry = location.getEntry(transaction);
+    if (HardLinks.isLink(entry)) {
+      throw new OperationException(Status.NOT_FOUND, "the file has moved to an inode");
+    }
+    return new LocatedFile(location.directory(), location, entry);
   }
 }

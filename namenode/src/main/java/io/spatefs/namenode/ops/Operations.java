@@ -30,6 +30,7 @@ public final class Operations {
       case MKDIR -> new Create(request, principal, EntryType.DIRECTORY, 0755);
       case CREATE_SYMLINK -> new Create(request, principal, EntryType.SYMLINK, 0777);
       case RENAME -> new Rename(request, principal);
+      case LINK -> new Link(request, principal);
       case DELETE -> new Delete(request, principal);
       case SET_ATTRIBUTES -> new SetAttributes(request, principal);
       case OPEN_FOR_READ -> new OpenForRead(request, principal);

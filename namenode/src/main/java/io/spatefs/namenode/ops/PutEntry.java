@@ -3,6 +3,7 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -25,15 +26,23 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     Attributes replaced = location.findEntry(transaction);
+    PartitionReply.Builder reply = PartitionReply.newBuilder();
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());
-      Permissions.requireOwner(step.getRequiredOwner(), replaced);
+      if (replaced.getId() == step.getEntry().getId()) {
+        throw new OperationException(Status.SAME_FILE);
+      }
+      if (HardLinks.isLink(replaced)) {
+        reply.setAttributes(replaced.toByteString());
+      } else {
+        Permissions.requireOwner(step.getRequiredOwner(), replaced);
+      }
       if (replaced.getType() == EntryType.DIRECTORY) {
         DirectoryChecks.requireEmpty(transaction, location, replaced);
       }
       Disposal.disposeEntry(transaction.getWrites(), replaced);
     }
     location.addEntry(transaction.getWrites(), step.getEntry());
-    return PartitionReply.newBuilder();
+    return reply;
   }
 }

@@ -6,9 +6,12 @@ import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Removes up to {@code limit} children of an unreachable directory, and after the last one its
@@ -20,15 +23,30 @@ public record ReclaimDirectory(Attributes directory, int limit)
   public PartitionReply.Builder run(Transaction transaction) {
     Page page = transaction.readPage(directory, Name.MIN, limit);
     WriteSet writes = transaction.getWrites();
-    for (CachedEntry entry : page.entries()) {
-      writes.removeUnreachableEntry(directory, entry.getName());
-      Disposal.disposeEntry(writes, entry.getAttributes());
+    List<Attributes> links = new ArrayList<>();
+    int removedCount = 0;
+    for (CachedEntry cached : page.entries()) {
+      Attributes entry = cached.getAttributes();
+      if (HardLinks.isLink(entry)) {
+        // One step is prepared at a time, so links to other partitions wait for the next call.
+        if (!links.isEmpty() && links.getFirst().getInodePartition() != entry.getInodePartition()) {
+          continue;
+        }
+        links.add(entry);
+      }
+      writes.removeUnreachableEntry(directory, cached.getName());
+      Disposal.disposeEntry(writes, entry);
+      removedCount++;
     }
-    if (!page.hasMore()) {
+    if (!links.isEmpty()) {
+      Inodes.unlinkUnreachable(transaction, links);
+    }
+    boolean hasMore = page.hasMore() || removedCount < page.entries().size();
+    if (!hasMore) {
       writes.dropDirectory(directory.getId());
     }
     return PartitionReply.newBuilder()
-        .setEntryCount(page.entries().size())
-        .setPage(ListingPage.newBuilder().setHasMore(page.hasMore()));
+        .setEntryCount(removedCount)
+        .setPage(ListingPage.newBuilder().setHasMore(hasMore));
   }
 }

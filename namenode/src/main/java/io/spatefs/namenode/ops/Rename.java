@@ -1,7 +1,10 @@
 package io.spatefs.namenode.ops;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
@@ -30,12 +33,13 @@ final class Rename extends ClientOperation {
     Attributes entry = source.getEntry(transaction);
     EntryLocation target =
         resolveLocation(transaction, destination, request.getExpectedDestinationParentId());
+    Attributes file = Inodes.readFile(transaction, entry);
     if (path.equals(destination)) {
       PutEntry.requireReplaceable(entry.getType(), entry, request.getReplace());
-      return createReply(entry.toByteString());
+      return createReply(file.toByteString());
     }
     Arguments.require(!destination.startsWith(path), "a directory cannot be moved into itself");
-    Permissions.requireRemovable(principal, source.directory(), entry);
+    Permissions.requireRemovable(principal, source.directory(), file);
     Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
     if (path.startsWith(destination)) {
       Attributes ancestor = target.getEntry(transaction);
@@ -44,23 +48,44 @@ final class Rename extends ClientOperation {
       throw new OperationException(Status.NOT_EMPTY);
     }
 
+    // The ctime of an inode stays, as POSIX allows: changing it would take another step.
     Attributes moved =
-        entry.toBuilder()
-            .clearWatchId()
-            .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
-            .build();
+        HardLinks.isLink(entry)
+            ? entry
+            : entry.toBuilder()
+                .clearWatchId()
+                .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
+                .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
     source.removeEntry(transaction.getWrites());
     Contents.forwardWriters(transaction.getWrites(), entry, source, target, destination);
-    Steps.runStep(
-        transaction,
-        Steps.createStep(target)
-            .setPutEntry(
-                Step.PutEntry.newBuilder()
-                    .setEntry(moved)
-                    .setReplace(request.getReplace())
-                    .setRequiredOwner(Permissions.getRequiredOwner(principal, target.directory())))
-            .build());
-    return createReply(moved.toByteString());
+    try {
+      putDestination(transaction, target, moved);
+    } catch (OperationException e) {
+      if (e.getStatus() != Status.SAME_FILE) {
+        throw e;
+      }
+      // POSIX: both names stay.
+      transaction.discardWrites();
+    }
+    return createReply((HardLinks.isLink(entry) ? file : moved).toByteString());
+  }
+
+  private void putDestination(Transaction transaction, EntryLocation target, Attributes moved) {
+    String requiredOwner = Permissions.getRequiredOwner(principal, target.directory());
+    Step.PutEntry.Builder put =
+        Step.PutEntry.newBuilder()
+            .setEntry(moved)
+            .setReplace(request.getReplace())
+            .setRequiredOwner(requiredOwner);
+    ByteString replacedLink =
+        Steps.runStep(transaction, Steps.createStep(target).setPutEntry(put).build())
+            .getAttributes();
+    if (!replacedLink.isEmpty()) {
+      Inodes.unlink(
+          transaction,
+          Messages.parse(Attributes.parser(), replacedLink),
+          Inodes.createConditions(principal, target.directory()));
+    }
   }
 }

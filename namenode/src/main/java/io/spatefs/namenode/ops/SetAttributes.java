@@ -36,9 +36,10 @@ final class SetAttributes extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    EntryLocation location = resolveLocation(transaction);
-    Attributes current = location.getEntry(transaction);
-    stopAtFollowedSymlink(location.directory(), current);
+    LocatedFile file = resolveFile(transaction);
+    EntryLocation location = file.location();
+    Attributes current = file.attributes();
+    stopAtFollowedSymlink(file.parent(), current);
     requireExpectedId(current);
     if (request.hasSize() && current.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);
@@ -56,7 +57,9 @@ final class SetAttributes extends ClientOperation {
     if (request.hasXattrChange()) {
       Xattrs.applyChange(current, request.getXattrChange(), principal, updated);
     }
-    if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
+    // To a recursive delete, a link has no owner.
+    if (current.getLinkCount() == 0
+        && (request.hasMode() || request.hasOwner() || request.hasGroup())) {
       updateRemovableFlag(transaction, location, current, updated);
     }
     if (request.getContent().hasAdopted()) {

@@ -27,8 +27,9 @@ final class Stat extends ClientOperation {
       return ClientReply.newBuilder().setStatus(Status.NOT_FOUND);
     }
     if (request.getFollowSymlink()) {
-      stopAtFollowedSymlink(location.directory(), entry.getAttributes());
+      stopAtFollowedSymlink(
+          location.directory(), Inodes.readFile(transaction, entry.getAttributes()));
     }
-    return createReply(entry.getEncoded());
+    return createReply(Inodes.readFile(transaction, entry.getEncoded()));
   }
 }

@@ -33,6 +33,7 @@ final class Steps {
     EntryLocation location = new EntryLocation(step.getDirectory(), Name.decode(step.getName()));
     return switch (step.getKindCase()) {
       case PUT_ENTRY -> new PutEntry(location, step.getPutEntry());
+      case UNLINK -> transaction -> Inodes.runUnlink(transaction, step.getUnlink());
       case KIND_NOT_SET -> throw new OperationException(Status.UNAVAILABLE, "unknown kind of step");
     };
   }

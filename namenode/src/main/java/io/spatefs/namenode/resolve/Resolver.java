@@ -18,6 +18,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
@@ -121,7 +122,8 @@ public final class Resolver {
       }
       directory = entry.getAttributes();
       if (directory.getType() != EntryType.DIRECTORY) {
-        throw OperationException.createNotDirectory(path.getPrefix(index + 1), directory);
+        throw OperationException.createNotDirectory(
+            path.getPrefix(index + 1), readSymlink(reader, directory));
       }
       if (directory.getWatchId() != 0) {
         reads.recordWatch();
@@ -137,6 +139,17 @@ public final class Resolver {
       memo.put(path, entries);
     }
     return directory;
+  }
+
+  /** A symbolic link with several names has its target in its inode. */
+  private Attributes readSymlink(Reader reader, Attributes entry) {
+    return HardLinks.isLink(entry) && entry.getType() == EntryType.SYMLINK
+        ? lookUp(
+                reader,
+                HardLinks.getInodeDirectory(entry.getInodePartition()),
+                new Name(HardLinks.getInodeName(entry.getId())))
+            .getAttributes()
+        : entry;
   }
 
   private static void requireSearchable(Principal principal, Attributes directory) {

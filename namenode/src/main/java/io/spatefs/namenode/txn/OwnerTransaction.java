@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -291,6 +292,26 @@ public final class OwnerTransaction implements Transaction, Reader {
       writes = new WriteSet();
     }
     return writes;
+  }
+
+  @Override
+  public void discardWrites() {
+    writes = null;
+  }
+
+  @Override
+  public <T> void forEachInParallel(List<T> items, Consumer<T> reader) {
+    Suspension last = null;
+    for (T item : items) {
+      try {
+        reader.accept(item);
+      } catch (Suspension suspension) {
+        last = suspension;
+      }
+    }
+    if (last != null) {
+      throw last;
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public interface Transaction {
 
   /** Returns the buffer of writes to the transaction's partition. */
   WriteSet getWrites();
+
+  /** Empties {@link #getWrites}. No step may be prepared. */
+  void discardWrites();
+
+  /** Runs {@code reader} for each item, and waits for what they miss at once and not in turn. */
+  <T> void forEachInParallel(List<T> items, Consumer<T> reader);
 
   /** Returns the directory that holds the entry at {@code path}, which the user may search. */
   Attributes resolveParent(Principal principal, SpatePath path);

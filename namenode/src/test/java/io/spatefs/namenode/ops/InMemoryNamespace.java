@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,6 +107,16 @@ final class InMemoryNamespace {
     @Override
     public WriteSet getWrites() {
       return writes;
+    }
+
+    @Override
+    public void discardWrites() {
+      writes = new WriteSet();
+    }
+
+    @Override
+    public <T> void forEachInParallel(List<T> items, Consumer<T> reader) {
+      items.forEach(reader);
     }
 
     @Override

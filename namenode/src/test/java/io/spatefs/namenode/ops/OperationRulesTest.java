@@ -8,6 +8,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
@@ -60,6 +61,11 @@ class OperationRulesTest {
               .setType(OperationType.RENAME)
               .setDestination(ByteString.copyFromUtf8(argument))
               .setReplace(words[1].equals("replace"));
+      case "link" ->
+          request
+              .setType(OperationType.LINK)
+              .getLinkBuilder()
+              .setDestination(ByteString.copyFromUtf8(argument));
       case "chmod" ->
           request.setType(OperationType.SET_ATTRIBUTES).setMode(Integer.parseInt(argument, 8));
       case "chown" -> request.setType(OperationType.SET_ATTRIBUTES).setOwner(argument);
@@ -126,6 +132,13 @@ class OperationRulesTest {
           alice replace /home/file /sticky/alice, OK
           bob rename /sticky/alice /open/new,     PERMISSION_DENIED
           bob rename /open/file /home/new,        PERMISSION_DENIED
+          alice link /home/file /open/new,        OK
+          alice link /home/file /home/shared,     ALREADY_EXISTS
+          alice link /home/empty /open/new,       IS_DIRECTORY
+          alice link /home/missing /open/new,     NOT_FOUND
+          bob link /home/shared /open/new,        OK
+          bob link /home/file /open/new,          PERMISSION_DENIED
+          bob link /home/shared /home/new,        PERMISSION_DENIED
           alice chmod /home/file 600,             OK
           bob chmod /home/shared 600,             PERMISSION_DENIED
           alice chown /home/file bob,             PERMISSION_DENIED
@@ -185,5 +198,41 @@ class OperationRulesTest {
     assertThat(namespace.getLastWrites().getPendingRecords())
         .map(record -> record.getReclamation().getDirectoryId())
         .containsExactly(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          alice link /open/link /open/third,       OK,                3
+          alice delete /open/link,                 OK,                1
+          alice overwrite /open/link,              OK,                1
+          alice replace /open/file /open/link,     OK,                1
+          alice rename /open/link /open/moved,     OK,                2
+          alice replace /open/link /sticky/alice,  OK,                2
+          alice rename /open/link /sticky/alice,   ALREADY_EXISTS,    2
+          bob delete /sticky/alice,                PERMISSION_DENIED, 2
+          bob overwrite /sticky/alice,             PERMISSION_DENIED, 2
+          bob replace /sticky/bob /sticky/alice,   PERMISSION_DENIED, 2
+          """)
+  void countsTheNamesOfAFile(String line, Status expectedStatus, int expectedCount) {
+    execute("alice link /sticky/alice /open/link");
+
+    assertThat(execute(line).getStatus()).isEqualTo(expectedStatus);
+
+    assertThat(getAttributes("/sticky/alice").getLinkCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void showsAChangeUnderEveryNameOfAFile() {
+    execute("alice link /home/file /open/link");
+
+    execute("alice chmod /open/link 600");
+
+    assertThat(getAttributes("/home/file").getMode()).isEqualTo(0600);
+    assertThat(
+            Messages.parse(ListingPage.parser(), execute("alice list /open").getPage())
+                .getAttributesList())
+        .contains(getAttributes("/home/file").toByteString());
   }
 }

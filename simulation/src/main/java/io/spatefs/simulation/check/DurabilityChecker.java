@@ -8,15 +8,17 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.OperationType;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Checks a history that may have stale answers: every acknowledged entry is stored exactly once,
- * unless a delete has named it.
+ * Checks a history that may have stale answers: every acknowledged entry is stored once, plus its
+ * links, less the deletes that have named it.
  */
 public final class DurabilityChecker {
   private DurabilityChecker() {}
@@ -29,48 +31,53 @@ public final class DurabilityChecker {
   /** All requests of {@code history} must have passed {@link #restrictRequest}. */
   static void checkEntries(
       Collection<Attributes> initialEntries, List<Operation> history, StoredNamespace stored) {
-    Set<Long> expectedIds = new TreeSet<>();
-    initialEntries.forEach(entry -> expectedIds.add(entry.getId()));
-    Set<Long> deletedIds = new TreeSet<>();
+    Map<Long, Integer> expectedCounts = new TreeMap<>();
+    initialEntries.forEach(entry -> expectedCounts.put(entry.getId(), 1));
     int unknownDeleteCount = 0;
+    int unknownLinkCount = 0;
     for (Operation operation : history) {
       Attributes attributes = operation.getAttributes();
       OperationType type = operation.request().getType();
-      if (type == OperationType.DELETE && operation.reply() == null) {
-        unknownDeleteCount++;
-      } else if (type == OperationType.DELETE && attributes != null) {
-        if (!deletedIds.add(attributes.getId())) {
-          throw new AssertionError("deleted twice: " + operation);
-        }
-      } else if (attributes != null) {
-        expectedIds.add(attributes.getId());
+      int difference = type == OperationType.DELETE ? -1 : type == OperationType.LINK ? 1 : 0;
+      if (attributes != null) {
+        expectedCounts.merge(attributes.getId(), 1 + difference, (count, _) -> count + difference);
+      } else if (operation.reply() == null) {
+        unknownDeleteCount += difference < 0 ? 1 : 0;
+        unknownLinkCount += difference > 0 ? 1 : 0;
       }
     }
-    Set<Long> storedIds = collectIds(stored);
-    expectedIds.remove(RecordKeys.DEFAULT_ROOT.getId());
-    expectedIds.removeAll(deletedIds);
-    expectedIds.removeAll(storedIds);
-    if (expectedIds.size() > unknownDeleteCount) {
+    expectedCounts.remove(RecordKeys.ROOT_ID);
+    Map<Long, Integer> storedCounts = countNames(stored);
+    // A creation of unknown outcome has stored these.
+    storedCounts.keySet().forEach(id -> expectedCounts.putIfAbsent(id, 1));
+
+    List<Long> lostIds = new ArrayList<>();
+    List<Long> surplusIds = new ArrayList<>();
+    expectedCounts.forEach(
+        (id, expectedCount) -> {
+          int difference = storedCounts.getOrDefault(id, 0) - expectedCount;
+          (difference < 0 ? lostIds : surplusIds)
+              .addAll(Collections.nCopies(Math.abs(difference), id));
+        });
+    if (lostIds.size() > unknownDeleteCount) {
       throw new AssertionError(
           "lost entries: ids %s, with %d deletes of unknown outcome"
-              .formatted(expectedIds, unknownDeleteCount));
+              .formatted(lostIds, unknownDeleteCount));
     }
-    deletedIds.retainAll(storedIds);
-    if (!deletedIds.isEmpty()) {
-      throw new AssertionError("deleted entries are stored: ids " + deletedIds);
+    if (surplusIds.size() > unknownLinkCount) {
+      throw new AssertionError(
+          "entries that are stored twice, stored after their delete or deleted twice: ids %s, with %d links of unknown outcome"
+              .formatted(surplusIds, unknownLinkCount));
     }
   }
 
-  private static Set<Long> collectIds(StoredNamespace stored) {
-    Set<Long> ids = new HashSet<>();
+  private static Map<Long, Integer> countNames(StoredNamespace stored) {
+    Map<Long, Integer> counts = new HashMap<>();
     for (ListingPage page : stored.listReachableDirectories().values()) {
       for (ByteString encoded : page.getAttributesList()) {
-        long id = Messages.parse(Attributes.parser(), encoded).getId();
-        if (!ids.add(id)) {
-          throw new AssertionError("two entries have id " + id);
-        }
+        counts.merge(Messages.parse(Attributes.parser(), encoded).getId(), 1, Integer::sum);
       }
     }
-    return ids;
+    return counts;
   }
 }

@@ -1,6 +1,7 @@
 package io.spatefs.simulation.check;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -79,7 +80,7 @@ public final class StoredNamespace {
     visited.add(new DirectoryKey(Partitioning.ROOT_PARTITION, RecordKeys.ROOT_PARENT_ID));
     visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, new HashMap<>(), visited);
     return directories.keySet().stream()
-        .filter(key -> !visited.contains(key))
+        .filter(key -> !visited.contains(key) && key.id != HardLinks.INODE_DIRECTORY_ID)
         .map(DirectoryKey::toString)
         .toList();
   }
@@ -94,13 +95,33 @@ public final class StoredNamespace {
           "two entries: directory " + directory.getId() + " is also at " + path);
     }
     ListingPage page = getPage(directory.getChildPartition(), directory.getId()).build();
-    listings.put(path, page);
+    listings.put(path, replaceLinks(page));
     for (int index = 0; index < page.getNamesCount(); index++) {
       Attributes child = Messages.parse(Attributes.parser(), page.getAttributes(index));
       if (child.getType() == EntryType.DIRECTORY) {
         visitDirectory(path.resolve(page.getNames(index).toStringUtf8()), child, listings, visited);
       }
     }
+  }
+
+  /** A link whose inode is still in an intent stays as it is. */
+  private ListingPage replaceLinks(ListingPage page) {
+    ListingPage.Builder replaced = page.toBuilder();
+    for (int index = 0; index < page.getAttributesCount(); index++) {
+      Attributes entry = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      if (HardLinks.isLink(entry)) {
+        ListingPage.Builder inodes =
+            getPage(entry.getInodePartition(), HardLinks.INODE_DIRECTORY_ID);
+        int inodeIndex =
+            inodes
+                .getNamesList()
+                .indexOf(ByteString.copyFrom(HardLinks.getInodeName(entry.getId())));
+        if (inodeIndex >= 0) {
+          replaced.setAttributes(index, inodes.getAttributes(inodeIndex));
+        }
+      }
+    }
+    return replaced.build();
   }
 
   private ListingPage.Builder getPage(int partition, long directoryId) {

@@ -1,0 +1,39 @@
+package io.spatefs.admin.fsck;
+
+import io.spatefs.admin.task.Problems;
+import io.spatefs.protocol.wire.LinkBalance;
+import io.spatefs.protocol.wire.ProblemKind;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Compares the link count of each inode with the number of links to it. Thread-safe. */
+final class LinkCounts {
+  /** By the inode's partition and the file id, the count less the links. Zeros are removed. */
+  private final Map<Integer, Long2IntOpenHashMap> differences = new TreeMap<>();
+
+  synchronized void addBalances(List<LinkBalance> balances) {
+    for (LinkBalance balance : balances) {
+      Long2IntOpenHashMap files =
+          differences.computeIfAbsent(balance.getInodePartition(), _ -> new Long2IntOpenHashMap(0));
+      if (files.addTo(balance.getFileId(), balance.getDifference()) == -balance.getDifference()) {
+        files.remove(balance.getFileId());
+      }
+    }
+  }
+
+  synchronized void reportMismatches(Problems problems) {
+    differences.forEach(
+        (partition, files) ->
+            files
+                .long2IntEntrySet()
+                .forEach(
+                    file ->
+                        problems.addProblem(
+                            ProblemKind.WRONG_LINK_COUNT,
+                            () ->
+                                "the link count of file %d in partition %d, 0 without an inode, differs by %+d from its links"
+                                    .formatted(file.getLongKey(), partition, file.getIntValue()))));
+  }
+}

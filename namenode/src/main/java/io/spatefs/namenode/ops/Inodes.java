@@ -1,0 +1,115 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Step;
+import java.util.List;
+
+/**
+ * Finds and counts the inodes of {@link HardLinks}. An operation either reads an inode or changes
+ * its count, never both: the step would wait for the operation's own copy, and then lock it out.
+ */
+final class Inodes {
+  private Inodes() {}
+
+  static EntryLocation locateInode(int partition, long fileId) {
+    return new EntryLocation(
+        HardLinks.getInodeDirectory(partition), new Name(HardLinks.getInodeName(fileId)));
+  }
+
+  /** Returns where the attributes of {@code entry}, which is at {@code location}, are. */
+  static EntryLocation locateFile(EntryLocation location, Attributes entry) {
+    return HardLinks.isLink(entry) ? locateInode(entry) : location;
+  }
+
+  /** Returns {@code entry}, or its inode if it is a link. */
+  static Attributes readFile(Transaction transaction, Attributes entry) {
+    return HardLinks.isLink(entry) ? locateInode(entry).getEntry(transaction) : entry;
+  }
+
+  /** Like {@link #readFile(Transaction, Attributes)}, without parsing what is not a link. */
+  static ByteString readFile(Transaction transaction, ByteString entry) {
+    return HardLinks.isLink(entry)
+        ? readFile(transaction, Messages.parse(Attributes.parser(), entry)).toByteString()
+        : entry;
+  }
+
+  /** Fetches the inodes of {@code page} in parallel. */
+  static void loadInodes(Transaction transaction, Page page) {
+    transaction.forEachInParallel(
+        page.entries().stream().filter(entry -> HardLinks.isLink(entry.getEncoded())).toList(),
+        link -> readFile(transaction, link.getAttributes()));
+  }
+
+  /**
+   * Returns the conditions under which {@code remover} may remove a link from {@code directory}.
+   */
+  static Step.Unlink.Builder createConditions(Principal remover, Attributes directory) {
+    return Step.Unlink.newBuilder()
+        .setRequiredOwner(Permissions.getRequiredOwner(remover, directory));
+  }
+
+  /** Counts one name less of the file of {@code link}, and returns the file as it was before. */
+  static ByteString unlink(
+      Transaction transaction, Attributes link, Step.Unlink.Builder conditions) {
+    conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
+    return Steps.runStep(
+            transaction, Steps.createStep(locateInode(link)).setUnlink(conditions).build())
+        .getAttributes();
+  }
+
+  /**
+   * Counts the {@code links} of a deleted directory, whose inodes are in one partition, as removed.
+   */
+  static void unlinkUnreachable(Transaction transaction, List<Attributes> links) {
+    Step.Unlink.Builder unlink = Step.Unlink.newBuilder();
+    links.stream().mapToLong(Attributes::getId).sorted().forEach(unlink::addFileIds);
+    Steps.runStep(
+        transaction, Steps.createStep(locateInode(links.getFirst())).setUnlink(unlink).build());
+  }
+
+  /** Runs an unlink step in the partition of its inodes. */
+  static PartitionReply.Builder runUnlink(Transaction transaction, Step.Unlink step) {
+    List<EntryLocation> locations =
+        step.getFileIdsList().stream()
+            .map(id -> locateInode(transaction.getPartitionIndex(), id))
+            .toList();
+    transaction.forEachInParallel(locations, location -> location.findEntry(transaction));
+    WriteSet writes = transaction.getWrites();
+    PartitionReply.Builder reply = PartitionReply.newBuilder();
+    for (EntryLocation location : locations) {
+      Attributes inode = location.getEntry(transaction);
+      Permissions.requireOwner(step.getRequiredOwner(), inode);
+      if (!step.getRequiredWriter().isEmpty()) {
+        Permissions.requireAccess(
+            new Principal(step.getRequiredWriter(), step.getWriterGroupsList(), false, false),
+            inode,
+            Permissions.WRITE);
+      }
+      reply.setAttributes(inode.toByteString());
+      if (inode.getLinkCount() == 1) {
+        writes.removeEntry(location.directory(), location.name());
+        Disposal.disposeEntry(writes, inode);
+      } else {
+        Attributes.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
+        if (step.hasChangeMicros()) {
+          updated.setCtimeMicros(Math.max(step.getChangeMicros(), inode.getCtimeMicros() + 1));
+        }
+        location.putEntry(writes, updated.build());
+      }
+    }
+    return reply;
+  }
+
+  private static EntryLocation locateInode(Attributes link) {
+    return locateInode(link.getInodePartition(), link.getId());
+  }
+}

@@ -1,0 +1,78 @@
+package io.spatefs.namenode.ops;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
+
+/** Gives a file another name. It runs in the partition that has the file's attributes. */
+final class Link extends ClientOperation {
+  private static final int SET_USER_ID = 04000;
+  private static final int EXECUTABLE_SET_GROUP_ID = 02010;
+
+  private final SpatePath destination;
+
+  Link(ClientRequest request, Principal principal) {
+    super(request, principal);
+    destination = Arguments.decodePath(request.getLink().getDestination());
+  }
+
+  @Override
+  public ClientReply.Builder run(Transaction transaction) {
+    LocatedFile source = resolveFile(transaction);
+    Attributes file = source.attributes();
+    requireExpectedId(file);
+    if (file.getType() == EntryType.DIRECTORY) {
+      throw new OperationException(Status.IS_DIRECTORY);
+    }
+    EntryLocation target =
+        resolveLocation(
+            transaction, destination, request.getLink().getExpectedDestinationParentId());
+    if (destination.isRoot() || destination.equals(path)) {
+      throw new OperationException(Status.ALREADY_EXISTS);
+    }
+    if (!principal.hasAccess(target.directory(), Permissions.WRITE) || !mayLink(file)) {
+      throw new OperationException(
+          target.findEntry(transaction) != null ? Status.ALREADY_EXISTS : Status.PERMISSION_DENIED);
+    }
+
+    WriteSet writes = transaction.getWrites();
+    Attributes link = HardLinks.createLink(file, transaction.getPartitionIndex());
+    EntryLocation inode = Inodes.locateInode(transaction.getPartitionIndex(), file.getId());
+    SubtreeGuard.prepareCreation(transaction, destination, target.directory(), link);
+    if (file.getLinkCount() == 0) {
+      SubtreeGuard.prepareUpdate(transaction, path, source.parent(), link);
+      source.location().putEntry(writes, link);
+      Contents.forwardWriters(writes, file, source.location(), inode, path);
+    }
+    ByteString linked =
+        inode.putEntry(
+            writes,
+            file.toBuilder()
+                .setLinkCount(HardLinks.getLinkCount(file) + 1)
+                .setCtimeMicros(Math.max(transaction.getTimeMicros(), file.getCtimeMicros() + 1))
+                .build());
+    Steps.runStep(
+        transaction,
+        Steps.createStep(target).setPutEntry(Step.PutEntry.newBuilder().setEntry(link)).build());
+    return createReply(linked);
+  }
+
+  /** As {@code fs.protected_hardlinks} of Linux: nobody pins a file that they could not change. */
+  private boolean mayLink(Attributes file) {
+    return Permissions.isOwner(principal, file)
+        || (file.getType() == EntryType.FILE
+            && (file.getMode() & SET_USER_ID) == 0
+            && (file.getMode() & EXECUTABLE_SET_GROUP_ID) != EXECUTABLE_SET_GROUP_ID
+            && principal.hasAccess(file, Permissions.READ | Permissions.WRITE));
+  }
+}

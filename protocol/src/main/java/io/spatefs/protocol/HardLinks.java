@@ -1,0 +1,51 @@
+package io.spatefs.protocol;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.AttributesOrBuilder;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * How a file with several names is stored (H1). From its second name on, its attributes are in an
+ * inode: an entry of a hidden directory that every partition has. Each name holds a link, which has
+ * only the file's id and type, and the partition of the inode. An inode never moves.
+ */
+public final class HardLinks {
+  /** The id of the hidden directory. No entry has it. */
+  public static final long INODE_DIRECTORY_ID = 2;
+
+  /** Spares parsing all other entries, which are nearly always longer. */
+  private static final int MAX_LINK_BYTES = 20;
+
+  private HardLinks() {}
+
+  public static Attributes createLink(AttributesOrBuilder file, int inodePartition) {
+    return Attributes.newBuilder()
+        .setId(file.getId())
+        .setType(file.getType())
+        .setInodePartition(inodePartition)
+        .build();
+  }
+
+  public static boolean isLink(AttributesOrBuilder entry) {
+    return entry.hasInodePartition();
+  }
+
+  public static boolean isLink(ByteString encoded) {
+    return encoded.size() <= MAX_LINK_BYTES && isLink(Messages.parse(Attributes.parser(), encoded));
+  }
+
+  public static Attributes getInodeDirectory(int partition) {
+    return Attributes.newBuilder().setId(INODE_DIRECTORY_ID).setChildPartition(partition).build();
+  }
+
+  /** Returns the name of the inode of {@code fileId} in the hidden directory. */
+  public static byte[] getInodeName(long fileId) {
+    return Long.toUnsignedString(fileId).getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Returns the number of names of a file, whether it has an inode or not. */
+  public static int getLinkCount(AttributesOrBuilder file) {
+    return Math.max(1, file.getLinkCount());
+  }
+}
