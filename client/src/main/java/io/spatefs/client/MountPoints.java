@@ -90,10 +90,10 @@ public record MountPoints(Map<String, String> namespacePaths) {
     return new MountPoints(paths);
   }
 
-  /** Returns {@code target} in the namespace, or unchanged unless it is below a mount point. */
-  public String translateTarget(String target) {
+  /** Returns the path in the namespace of a target below a mount point, and "" for any other. */
+  public String findNamespaceTarget(String target) {
     if (!target.startsWith("/")) {
-      return target;
+      return "";
     }
     List<String> names = splitNames(target);
     return namespacePaths.keySet().stream()
@@ -105,7 +105,7 @@ public record MountPoints(Map<String, String> namespacePaths) {
                     + "/"
                     + String.join("/", names.subList(splitNames(hostPath).size(), names.size())))
         .map(path -> path.replaceAll("/+", "/").replaceFirst("(?<=.)/$", ""))
-        .orElse(target);
+        .orElse("");
   }
 
   private static boolean startsWith(List<String> names, List<String> prefix) {

@@ -64,9 +64,7 @@ public final class Requests {
   /** Also records the path in the namespace for which a target below a mount point stands. */
   public static ClientRequest.Builder createSymlink(
       SpatePath path, String target, MountPoints mountPoints) {
-    String translated = mountPoints.translateTarget(target);
-    return createSymlink(path, target)
-        .setNamespaceTarget(translated.equals(target) ? "" : translated);
+    return createSymlink(path, target).setNamespaceTarget(mountPoints.findNamespaceTarget(target));
   }
 
   public static ClientRequest.Builder rename(

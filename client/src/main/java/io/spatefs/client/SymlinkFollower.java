@@ -85,10 +85,7 @@ final class SymlinkFollower {
                   .formatted(link.getPath(), link.getOwner())));
     }
     boolean firstLink = linkCount == 1;
-    String target =
-        link.getNamespaceTarget().isEmpty() && link.getTarget().startsWith("/")
-            ? mountPoints.get().translateTarget(link.getTarget())
-            : link.getNamespaceTarget().isEmpty() ? link.getTarget() : link.getNamespaceTarget();
+    String target = getEffectiveTarget(link);
     CompletableFuture<ClientReply> result =
         resolveNames(
                 target.startsWith("/")
@@ -101,6 +98,14 @@ final class SymlinkFollower {
                     Futures.catchInvalidPath(
                         () -> executeAtTarget(request, resumed, link, targetPath)));
     return firstLink ? Futures.recover(result, failure -> describeLink(failure, link)) : result;
+  }
+
+  private String getEffectiveTarget(Symlink link) {
+    String translated = link.getNamespaceTarget();
+    if (translated.isEmpty() && link.getTarget().startsWith("/")) {
+      translated = mountPoints.get().findNamespaceTarget(link.getTarget());
+    }
+    return translated.isEmpty() ? link.getTarget() : translated;
   }
 
   /** Otherwise a user could direct a superuser's {@code chown -R} at any file. */

@@ -26,15 +26,15 @@ class MountPointsTest {
     "/mnt/my data, /",
     "//mnt/./my data/../a, /../a",
     "/bound/a, /runs/r1/a",
-    "/mnt/other/a, /mnt/other/a",
+    "/mnt/other/a, ''",
     "/old/a, /a",
     "/old/runs/a, /archive/a",
-    "/older/a, /older/a",
-    "old/a, old/a"
+    "/older/a, ''",
+    "old/a, ''"
   })
   void translatesTargetsBelowMountPointsOfThisCluster(String target, String expected) {
     Settings settings = SETTINGS.with(Setting.MOUNT_POINTS, "/old/ , /old/runs = /archive");
-    assertThat(MountPoints.parse(settings, MOUNT_TABLE).translateTarget(target))
+    assertThat(MountPoints.parse(settings, MOUNT_TABLE).findNamespaceTarget(target))
         .isEqualTo(expected);
   }
 

@@ -17,6 +17,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Hadoop, WebHDFS and {@code spate fs} follow symbolic links as a mount does. */
 class SymlinkIT {
@@ -174,6 +175,16 @@ class SymlinkIT {
     TestCluster.runSpate(config, "fs", "rm", root + "/staged/directory", root + "/staged/file");
     assertThat(java.listNames(root + "/staged")).isEmpty();
     assertThat(java.listNames(root + "/data/sub/a")).containsExactly("b");
+  }
+
+  @Test
+  void followsAbsoluteTargetWithinImportedTree(@TempDir Path tree) throws IOException {
+    Files.createSymbolicLink(tree.resolve("link"), Files.write(tree.resolve("rows"), ROWS));
+    Path operatorConfig = cluster.getOperatorConfig();
+    TestCluster.runSpate(operatorConfig, "import", "--copy", "--tree=" + tree, root + "/imported");
+    try (HadoopDriver operator = new HadoopDriver(operatorConfig.toString())) {
+      assertThat(operator.readFile(root + "/imported/link")).isEqualTo(ROWS);
+    }
   }
 
   @Test

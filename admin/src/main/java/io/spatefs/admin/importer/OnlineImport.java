@@ -74,7 +74,9 @@ final class OnlineImport {
     ClientRequest.Builder creation =
         switch (attributes.getType()) {
           case DIRECTORY -> Requests.mkdir(path, attributes.getMode());
-          case SYMLINK -> Requests.createSymlink(path, attributes.getSymlinkTarget());
+          case SYMLINK ->
+              Requests.createSymlink(path, attributes.getSymlinkTarget())
+                  .setNamespaceTarget(attributes.getNamespaceTarget());
           case FILE -> Requests.create(path, 0, false);
           default ->
               Requests.createSpecialFile(path, attributes.getType(), 0, attributes.getDevice());

@@ -2,6 +2,7 @@ package io.spatefs.admin.importer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.spatefs.admin.source.AbsoluteLinks;
 import io.spatefs.admin.source.Adoption;
 import io.spatefs.admin.source.DirectoryReader;
 import io.spatefs.admin.source.EntryReader;
@@ -111,7 +112,12 @@ final class SourceOptions {
                     ? null
                     : new ListedFiles(listedDirectory, adoption),
                 progress::printMessage);
-    return StagedTree.stageEntries(reader, destination, temporaryDirectory, progress::addCount);
+    Path directory = getSourceDirectory();
+    return StagedTree.stageEntries(
+        directory == null ? reader : new AbsoluteLinks(reader, directory, destination),
+        destination,
+        temporaryDirectory,
+        progress::addCount);
   }
 
   /** Tells the operator what the imported files depend on. */

@@ -1,0 +1,36 @@
+package io.spatefs.admin.source;
+
+import io.spatefs.client.MountPoints;
+import io.spatefs.protocol.FileNames;
+import io.spatefs.protocol.SpatePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Adds to each link with an absolute target in the source {@code directory} the path that the
+ * target gets in the namespace, so that clients without that directory can follow the link.
+ */
+public record AbsoluteLinks(EntryReader reader, Path directory, SpatePath destination)
+    implements EntryReader {
+  @Override
+  public void readEntries(EntrySink sink) throws IOException {
+    Map<String, String> paths = new HashMap<>();
+    for (Path alias : List.of(directory.toAbsolutePath().normalize(), directory.toRealPath())) {
+      paths.put(FileNames.escape(LocalPaths.getBytes(alias)), destination.toString());
+    }
+    MountPoints source = new MountPoints(paths);
+    reader.readEntries(
+        (path, attributes, origin) -> {
+          String target = source.findNamespaceTarget(attributes.getSymlinkTarget());
+          sink.addEntry(
+              path,
+              target.isEmpty()
+                  ? attributes
+                  : attributes.toBuilder().setNamespaceTarget(target).build(),
+              origin);
+        });
+  }
+}
