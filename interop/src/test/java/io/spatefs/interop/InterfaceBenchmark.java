@@ -2,6 +2,7 @@ package io.spatefs.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.SpateClient;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Prints the table of docs/interfaces.md. Runs only with {@code -Dit.test=InterfaceBenchmark}. */
@@ -29,14 +32,62 @@ class InterfaceBenchmark {
 
   @Test
   void printLatencies() throws IOException {
-    for (String name : INTERFACES) {
-      drivers.add(NamespaceDriver.openDriver(name));
-    }
-    System.out.println("| Median, ms | Entries | " + String.join(" | ", INTERFACES) + " |");
+    openDrivers(INTERFACES);
     int entryCount = Integer.getInteger("entries", 100);
     measureDirectory(entryCount, Math.max(5, 300_000 / entryCount));
+  }
+
+  /** What a directory's times and a followed link cost. */
+  @Test
+  void printCostOfDirectoriesAndLinks() throws IOException {
+    openDrivers(List.of("java, no directory times", "java", "hadoop", "webhdfs"));
+    int entryCount = Integer.getInteger("entries", 100);
+    String root = "/benchmark/kinds-" + entryCount;
+    try (SpateClient client = SpateClient.connect(TestCluster.getShared().getUserConfig("alice"))) {
+      AsyncSpateClient async = client.getAsyncClient();
+      client.mkdirs(root + "/directories");
+      client.mkdir(root + "/links");
+      client.create(root + "/file");
+      createEntries(entryCount, index -> async.mkdir(root + "/directories/" + index, 0755));
+      createEntries(entryCount, index -> async.createSymlink(root + "/links/" + index, "../file"));
+    }
+    for (String kind : List.of("directories", "links")) {
+      String directory = root + "/" + kind;
+      measureOperation(
+          "list, " + kind,
+          entryCount,
+          Math.max(3, 30_000 / entryCount),
+          (driver, index) -> assertThat(driver.listNames(directory).size()).isEqualTo(entryCount),
+          (driver, index) -> {});
+      measureOperation(
+          "stat, " + kind,
+          entryCount,
+          2000,
+          (driver, index) -> driver.getSize(directory + "/" + index % entryCount),
+          (driver, index) -> {});
+    }
+  }
+
+  @AfterEach
+  void closeDrivers() throws IOException {
     for (NamespaceDriver driver : drivers) {
       driver.close();
+    }
+  }
+
+  private void openDrivers(List<String> names) throws IOException {
+    for (String name : names) {
+      drivers.add(NamespaceDriver.openDriver(name));
+    }
+    System.out.println("| Median, ms | Entries | " + String.join(" | ", names) + " |");
+  }
+
+  private static void createEntries(int entryCount, IntFunction<CompletableFuture<?>> creator) {
+    for (int start = 0; start < entryCount; start += MAX_PENDING_CREATES) {
+      IntStream.range(start, Math.min(entryCount, start + MAX_PENDING_CREATES))
+          .mapToObj(creator)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 
@@ -44,13 +95,9 @@ class InterfaceBenchmark {
     String directory = "/benchmark/" + entryCount;
     try (SpateClient client = SpateClient.connect(TestCluster.getShared().getUserConfig("alice"))) {
       client.mkdirs(directory);
-      for (int start = 0; start < entryCount; start += MAX_PENDING_CREATES) {
-        IntStream.range(start, Math.min(entryCount, start + MAX_PENDING_CREATES))
-            .mapToObj(
-                index -> client.getAsyncClient().create(directory + "/part-" + index, 0644, false))
-            .toList()
-            .forEach(CompletableFuture::join);
-      }
+      createEntries(
+          entryCount,
+          index -> client.getAsyncClient().create(directory + "/part-" + index, 0644, false));
     }
     Random random = new Random(1);
     measureOperation(

@@ -15,7 +15,11 @@ final class JavaDriver implements NamespaceDriver {
   final FileContents contents;
 
   JavaDriver(Path config) {
-    client = SpateClient.connect(config);
+    this(SpateClient.connect(config), config);
+  }
+
+  JavaDriver(SpateClient client, Path config) {
+    this.client = client;
     contents = new FileContents(client, Settings.load(config));
   }
 

@@ -1,5 +1,6 @@
 package io.spatefs.interop;
 
+import io.spatefs.client.SpateClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +27,8 @@ interface NamespaceDriver extends AutoCloseable {
     Path config = cluster.getUserConfig("alice");
     return switch (name) {
       case "java" -> new JavaDriver(config);
+      case "java, no directory times" ->
+          new JavaDriver(SpateClient.connect(config).withoutDirectoryTimes(), config);
       case "hadoop" -> new HadoopDriver(config.toString());
       case "mount" -> new MountDriver(cluster.getMount("alice", config));
       case "mount, directory cache" ->

@@ -172,6 +172,8 @@ class SymlinkIT {
     TestCluster.runSpate(config, "fs", "mv", root + "/data/rows", root + "/staged/directory");
     assertThat(TestCluster.runSpate(config, "fs", "ls", root + "/staged/directory"))
         .isEqualTo("a\nrows\n");
+    assertThatThrownBy(() -> TestCluster.runSpate(config, "fs", "touch", root + "/staged/file"))
+        .hasMessageContaining("/staged/file -> ../data/rows");
     TestCluster.runSpate(config, "fs", "rm", root + "/staged/directory", root + "/staged/file");
     assertThat(java.listNames(root + "/staged")).isEmpty();
     assertThat(java.listNames(root + "/data/sub/a")).containsExactly("b");

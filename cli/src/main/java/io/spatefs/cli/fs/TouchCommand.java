@@ -33,6 +33,8 @@ final class TouchCommand extends PathsCommand {
       client.create(path);
     } catch (OperationFailedException e) {
       Entries.ignoreStatus(e, Status.ALREADY_EXISTS);
+      // Either another client has just created the file, or this reports a dangling link.
+      client.setAttributes(path, new AttributeChanges().setTimesToNow());
     }
   }
 }
