@@ -18,3 +18,7 @@ natural implementations:
 Each attempt of an upload writes its own blob, since an earlier attempt may still be running. The attempt
 whose blob is missing from the commit's outcome deletes it. A failed attempt keeps the writer's
 registration, which the retry receives again from the stored outcome of its open.
+
+A key that was reused with another body or other parameters used to return the first outcome, and dropped the new data. All parameters now go into the session id.
+The body cannot, because the first mutation runs before it is read. Each mutation carries a hash of the bytes read so far instead, and the namenode
+stores it with the outcome and refuses a retry with another.
