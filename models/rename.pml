@@ -1,6 +1,6 @@
 /*
- * One attempt of a cross-partition rename, as in Rename, PrepareIntent, QueryRename and
- * ResolveIntent. Either owner may be replaced at any step, which loses what is not durable. Messages
+ * One attempt of a cross-partition rename, as in TransactionCoordinator and
+ * StoredIntent. Either owner may be replaced at any step, which loses what is not durable. Messages
  * stay deliverable forever, so they are delayed, lost and repeated.
  *
  * Property: whenever both names are readable, exactly one has the entry.
