@@ -35,3 +35,13 @@ were 4.2 GB, 1.8 bytes per entry.
 
 What is left is one cache miss per run and per link. Sorting summaries by id range before applying them
 would remove it. Past about a billion directories the merge has to be split by id range too.
+
+## Contents
+
+A row does not know its path, and a list of ids is of no use to an operator. Keeping every directory's name in memory would cost more than the whole merge, so
+paths come from a second scan into a temporary RocksDB, and only if a file is unreadable. That also drops files in deleted subtrees, whose sources may rightly be gone.
+
+The check of an adopted file first opened it as a reader does. The reader finds its descriptor by searching `/proc`, which several threads made expensive: a million
+files took 405 s and 1,440 CPU seconds. By path they take 23 s and 39 CPU seconds. Both are single runs with 4 threads at a load average of 70 to 100 on 32 cores.
+
+A file with only a size cannot be read, so the verdict is not "clean". Nothing was lost, though, and traces and the chaos workload set sizes on purpose, so the exit status stays 0.

@@ -45,3 +45,21 @@ A marker for "restore in progress" would have to be deleted afterwards. Instead 
 if its rows are a prefix of the backup's, which covers an empty store and an interrupted restore with no
 state. The cost: nothing stops an operator from starting namenodes on a partial restore. Outcomes are
 copied, not replaced by a raised horizon, because a horizon would depend on the clock of the restoring machine.
+
+## Bytes
+
+An imported file had a size and an mtime but no bytes, so `rsync -a` onto it copied nothing and exited with 0. Copying cannot be the default at 2 billion files, so
+an entry records its source. A million adopted files, with their paths, took 22 bytes each in a backup. `--copy` in bulk derives blob keys from a seed in the plan,
+so resuming and abandoning need no list of blobs.
+
+A live tree changes, and a changed source cannot resume an import, so "complete it, then delete it" was often impossible and the rows stayed for good. They are found
+by their range of ids. The plan is marked first and deleted last: otherwise a resumed import would trust the markers of partitions whose blobs are gone.
+
+The group bits of a file with an ACL are its mask. Importing them gave the owning group the rights of every named group, so the ACL is read and the mode reduced.
+
+## Names in a listing
+
+`BufferedReader` ends a line at CR too, so `Icon\r` became `Icon`. Splitting at LF fixed that name only. A test that generates every name and target of up to three
+special characters found the rest: `Icon\n` leaves a line with one tab, which counted as blank, and a target that ends with LF leaves an empty line. The first is now an
+error. For the second, the size of a link is the length of its target. Matching the missing bytes exactly against the blank lines was a wrong guess, which
+a target that ends with a byte-order mark defeated; any shortfall before a blank line is an error. A name that imitates whole lines cannot be detected, hence the form with NUL.
