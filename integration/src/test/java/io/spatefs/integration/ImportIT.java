@@ -2,10 +2,13 @@ package io.spatefs.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.ContentStreams;
+import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.platform.local.LocalCluster;
@@ -13,11 +16,14 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.OperationType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -139,6 +145,41 @@ class ImportIT {
         // Other tests run fsck on this cluster after the source is gone.
         client.execute(Requests.delete(SpatePath.parse(top), true));
       }
+    }
+  }
+
+  @Test
+  void onlyAFinishedImportDeletesItsOwnedSource(@TempDir Path first, @TempDir Path second)
+      throws IOException {
+    LocalCluster cluster = SharedCluster.get();
+    Files.writeString(first.resolve("file"), "bytes");
+    Path deleted = Files.writeString(second.resolve("file"), "bytes");
+    String top = SharedCluster.createDirectory() + "/owned";
+    try (SpateClient client = SharedCluster.connect()) {
+      Cli.runInProcess(cluster, "import", "--tree=" + first, "--own-source", top).requireOutput();
+      Cli.runInProcess(cluster, "import", "--abandon", top).assertError("not an unfinished");
+      // The state before the import's last request.
+      client.setAttributes(top, new AttributeChanges().setMode(0).setGroup("import-0"));
+      Cli.runInProcess(cluster, "import", "--abandon", top).requireOutput();
+
+      // The same path has the same partition, whose garbage records are in order.
+      Cli.runInProcess(cluster, "import", "--tree=" + second, "--own-source", top).requireOutput();
+      int partition = client.stat(top).getChildPartition();
+      client.delete(top, true);
+      ClientRequest.Builder garbageRequest =
+          Requests.stat(SpatePath.ROOT).setType(OperationType.COLLECT_GARBAGE);
+      garbageRequest.getContentBuilder().getLocatorBuilder().setPartition(partition);
+      List<Path> garbageSources =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () ->
+                      client.execute(garbageRequest).getContent().getGarbageList().stream()
+                          .flatMap(garbage -> garbage.getOwnedSourcesList().stream())
+                          .map(ExternalSources::getPath)
+                          .toList(),
+                  sources -> !sources.isEmpty());
+      assertThat(garbageSources).containsExactly(deleted.toRealPath());
     }
   }
 

@@ -8,7 +8,6 @@ import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.client.content.ContentException;
-import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Extent;
@@ -72,7 +71,7 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   }
 
   private void copyBlob(long fileId, ByteString key) throws IOException {
-    Path path = openBlobStore().getBlobPath(fileId, key);
+    Path path = directory.getBlobStore().getBlobPath(fileId, key);
     try (InputStream bytes = archive.openObject(fileId, key);
         StagedFile blob = new StagedFile(Path.of(path + DurableFiles.TEMPORARY_SUFFIX), path)) {
       blob.appendAll(bytes);
@@ -82,7 +81,7 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   }
 
   private void replaceSource(long fileId, ByteString sourceKey) throws IOException {
-    DerivedBlobs blobs = new DerivedBlobs(openBlobStore(), keySeed);
+    DerivedBlobs blobs = new DerivedBlobs(directory.getBlobStore(), keySeed);
     try (InputStream bytes = archive.openObject(fileId, sourceKey)) {
       try {
         replacements.putRow(
@@ -93,16 +92,6 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
         throw new UncheckedIOException(e);
       }
     }
-  }
-
-  private DirectoryBlobStore openBlobStore() {
-    DirectoryBlobStore store = directory.getBlobStore();
-    try {
-      store.requireInitialized();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return store;
   }
 
   private void noteChange(Path blob) {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -130,6 +131,9 @@ public final class RestoreCommand implements Callable<Integer> {
         manifest.partitionCount());
     ContentDirectory contents = new ContentDirectory(settings);
     requireOwnContentDirectory(manifest.origin(), contents, settings);
+    if (!metadataOnly && Files.exists(backup.openArchive().root())) {
+      contents.getBlobStore().requireInitialized();
+    }
     try (StoreAdmin admin = new StoreAdmin(settings);
         var contentRestore =
             new ContentRestore(

@@ -56,7 +56,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--abandon",
-      description = "With --bulk: removes the unfinished import of DESTINATION. Takes no source.")
+      description = "Removes the unfinished import of DESTINATION. Takes no source.")
   private boolean abandon;
 
   @Option(names = "--dry-run", description = "Validates the source, and contacts no cluster.")
@@ -75,9 +75,16 @@ public final class ImportCommand implements Callable<Integer> {
     checkArgument(share.count() == 1 || bulk, "--shard needs --bulk");
     if (abandon) {
       checkArgument(
-          bulk && share.count() == 1 && !dryRun && sourceOptions.countSources() == 0,
-          "--abandon needs --bulk, and takes no source, --shard or --dry-run");
-      abandonImport(config.loadSettings(), destination);
+          share.count() == 1 && !dryRun && sourceOptions.countSources() == 0,
+          "--abandon takes no source, --shard or --dry-run");
+      if (bulk) {
+        abandonBulk(config.loadSettings(), destination);
+      } else {
+        try (SpateClient client = SpateClient.connect(config.loadSettings())) {
+          new OnlineRemoval(client).removeImport(destination);
+        }
+      }
+      command.commandLine().getOut().println("removed the unfinished import of " + destination);
       return 0;
     }
     Settings settings = dryRun ? Settings.DEFAULTS : config.loadSettings();
@@ -135,7 +142,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void abandonImport(Settings settings, SpatePath destination) {
+  private void abandonBulk(Settings settings, SpatePath destination) {
     try (StoreAdmin store = new StoreAdmin(settings)) {
       var imports =
           new UnfinishedImports(
@@ -153,7 +160,6 @@ public final class ImportCommand implements Callable<Integer> {
       plans.stream()
           .filter(plan -> plan.getDestination().equals(destination.toString()))
           .forEach(imports::removeImport);
-      command.commandLine().getOut().println("removed the unfinished import of " + destination);
     }
   }
 }

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * what to skip.
  */
 final class OnlineImport {
-  private static final int MAX_CONCURRENT_ENTRIES = 1024;
+  static final int MAX_CONCURRENT_ENTRIES = 1024;
+
+  /** Until it is published, the group of the top directory names the source. */
+  static final String MARKER_PREFIX = "import-";
 
   private final SpateClient client;
   private final ImportJob job;
@@ -46,14 +49,14 @@ final class OnlineImport {
     if (!client.getPrincipal().superuser()) {
       throw new IllegalArgumentException("import sets owners, so it needs a superuser's token");
     }
-    // Until it is published, the group of the top directory names the source.
     String marker =
-        "import-" + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
+        MARKER_PREFIX + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
     Attributes top = createOrStat(Requests.mkdir(destination, 0), destination);
     if (!top.getGroup().equals(marker)) {
       if (!isUnusedDirectory(top, destination)) {
         throw new IllegalArgumentException(
-            destination + " already exists, and is not an unfinished import of this source");
+            destination
+                + " already exists, and is not an unfinished import of this source; --abandon removes one of another");
       }
       client.execute(
           Requests.setAttributes(destination).setExpectedId(top.getId()).setGroup(marker));

@@ -77,7 +77,7 @@ public final class CollectionLock implements Closeable {
   }
 
   /** Other users cannot open the file, because a lock of theirs would stop all reclamation. */
-  private static Path prepareFile(Path contentDirectory) throws IOException {
+  static Path prepareFile(Path contentDirectory) throws IOException {
     Path file = contentDirectory.toRealPath().resolve(FILE_NAME);
     if (!Files.exists(file)) {
       FileChannel.open(

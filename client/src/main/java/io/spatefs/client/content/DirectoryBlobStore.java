@@ -85,6 +85,8 @@ public final class DirectoryBlobStore implements BlobStore {
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))),
           SUBDIRECTORY_MODE);
     }
+    // A backup may mount the directory read-only.
+    CollectionLock.prepareFile(root);
     syncDirectory(root);
     Files.writeString(root.resolve(MARKER_NAME), MARKER_TEXT);
     setMode(root.resolve(MARKER_NAME), BLOB_MODE);
