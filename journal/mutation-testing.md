@@ -115,3 +115,35 @@ The 5% drift margin has no mutation.
 | An expelled sharer stays exempt from invalidation after it fetches again | Seed 61 |
 | It is exempt as soon as its expulsion begins | Seed 852 |
 | Memoized paths are used while a dropped partition is being freed | No seed, because a simulated cache is freed in one pass; `PathMemoTest` was added for it |
+
+## Paused machines (L5, L7)
+
+"Property" is `LeaseGatePropertyTest`, "cases" is `LeaseGateTest`, and "unit" is `SendTimeVerifierTest`. The seeds are the first failures among the test suite's 300, at commit 6eca194. Four mutations survived the first two tests, and the unit test was added for them.
+
+| Mutation | Caught by | Also |
+|---|---|---|
+| No gate | Property, cases | Seed 16 |
+| Client requests are not gated | Property, cases | Seed 16; `WITHOUT_CLIENT_PROOF` |
+| Peer requests are not gated | Cases | Seed 200; `WITHOUT_PEER_PROOF` |
+| Peer replies are not gated | Cases | |
+| Acknowledgements are not gated | Property, cases | |
+| Handoff replies are not gated | Cases | |
+| Any confirmation releases a held message | Property | `WITHOUT_LATER_RENEWAL` |
+| An anchor is used before a later renewal is confirmed | Property | Seed 32; `WITHOUT_CONFIRMED_ANCHOR` |
+| The anchor with the lowest bound is kept | Cases | |
+| Upper bounds have no drift margin | Property | |
+| The horizon omits client requests | Property | `WITHOUT_REQUESTS_IN_HORIZON` |
+| The horizon omits peers' horizons | Property | `WITHOUT_PEERS_IN_HORIZON` |
+| The expiry on a coordinator's clock counts from the confirming grant | Property | `WITHOUT_EARLIER_GRANT` |
+| The clocks of a coordinator and its predecessor are compared | Property | |
+| The expiry need not be known on a majority of the clocks | Property | |
+| An expulsion does not wait for a renewal | Cases | |
+| A listing of holders does not wait for a renewal | Cases | |
+| A client on the namenode's machine counts as proof | Cases | |
+| A client's clock ignores its wall clock | Cases | |
+| A request without a clock value is accepted | Unit | |
+| A peer message without a horizon is accepted | Unit | |
+| A horizon value that is replaced after a restart is forgotten | Unit | |
+| An old grant extends the horizon | Unit | |
+
+The durability check was tried with zombies and stopped clocks of all processes forced on in every seed. Without the gate, the fences of L7 alone passed 5,000 seeds. Without both, 4 of the first 62 seeds lost an entry.
