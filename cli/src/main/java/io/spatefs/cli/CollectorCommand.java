@@ -68,8 +68,10 @@ final class CollectorCommand implements Callable<Integer> {
   private static void collectForever(
       GarbageCollector collector, Settings settings, int partitionCount)
       throws InterruptedException {
+    // A pass visits each partition twice: for its pins, and for its garbage.
     Duration partitionDelay =
-        settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(partitionCount);
+        settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(2L * partitionCount);
+    collector.setScanDelay(partitionDelay);
     boolean afterOutage = true;
     while (true) {
       long deletedCount = 0;

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ final class ContentMaintenance {
   private final SpateClient client;
   private final FileContents contents;
   private final long leaseTimeoutMicros;
+  private Duration partitionDelay = Duration.ZERO;
 
   /** The oldest pinned version of each file, at some time after {@code readNanos}. */
   record Pins(Map<Long, Long> versionsByFileId, long readNanos) {
@@ -42,6 +44,10 @@ final class ContentMaintenance {
     this.client = client;
     contents = new FileContents(client, blobStore);
     leaseTimeoutMicros = TimeUnit.MICROSECONDS.convert(leaseTimeout);
+  }
+
+  void setPartitionDelay(Duration delay) {
+    partitionDelay = delay;
   }
 
   Pins startPass() throws SpateException {
@@ -73,6 +79,7 @@ final class ContentMaintenance {
     Pins pins = new Pins(new HashMap<>(), System.nanoTime());
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
+      LockSupport.parkNanos(partitionDelay.toNanos());
       ClientRequest.Builder request =
           ContentCalls.createRequest(OperationType.LIST_CONTENT_RECORDS, partition);
       request.getContentBuilder().setMinAgeMicros(timeoutMicros);

@@ -57,6 +57,11 @@ public final class GarbageCollector {
     maintenance = new ContentMaintenance(client, blobStore, leaseTimeout);
   }
 
+  /** Paces the requests with which a pass starts: one per partition, {@code delay} apart. */
+  public void setScanDelay(Duration delay) {
+    maintenance.setPartitionDelay(delay);
+  }
+
   /**
    * Waits until all partitions answer, and then until clients with {@code settings} have renewed
    * their open files. Call it at the start and after an outage, during which they could not.
