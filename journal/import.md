@@ -63,3 +63,9 @@ The group bits of a file with an ACL are its mask. Importing them gave the ownin
 special characters found the rest: `Icon\n` leaves a line with one tab, which counted as blank, and a target that ends with LF leaves an empty line. The first is now an
 error. For the second, the size of a link is the length of its target. Matching the missing bytes exactly against the blank lines was a wrong guess, which
 a target that ends with a byte-order mark defeated; any shortfall before a blank line is an error. A name that imitates whole lines cannot be detected, hence the form with NUL.
+
+## Hard links
+
+A bulk import puts an inode into the partition of the file's first name, where a namenode would have put it, so every share derives it from the source alone. Online,
+linking to the first name would make tasks wait for one that a bounded pool may never start, and a later pass would change the mtime of finished directories. So
+whichever name is visited first creates the file, and a resumed import first looks for the other names.

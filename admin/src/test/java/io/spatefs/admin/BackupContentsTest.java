@@ -19,7 +19,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The source cluster has the same three files twice: as blobs, and as owned sources. */
+/**
+ * The source cluster has the same three files twice: as blobs, and as owned sources. One has two
+ * names.
+ */
 class BackupContentsTest {
   private static final String LARGE_TEXT = "0123456789".repeat(30_000) + "\0".repeat(300_000);
 
@@ -35,6 +38,8 @@ class BackupContentsTest {
     Files.writeString(tree.resolve("a"), "first");
     Files.writeString(tree.resolve("b\n"), "second");
     Files.writeString(tree.resolve("large"), LARGE_TEXT);
+    Files.createLink(
+        Files.createDirectory(tree.resolve("links")).resolve("large"), tree.resolve("large"));
     source = new TestStore(directory.resolve("source"));
     source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/copied");
     source.runCommand(new ImportCommand(), "--bulk", "--own-source", "--tree", tree, "/adopted");
@@ -71,6 +76,9 @@ class BackupContentsTest {
       for (String top : new String[] {"/copied", "/adopted"}) {
         assertThat(target.readFile(top + "/a")).isEqualTo("first");
         assertThat(target.readFile(top + "/large")).isEqualTo(LARGE_TEXT);
+        assertThat(target.readNamespace().get(top + "/links/large"))
+            .returns(2, Attributes::getLinkCount)
+            .isEqualTo(target.readNamespace().get(top + "/large"));
       }
       assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(6);
       assertThat(target.runCommand(new FsckCommand(), "--checksums")).endsWith("fsck: clean\n");

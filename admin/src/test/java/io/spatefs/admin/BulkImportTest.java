@@ -171,10 +171,14 @@ class BulkImportTest {
     for (int index = 0; index < 20; index++) {
       Files.writeString(Files.createDirectory(tree.resolve("d" + index)).resolve("f"), "first");
     }
+    for (int index = 1; index < 20; index++) {
+      Files.createLink(tree.resolve("d" + index + "/link"), tree.resolve("d" + (index - 1) + "/f"));
+    }
     Path contents = store.loadSettings().getPath(Setting.CONTENT_DIRECTORY);
     int blobCount = TestStore.listBlobs(contents).size();
     interruptCopy(tree, "/abandoned", scratch);
     assertThat(TestStore.listBlobs(contents)).hasSizeGreaterThan(blobCount);
+    assertThat(store.assertClean().unpublishedCount()).isPositive();
     assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
     runImport("--abandon", "/abandoned");
     assertThat(store.assertClean().unpublishedCount()).isZero();
@@ -186,6 +190,24 @@ class BulkImportTest {
     assertThat(store.assertClean().unpublishedCount()).isZero();
     assertThat(TestStore.listBlobs(contents)).hasSize(blobCount + 20);
     assertThat(store.readFile("/superseded/d0/f")).isEqualTo("second");
+  }
+
+  @Test
+  void sharesKeepHardLinks() throws Exception {
+    Path tree = Files.createDirectory(storeDirectory.resolve("linked"));
+    Path file = Files.writeString(tree.resolve("file"), "shared");
+    Files.createLink(storeDirectory.resolve("outside"), Files.createFile(tree.resolve("single")));
+    for (int index = 0; index < 10; index++) {
+      Files.createLink(Files.createDirectory(tree.resolve("d" + index)).resolve("link"), file);
+    }
+    runShares(index -> () -> runImport("--tree", tree, "--shard", index + "/3", "/linked"));
+    Map<String, Attributes> entries = store.readNamespace();
+    assertThat(entries.get("/linked/file"))
+        .returns(11, Attributes::getLinkCount)
+        .isEqualTo(entries.get("/linked/d7/link"));
+    assertThat(entries.get("/linked/single")).returns(0, Attributes::getLinkCount);
+    assertThat(store.readFile("/linked/d7/link")).isEqualTo("shared");
+    store.assertClean();
   }
 
   @Test

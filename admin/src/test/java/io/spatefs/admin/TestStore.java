@@ -2,6 +2,7 @@ package io.spatefs.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.fsck.Fsck;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
@@ -9,6 +10,7 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Settings;
@@ -158,7 +160,7 @@ final class TestStore implements AutoCloseable {
     Files.write(file, bytes);
   }
 
-  /** Returns every entry that is reachable from the root, by path. */
+  /** Returns every entry that is reachable from the root, by path. A link gives its inode. */
   Map<String, Attributes> readNamespace() {
     Map<String, Attributes> entries = new TreeMap<>();
     collectEntries(readRows(), "", RecordKeys.DEFAULT_ROOT, entries);
@@ -187,9 +189,17 @@ final class TestStore implements AutoCloseable {
           String childPath =
               path + "/" + new String(RecordKeys.decodeName(key), StandardCharsets.UTF_8);
           Attributes child = Messages.parse(Attributes.parser(), value);
-          entries.put(childPath, child);
+          entries.put(childPath, HardLinks.isLink(child) ? readInode(rows, child) : child);
           collectEntries(rows, childPath, child, entries);
         });
+  }
+
+  private static Attributes readInode(NamespaceRows rows, Attributes link) {
+    ByteString key =
+        RecordKeys.encodeEntryKey(
+            HardLinks.INODE_DIRECTORY_ID, HardLinks.getInodeName(link.getId()));
+    return Messages.parse(
+        Attributes.parser(), Objects.requireNonNull(rows.readRow(link.getInodePartition(), key)));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.hash.Hashing;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -180,6 +181,39 @@ class ImportIT {
                           .toList(),
                   sources -> !sources.isEmpty());
       assertThat(garbageSources).containsExactly(deleted.toRealPath());
+    }
+  }
+
+  @Test
+  void keepsHardLinksAcrossAnInterruption(@TempDir Path tree) throws IOException {
+    LocalCluster cluster = SharedCluster.get();
+    Path file = Files.writeString(Files.createDirectory(tree.resolve("a")).resolve("f"), "bytes");
+    Files.createLink(Files.createDirectory(tree.resolve("b")).resolve("f"), file);
+    Files.createLink(tree.resolve("b/g"), file);
+    String top = SharedCluster.createDirectory() + "/linked";
+    String[] arguments = {"import", "--copy", "--tree=" + tree, top};
+    String identity = Cli.runInProcess(cluster, arguments).requireOutput().split(" ")[1];
+    try (SpateClient client = SharedCluster.connect();
+        FileContents contents = new FileContents(client, cluster.loadSettings())) {
+      long id = client.stat(top + "/a/f").getId();
+      assertThat(client.stat(top + "/b/g"))
+          .returns(id, Attributes::getId)
+          .returns(3, Attributes::getLinkCount);
+
+      // The state of an import that has completed only /a.
+      client.delete(top + "/b/f");
+      client.delete(top + "/b/g");
+      client.delete(top + "/b");
+      String marker =
+          "import-" + Hashing.sha256().hashString(identity + ",copied", StandardCharsets.UTF_8);
+      client.setAttributes(top, new AttributeChanges().setMode(0).setGroup(marker));
+      Cli.runInProcess(cluster, arguments).requireOutput();
+      assertThat(client.stat(top + "/b/f"))
+          .returns(id, Attributes::getId)
+          .returns(3, Attributes::getLinkCount);
+      assertThat(readFile(contents, top + "/b/g")).isEqualTo("bytes");
+      assertThat(Timestamps.getMtime(client.stat(top + "/b")))
+          .isEqualTo(Files.getLastModifiedTime(tree.resolve("b")).toInstant());
     }
   }
 

@@ -1,46 +1,72 @@
 package io.spatefs.admin.content;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An index on local disk from the id of an entry to its path. */
+/** An index on local disk from the id of a file to its path. */
 final class PathIndex implements AutoCloseable {
-  /** Maps an id to the key of its entry. */
+  private static final byte DIRECTORY_TAG = 'd';
+  private static final byte INTENT_TAG = 'i';
+  private static final byte FILE_TAG = 'f';
+
+  /** Has the entry key of a directory under its id, and of a file under its id and that key. */
   private final ScratchTable table = new ScratchTable();
 
-  /** Thread-safe. An intent names an id only if no entry does. */
+  /** Thread-safe. An intent names a directory only if no entry does. */
   void addEntry(StoredEntry entry) {
-    table.putRow(encodeKey(entry.attributes().getId(), entry.intent()), entry.key());
+    long id = entry.attributes().getId();
+    table.putRow(
+        entry.attributes().getType() == EntryType.DIRECTORY
+            ? encodeKey(entry.intent() ? INTENT_TAG : DIRECTORY_TAG, id)
+            : encodeKey(FILE_TAG, id).concat(entry.key()),
+        entry.key());
   }
 
-  /** Returns the path, or null if the root does not reach the entry. */
-  @Nullable String findPath(long entryId) {
+  /** Returns the path of one of the file's names, or null if the root reaches none. */
+  @Nullable String findPath(long fileId) {
+    List<ByteString> entryKeys = new ArrayList<>();
+    table.scanPrefix(encodeKey(FILE_TAG, fileId), (_, entryKey) -> entryKeys.add(entryKey));
+    for (ByteString entryKey : entryKeys) {
+      String path = resolvePath(entryKey);
+      if (path != null) {
+        return path;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String resolvePath(ByteString fileKey) {
     Deque<String> names = new ArrayDeque<>();
     Set<Long> visitedIds = new HashSet<>();
-    for (long id = entryId; id != RecordKeys.ROOT_ID; ) {
-      ByteString entryKey = table.findValue(encodeKey(id, false));
-      if (entryKey == null) {
-        entryKey = table.findValue(encodeKey(id, true));
-      }
-      if (entryKey == null || !visitedIds.add(id)) {
-        return null;
-      }
+    for (ByteString entryKey = fileKey; entryKey != null; ) {
       names.addFirst(ByteString.copyFrom(RecordKeys.decodeName(entryKey)).toStringUtf8());
-      id = RecordKeys.decodeDirectoryId(entryKey);
+      long id = RecordKeys.decodeDirectoryId(entryKey);
+      if (id == RecordKeys.ROOT_ID) {
+        return "/" + String.join("/", names);
+      }
+      entryKey = visitedIds.add(id) ? findDirectory(id) : null;
     }
-    return "/" + String.join("/", names);
+    return null;
   }
 
-  private static ByteString encodeKey(long id, boolean intent) {
-    return ByteString.copyFrom(Longs.toByteArray(intent ? -id : id));
+  private @Nullable ByteString findDirectory(long id) {
+    ByteString entryKey = table.findValue(encodeKey(DIRECTORY_TAG, id));
+    return entryKey != null ? entryKey : table.findValue(encodeKey(INTENT_TAG, id));
+  }
+
+  private static ByteString encodeKey(byte tag, long id) {
+    return ByteString.copyFrom(ByteBuffer.allocate(1 + Long.BYTES).put(tag).putLong(id).flip());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.spatefs.admin.fsck;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
@@ -178,8 +179,7 @@ final class DirectoryTree {
   private Anchor getAnchorOfMissing(long directory) {
     // An import loads a directory's children and its entry in any order.
     for (ImportPlan plan : unpublishedImports) {
-      long entryIndex = directory - IdSet.toPosition(plan.getTop().getId());
-      if (entryIndex >= 0 && entryIndex < plan.getEntryCount()) {
+      if (ImportedIds.contains(plan, IdSet.toId(directory))) {
         return Anchor.IMPORT;
       }
     }

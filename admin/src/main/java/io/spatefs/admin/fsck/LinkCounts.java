@@ -1,8 +1,11 @@
 package io.spatefs.admin.fsck;
 
+import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.Problems;
+import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.LinkBalance;
 import io.spatefs.protocol.wire.ProblemKind;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +26,20 @@ final class LinkCounts {
     }
   }
 
-  synchronized void reportMismatches(Problems problems) {
+  /** An unfinished import loads a file's inode and its links in any order. */
+  synchronized void reportMismatches(List<ImportPlan> unpublishedImports, Problems problems) {
     differences.forEach(
-        (partition, files) ->
-            files
-                .long2IntEntrySet()
-                .forEach(
-                    file ->
-                        problems.addProblem(
-                            ProblemKind.WRONG_LINK_COUNT,
-                            () ->
-                                "the link count of file %d in partition %d, 0 without an inode, differs by %+d from its links"
-                                    .formatted(file.getLongKey(), partition, file.getIntValue()))));
+        (partition, files) -> {
+          for (Long2IntMap.Entry file : files.long2IntEntrySet()) {
+            long id = file.getLongKey();
+            if (unpublishedImports.stream().noneMatch(plan -> ImportedIds.contains(plan, id))) {
+              problems.addProblem(
+                  ProblemKind.WRONG_LINK_COUNT,
+                  () ->
+                      "the link count of file %d in partition %d, 0 without an inode, differs by %+d from its links"
+                          .formatted(id, partition, file.getIntValue()));
+            }
+          }
+        });
   }
 }

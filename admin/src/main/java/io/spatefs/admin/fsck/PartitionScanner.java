@@ -31,6 +31,7 @@ import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
 import io.spatefs.store.RestoreMarker;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -216,6 +217,12 @@ final class PartitionScanner {
         (RecordKeys.decodeDirectoryId(key) == HardLinks.INODE_DIRECTORY_ID)
             == (attributes.getLinkCount() > 0),
         "exactly the inodes have a link count");
+    checkArgument(
+        attributes.getLinkCount() == 0
+            || Arrays.equals(
+                RecordKeys.decodeName(key), HardLinks.getInodeName(attributes.getId())),
+        "the name of an inode is not its id %s",
+        attributes.getId());
     checkRemovableFlag(attributes);
     if (files != null && !HardLinks.isLink(attributes)) {
       files.addEntry(attributes);

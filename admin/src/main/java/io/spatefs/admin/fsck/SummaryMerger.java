@@ -87,7 +87,7 @@ final class SummaryMerger {
   synchronized FsckReport createReport(int threadCount) {
     List<FsckReport.OpenIntent> openIntents = resolvePendingNames();
     checkIdCounters();
-    linkCounts.reportMismatches(problems);
+    linkCounts.reportMismatches(unpublishedImports, problems);
     var tree = new DirectoryTree(directoryIds, this::getHeader, unpublishedImports, problems);
     tree.checkGraphs(graphs, threadCount);
     return new FsckReport(

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ImportPlan;
@@ -45,7 +46,7 @@ final class BulkCopy {
         threadCount,
         thread -> {
           for (long index = thread; index < plan.getEntryCount(); index += threadCount) {
-            long id = BulkImport.computeId(plan, index);
+            long id = ImportedIds.computeId(plan, index);
             blobs.deleteBlob(id, encodeLabel(id));
           }
         });

@@ -1,5 +1,7 @@
 package io.spatefs.admin.importer;
 
+import static io.spatefs.admin.storage.ImportedIds.computeId;
+
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -10,6 +12,7 @@ import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -22,8 +25,6 @@ import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreCut;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class BulkImport {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int POLLS_PER_MESSAGE = 120;
-  private static final int COPY_BATCH_ROWS = 1024;
 
   private final OfflineStore store;
   private final NamespaceRows rows;
@@ -157,7 +157,7 @@ public final class BulkImport {
         return;
       }
       AtomicLong rowCount = new AtomicLong();
-      Map<ByteString, Attributes.Builder> batch = new LinkedHashMap<>();
+      PartitionWriter writer = new PartitionWriter(loader, copy);
       for (long directory : placement.listDirectories(partition)) {
         var childPartitions = placement.createChildHasher(directory);
         source.visitChildren(
@@ -168,38 +168,27 @@ public final class BulkImport {
                 attributes.setChildPartition(childPartitions.applyAsInt(nameBytes));
               }
               ByteString key = RecordKeys.encodeEntryKey(computeId(plan, directory), nameBytes);
-              attributes.setId(computeId(plan, index));
               rowCount.incrementAndGet();
-              if (copy == null) {
-                addEntryRow(loader, key, attributes);
+              if (attributes.getLinkCount() == 0) {
+                writer.addEntry(key, attributes.setId(computeId(plan, index)));
                 return;
               }
-              batch.put(key, attributes);
-              if (batch.size() == COPY_BATCH_ROWS) {
-                addCopiedRows(loader, batch, copy);
+              long file = attributes.getId();
+              attributes.setId(computeId(plan, file));
+              writer.addEntry(
+                  key,
+                  HardLinks.createLink(attributes, placement.getInodePartition(file)).toBuilder());
+              if (file == index) {
+                writer.addInode(attributes);
               }
             });
       }
-      if (copy != null) {
-        addCopiedRows(loader, batch, copy);
-      }
+      writer.flushRows();
       loader.addRow(
           Table.NAMESPACE, markerKey, ByteString.copyFrom(Longs.toByteArray(rowCount.get())));
       loader.commitHeader(loader.getHeader());
       progress.addCount(rowCount.get());
     }
-  }
-
-  private static void addCopiedRows(
-      PartitionLoader loader, Map<ByteString, Attributes.Builder> batch, BulkCopy copy) {
-    copy.copyFiles(batch.values());
-    batch.forEach((key, attributes) -> addEntryRow(loader, key, attributes));
-    batch.clear();
-  }
-
-  private static void addEntryRow(
-      PartitionLoader loader, ByteString key, Attributes.Builder attributes) {
-    loader.addRow(Table.NAMESPACE, key, attributes.build().toByteString());
   }
 
   /**
@@ -217,7 +206,10 @@ public final class BulkImport {
       try (PartitionLoader loader = wholeStore.claimPartition(ancestor.getPartition())) {
         Attributes entry = ancestor.findEntry();
         if (entry != null && entry.getOwnerRemovable()) {
-          addEntryRow(loader, ancestor.getEntryKey(), entry.toBuilder().clearOwnerRemovable());
+          loader.addRow(
+              Table.NAMESPACE,
+              ancestor.getEntryKey(),
+              entry.toBuilder().clearOwnerRemovable().build().toByteString());
           loader.commitHeader(loader.getHeader());
         }
       }
@@ -257,10 +249,6 @@ public final class BulkImport {
         Table.NAMESPACE,
         RecordKeys.encodeImportKey(RecordKeys.IMPORT_PLAN_TAG, plan.getTop().getId()),
         plan.toByteString());
-  }
-
-  static long computeId(ImportPlan plan, long entryIndex) {
-    return plan.getTop().getId() + RecordKeys.composeId(0, entryIndex);
   }
 
   private <T> T pollUntilPresent(int partition, Supplier<@Nullable T> reader) {

@@ -72,12 +72,17 @@ final class DirectoryPlacement {
    * Returns a function from the name of a subdirectory of {@code directory} to its child partition.
    */
   ToIntFunction<byte[]> createChildHasher(long directory) {
-    Supplier<byte[]> path =
-        Suppliers.memoize(
-            () ->
-                (destination + source.getDirectoryPath(directory))
-                    .getBytes(StandardCharsets.UTF_8));
+    Supplier<byte[]> path = Suppliers.memoize(() -> encodePath(directory));
     return name -> Partitioning.hashEncodedDirectory(appendName(path.get(), name), partitionCount);
+  }
+
+  /** Returns the partition of a linked file's inode, which is that of the file's first name. */
+  int getInodePartition(long file) {
+    return Partitioning.hashEncodedDirectory(encodePath(file), partitionCount);
+  }
+
+  private byte[] encodePath(long directory) {
+    return (destination + source.getDirectoryPath(directory)).getBytes(StandardCharsets.UTF_8);
   }
 
   private void hashSubtree(long directory, byte[] path) {

@@ -16,6 +16,8 @@ import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,11 @@ final class OnlineImport {
   private final TaskForker forker =
       new TaskForker(MAX_CONCURRENT_ENTRIES, Thread.ofVirtual().factory());
 
+  /** By the index of a file's first name, until all its names exist. */
+  private final Map<Long, LinkedFile> linkedFiles = new ConcurrentHashMap<>();
+
+  private boolean resumed;
+
   /** {@code files} is null unless the job copies files. */
   OnlineImport(SpateClient client, ImportJob job, @Nullable FileContents files) {
     this.client = client;
@@ -52,7 +59,8 @@ final class OnlineImport {
     String marker =
         MARKER_PREFIX + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
     Attributes top = createOrStat(Requests.mkdir(destination, 0), destination);
-    if (!top.getGroup().equals(marker)) {
+    resumed = top.getGroup().equals(marker);
+    if (!resumed) {
       if (!isUnusedDirectory(top, destination)) {
         throw new IllegalArgumentException(
             destination
@@ -69,6 +77,17 @@ final class OnlineImport {
         && (entry.getMode() & 0777) == 0
         && entry.getOwner().equals(client.getPrincipal().user())
         && client.listPage(path.toString(), 1, null).getNamesCount() == 0;
+  }
+
+  private void importName(long index, SpatePath path, Attributes attributes, long parentId)
+      throws IOException {
+    if (attributes.getLinkCount() == 0) {
+      importEntry(index, path, attributes, parentId);
+    } else {
+      linkedFiles
+          .computeIfAbsent(attributes.getId(), _ -> new LinkedFile(attributes))
+          .addName(path, parentId);
+    }
   }
 
   private void importEntry(long index, SpatePath path, Attributes attributes, long parentId)
@@ -131,7 +150,7 @@ final class OnlineImport {
               index,
               (childIndex, name, child) ->
                   group.forkTask(
-                      () -> importEntry(childIndex, path.resolve(name), child.build(), id)));
+                      () -> importName(childIndex, path.resolve(name), child.build(), id)));
     }
   }
 
@@ -144,6 +163,52 @@ final class OnlineImport {
         throw e;
       }
       return client.stat(path.toString());
+    }
+  }
+
+  /**
+   * A file with hard links. The name that is visited first creates it, so no name waits for a task
+   * that has not started, and a directory gets its mtime after its last link.
+   */
+  private final class LinkedFile {
+    private final Attributes file;
+    private @Nullable SpatePath existingPath;
+    private int nameCount;
+
+    LinkedFile(Attributes file) {
+      this.file = file;
+    }
+
+    synchronized void addName(SpatePath path, long parentId) throws IOException {
+      SpatePath existing = existingPath;
+      if (existing == null) {
+        existing = resumed ? findExistingName(path) : path;
+        importEntry(file.getId(), existing, file, existing.equals(path) ? parentId : 0);
+        existingPath = existing;
+      }
+      if (!existing.equals(path)) {
+        createOrStat(Requests.link(existing, path), path);
+        job.progress().addCount(1);
+      }
+      if (++nameCount == file.getLinkCount()) {
+        linkedFiles.remove(file.getId());
+      }
+    }
+
+    /** An earlier run may have created the file in a subtree that this run skips. */
+    private SpatePath findExistingName(SpatePath fallback) throws SpateException {
+      for (SpatePath name : job.source().listLinkPaths(file.getId())) {
+        SpatePath path = job.destination().resolve(name.toString());
+        try {
+          client.execute(Requests.stat(path));
+          return path;
+        } catch (SpateException e) {
+          if (e.getStatus() != Status.NOT_FOUND) {
+            throw e;
+          }
+        }
+      }
+      return fallback;
     }
   }
 }

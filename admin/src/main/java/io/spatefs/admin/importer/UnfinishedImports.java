@@ -3,13 +3,16 @@ package io.spatefs.admin.importer;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
@@ -70,10 +73,19 @@ record UnfinishedImports(OfflineStore store, ContentDirectory contents, int thre
         partition,
         Table.NAMESPACE,
         encodeFirstKey(topId),
-        encodeFirstKey(BulkImport.computeId(plan, plan.getEntryCount())),
+        encodeFirstKey(ImportedIds.computeId(plan, plan.getEntryCount())),
         (key, _) -> {
-          // The ids of other partitions' counters lie between those of the plan.
-          if ((RecordKeys.decodeDirectoryId(key) - topId) % Partitioning.MAX_PARTITION_COUNT == 0) {
+          if (ImportedIds.contains(plan, RecordKeys.decodeDirectoryId(key))) {
+            loader.deleteRow(Table.NAMESPACE, key);
+          }
+        });
+    cut.scanRange(
+        partition,
+        Table.NAMESPACE,
+        encodeFirstKey(HardLinks.INODE_DIRECTORY_ID),
+        encodeFirstKey(HardLinks.INODE_DIRECTORY_ID + 1),
+        (key, inode) -> {
+          if (ImportedIds.contains(plan, Messages.parse(Attributes.parser(), inode).getId())) {
             loader.deleteRow(Table.NAMESPACE, key);
           }
         });

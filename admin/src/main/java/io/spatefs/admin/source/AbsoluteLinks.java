@@ -23,14 +23,15 @@ public record AbsoluteLinks(EntryReader reader, Path directory, SpatePath destin
     }
     MountPoints source = new MountPoints(paths);
     reader.readEntries(
-        (path, attributes, origin) -> {
+        (path, attributes, origin, inodeKey) -> {
           String target = source.findNamespaceTarget(attributes.getSymlinkTarget());
           sink.addEntry(
               path,
               target.isEmpty()
                   ? attributes
                   : attributes.toBuilder().setNamespaceTarget(target).build(),
-              origin);
+              origin,
+              inodeKey);
         });
   }
 }

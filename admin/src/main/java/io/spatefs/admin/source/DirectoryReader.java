@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 
 /** Reads a local directory tree, without following symbolic links or opening files. */
 public final class DirectoryReader implements EntryReader {
-  private static final String ATTRIBUTES = ExternalSources.ATTRIBUTES + ",mode,uid,gid,rdev";
+  private static final String ATTRIBUTES = ExternalSources.ATTRIBUTES + ",mode,uid,gid,dev,rdev";
   private static final int TYPE_MASK = 0170000;
   private static final Map<Integer, EntryType> TYPES =
       Map.of(
@@ -76,9 +76,17 @@ public final class DirectoryReader implements EntryReader {
 
   private void readEntry(Path file, String path, EntrySink sink, TaskForker.Group siblings)
       throws IOException {
-    Attributes attributes = readAttributes(file);
+    Map<String, Object> local = Files.readAttributes(file, ATTRIBUTES, NOFOLLOW_LINKS);
+    Attributes attributes = createAttributes(file, local);
+    boolean linked =
+        attributes.getType() != EntryType.DIRECTORY
+            && (Integer) requireNonNull(local.get("nlink")) > 1;
     try {
-      sink.addEntry(SpatePath.parse(path), attributes, "");
+      sink.addEntry(
+          SpatePath.parse(path),
+          attributes,
+          "",
+          linked ? local.get("dev") + ":" + local.get("ino") : "");
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(Problems.escapeControls(file + ": " + e.getMessage()), e);
     }
@@ -98,8 +106,7 @@ public final class DirectoryReader implements EntryReader {
     }
   }
 
-  private Attributes readAttributes(Path file) throws IOException {
-    Map<String, Object> local = Files.readAttributes(file, ATTRIBUTES, NOFOLLOW_LINKS);
+  private Attributes createAttributes(Path file, Map<String, Object> local) throws IOException {
     int mode = (Integer) requireNonNull(local.get("mode"));
     EntryType type = requireNonNull(TYPES.get(mode & TYPE_MASK));
     Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();

@@ -13,8 +13,9 @@ public interface EntryReader {
      *
      * @param path the path in the source, whose top directory is the root
      * @param origin locates the entry in the input, for error messages
+     * @param inodeKey shared by all hard links of a file, without spaces; empty if it has one name
      */
-    void addEntry(SpatePath path, Attributes attributes, String origin);
+    void addEntry(SpatePath path, Attributes attributes, String origin, String inodeKey);
   }
 
   void readEntries(EntrySink sink) throws IOException;

@@ -182,6 +182,9 @@ public final class ListingReader implements EntryReader {
         SpatePath.parse(
             "/" + (text.equals(".") || text.startsWith("./") ? text.substring(1) : text));
     sink.addEntry(
-        path, listedFiles == null ? attributes : listedFiles.adoptFile(path, attributes), origin);
+        path,
+        listedFiles == null ? attributes : listedFiles.adoptFile(path, attributes),
+        origin,
+        "");
   }
 }

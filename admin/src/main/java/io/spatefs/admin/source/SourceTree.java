@@ -1,9 +1,11 @@
 package io.spatefs.admin.source;
 
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -18,10 +20,22 @@ public interface SourceTree extends AutoCloseable {
 
   Attributes getTopAttributes();
 
-  /** Returns the path below the top directory: {@code /name} repeated, and empty for index 0. */
+  /**
+   * Returns the path below the top directory: {@code /name} repeated, and empty for index 0. For
+   * the first name of a linked file, returns the path of its directory.
+   */
   String getDirectoryPath(long directory);
 
-  /** Visits the children of {@code directory} in the unsigned byte order of their names. */
+  /** Returns the paths of all names of a linked file. */
+  default List<SpatePath> listLinkPaths(long file) {
+    throw new IllegalArgumentException("entry " + file + " has no hard links");
+  }
+
+  /**
+   * Visits the children of {@code directory} in the unsigned byte order of their names. All hard
+   * links of a file have the same attributes, with a link count, and as their id the index of the
+   * file's first name.
+   */
   void visitChildren(long directory, SyntheticNamespace.ChildVisitor visitor);
 
   /** Passes the name and index of each subdirectory to {@code visitor}, in any order. */

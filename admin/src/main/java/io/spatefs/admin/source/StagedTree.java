@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.StagedEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * order and size, and an error in it is found before the cluster is changed.
  *
  * <p>The table has each entry under its path key, and then under the entry key of its parent's
- * index. {@code Attributes.id} holds the entry's own index. The index key of a directory has its
- * path. Its directory key has its attributes, which lose {@code owner_removable} when a descendant
- * contradicts that flag.
+ * index. {@code Attributes.id} holds the index of the entry or of its first hard link. The index
+ * key of a directory has its path. Its directory key has its attributes, which lose {@code
+ * owner_removable} when a descendant contradicts that flag.
  */
 public final class StagedTree implements SourceTree {
   private static final ByteString PATH_PREFIX = SpatePath.ROOT.encode();
@@ -43,6 +44,7 @@ public final class StagedTree implements SourceTree {
       RecordKeys.DEFAULT_ROOT.toBuilder().clearId().setMode(0755).build();
 
   private final ScratchTable table;
+  private final StagedLinks links;
   private final SpatePath destination;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private String identity = "";
@@ -54,6 +56,7 @@ public final class StagedTree implements SourceTree {
   private StagedTree(ScratchTable table, SpatePath destination) {
     this.table = table;
     this.destination = destination;
+    links = new StagedLinks(table);
   }
 
   public static StagedTree stageEntries(
@@ -62,8 +65,8 @@ public final class StagedTree implements SourceTree {
     StagedTree tree = new StagedTree(new ScratchTable(temporaryDirectory), destination);
     try {
       reader.readEntries(
-          (path, attributes, origin) -> {
-            tree.addEntry(path, attributes, origin);
+          (path, attributes, origin, inodeKey) -> {
+            tree.addEntry(path, attributes, origin, inodeKey);
             entryCounter.accept(1);
           });
       tree.putDirectory(
@@ -78,7 +81,7 @@ public final class StagedTree implements SourceTree {
     }
   }
 
-  private void addEntry(SpatePath path, Attributes attributes, String origin) {
+  private void addEntry(SpatePath path, Attributes attributes, String origin, String inodeKey) {
     if (path.isRoot()) {
       checkArgument(
           attributes.getType() == EntryType.DIRECTORY, "the top entry is not a directory");
@@ -87,7 +90,7 @@ public final class StagedTree implements SourceTree {
       return;
     }
     StagedEntry.Builder entry =
-        StagedEntry.newBuilder().setAttributes(attributes).setOrigin(origin);
+        StagedEntry.newBuilder().setAttributes(attributes).setOrigin(origin).setInodeKey(inodeKey);
     if (attributes.getType() == EntryType.SYMLINK) {
       int targetBytes = FileNames.validateLinkTarget(attributes.getSymlinkTarget());
       entry.getAttributesBuilder().setMode(0777).setSize(targetBytes);
@@ -106,6 +109,9 @@ public final class StagedTree implements SourceTree {
     ByteString key = encodePathKey(path);
     checkArgument(table.findValue(key) == null, "path %s appears twice", path);
     table.putRow(key, entry.build().toByteString());
+    if (!inodeKey.isEmpty()) {
+      links.addName(inodeKey, path);
+    }
   }
 
   /** Path keys sort a directory before its children, and keep siblings together. */
@@ -121,8 +127,16 @@ public final class StagedTree implements SourceTree {
           entry.getOrigin(),
           currentParentPath);
     }
-    Attributes attributes = entry.getAttributes().toBuilder().setId(entryCount++).build();
-    if (attributes.getType() == EntryType.DIRECTORY) {
+    long index = entryCount++;
+    Attributes attributes = entry.getAttributes().toBuilder().setId(index).build();
+    if (!entry.getInodeKey().isEmpty()) {
+      attributes = links.resolveFile(entry.getInodeKey(), attributes);
+      if (attributes.getId() == index) {
+        table.putRow(
+            encodeIndexKey(index),
+            ByteString.copyFromUtf8(getDirectoryPath(currentParent.getId())));
+      }
+    } else if (attributes.getType() == EntryType.DIRECTORY) {
       table.putRow(encodeIndexKey(attributes.getId()), path.encode());
       Attributes flagged = putDirectory(path, attributes.toBuilder());
       if (!RemovableSubtrees.isCompatibleChild(currentParent.getOwner(), flagged)) {
@@ -131,7 +145,7 @@ public final class StagedTree implements SourceTree {
     }
     table.putRow(
         RecordKeys.encodeEntryKey(currentParent.getId(), path.getNameBytes(path.getDepth() - 1)),
-        attributes.toByteString());
+        StagedEntry.newBuilder().setAttributes(attributes).setIndex(index).build().toByteString());
     hasher.putInt(key.size()).putBytes(key.toByteArray()).putBytes(attributes.toByteArray());
   }
 
@@ -197,12 +211,18 @@ public final class StagedTree implements SourceTree {
   }
 
   @Override
+  public List<SpatePath> listLinkPaths(long file) {
+    return links.listNames(file);
+  }
+
+  @Override
   public void visitChildren(long directory, SyntheticNamespace.ChildVisitor visitor) {
     table.scanPrefix(
         RecordKeys.encodeEntryKey(directory, new byte[0]),
         (key, value) -> {
-          Attributes.Builder child = Messages.parse(Attributes.parser(), value).toBuilder();
-          long index = child.getId();
+          StagedEntry entry = Messages.parse(StagedEntry.parser(), value);
+          Attributes.Builder child = entry.getAttributes().toBuilder();
+          long index = entry.getIndex();
           if (child.getType() == EntryType.DIRECTORY) {
             child.setOwnerRemovable(
                 findDirectory(SpatePath.parse(getDirectoryPath(index))).getOwnerRemovable());
@@ -210,7 +230,7 @@ public final class StagedTree implements SourceTree {
           visitor.visitChild(
               index,
               new String(RecordKeys.decodeName(key), StandardCharsets.UTF_8),
-              child.clearId());
+              child.getLinkCount() > 0 ? child : child.clearId());
         });
   }
 

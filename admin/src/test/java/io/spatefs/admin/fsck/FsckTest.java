@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Decision;
@@ -124,6 +125,43 @@ class FsckTest {
     assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
     putEntry(outer, "inner", flagged.clone().clearOwnerRemovable().build());
     assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
+  }
+
+  @Test
+  void comparesLinkCountsWithLinks() {
+    Attributes link = HardLinks.createLink(file, 3);
+    putEntry(inner, "file", link);
+    putEntry(outer, "second", link);
+    // Dangling links, an inode in another partition, a wrong count and the right one.
+    assertProblems(ProblemKind.WRONG_LINK_COUNT);
+    putInode(0, 2);
+    assertThat(assertProblems(ProblemKind.WRONG_LINK_COUNT).getProblemCount()).isEqualTo(2);
+    removeEntry(HardLinks.getInodeDirectory(0), Long.toString(file.getId()));
+    putInode(3, 3);
+    assertProblems(ProblemKind.WRONG_LINK_COUNT);
+    putInode(3, 2);
+    assertCleanCounts(runFsck(), 3, 2);
+
+    putEntry(outer, "copy", file);
+    assertProblems(ProblemKind.DUPLICATE_ID);
+    removeEntry(outer, "copy");
+    removeEntry(outer, "second");
+    removeEntry(inner, "file");
+    assertProblems(ProblemKind.WRONG_LINK_COUNT);
+  }
+
+  @Test
+  void detectsInodeUnderAnotherName() {
+    putEntry(inner, "file", HardLinks.createLink(file, 3));
+    putEntry(HardLinks.getInodeDirectory(3), "7", file.toBuilder().setLinkCount(1).build());
+    assertProblems(ProblemKind.MALFORMED_ROW, ProblemKind.WRONG_LINK_COUNT);
+  }
+
+  private void putInode(int partition, int linkCount) {
+    putEntry(
+        HardLinks.getInodeDirectory(partition),
+        Long.toString(file.getId()),
+        file.toBuilder().setLinkCount(linkCount).build());
   }
 
   @Test

@@ -30,7 +30,7 @@ class DirectoryReaderTest {
     Files.setAttribute(tree.resolve("file"), "user:sample", new byte[] {7});
     Map<String, Attributes> entries = new ConcurrentHashMap<>();
     new DirectoryReader(tree, Adoption.READ_ONLY, 2, _ -> {})
-        .readEntries((path, entry, _) -> entries.put(path.toString(), entry));
+        .readEntries((path, entry, _, _) -> entries.put(path.toString(), entry));
 
     String name = "caf\0E9+\r";
     assertThat(entries)

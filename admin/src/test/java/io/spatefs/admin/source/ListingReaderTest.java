@@ -126,7 +126,7 @@ class ListingReaderTest {
     Path file = Files.writeString(directory.resolve("listing"), listing.replace(',', '\t'));
     new ListingReader(file, null, _ -> {})
         .readEntries(
-            (path, entry, _) -> {
+            (path, entry, _, _) -> {
               // StagedTree, which is too slow for this many listings, refuses an empty target.
               checkArgument(entry.getMode() != 0777 || !entry.getSymlinkTarget().isEmpty());
               names.add(path + ">" + entry.getSymlinkTarget());

@@ -1,0 +1,73 @@
+package io.spatefs.admin.importer;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the entries and inodes of one partition of a bulk import to its loader, in sorted runs.
+ */
+final class PartitionWriter {
+  private static final int COPY_BATCH_ROWS = 1024;
+
+  /** Inodes sort before all entries, so each batch of them ends a table file. */
+  private static final int INODE_BATCH_ROWS = 1 << 14;
+
+  private final PartitionLoader loader;
+  private final @Nullable BulkCopy copy;
+  private final Map<ByteString, Attributes.Builder> entries = createBatch();
+  private final Map<ByteString, Attributes.Builder> inodes = createBatch();
+
+  PartitionWriter(PartitionLoader loader, @Nullable BulkCopy copy) {
+    this.loader = loader;
+    this.copy = copy;
+  }
+
+  void addEntry(ByteString key, Attributes.Builder attributes) {
+    if (copy == null) {
+      addRow(key, attributes);
+      return;
+    }
+    entries.put(key, attributes);
+    if (entries.size() == COPY_BATCH_ROWS) {
+      flushBatch(entries);
+    }
+  }
+
+  void addInode(Attributes.Builder file) {
+    inodes.put(
+        RecordKeys.encodeEntryKey(
+            HardLinks.INODE_DIRECTORY_ID, HardLinks.getInodeName(file.getId())),
+        file);
+    if (inodes.size() == INODE_BATCH_ROWS) {
+      flushBatch(inodes);
+    }
+  }
+
+  void flushRows() {
+    flushBatch(entries);
+    flushBatch(inodes);
+  }
+
+  private void flushBatch(Map<ByteString, Attributes.Builder> batch) {
+    if (copy != null) {
+      copy.copyFiles(batch.values());
+    }
+    batch.forEach(this::addRow);
+    batch.clear();
+  }
+
+  private void addRow(ByteString key, Attributes.Builder attributes) {
+    loader.addRow(Table.NAMESPACE, key, attributes.build().toByteString());
+  }
+
+  private static Map<ByteString, Attributes.Builder> createBatch() {
+    return new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  }
+}
