@@ -8,14 +8,10 @@ import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,12 +32,7 @@ class FormatVersion1Test {
 
   @BeforeEach
   void extractFixture() throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURE);
-        Stream<Path> paths = Files.walk(archive.getPath("/"))) {
-      for (Path path : paths.skip(1).toList()) {
-        Files.copy(path, directory.resolve(path.toString().substring(1)));
-      }
-    }
+    TestStore.extractZip(FIXTURE, directory);
   }
 
   @Test

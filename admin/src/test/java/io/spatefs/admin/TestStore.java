@@ -30,6 +30,8 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -150,6 +152,15 @@ final class TestStore implements AutoCloseable {
   static List<Path> listBlobs(Path directory) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
       return files.filter(file -> file.toString().matches(".*/\\d+-\\p{XDigit}{32}.*")).toList();
+    }
+  }
+
+  static void extractZip(Path zip, Path directory) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip);
+        Stream<Path> paths = Files.walk(archive.getPath("/"))) {
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, directory.resolve(path.toString().substring(1)));
+      }
     }
   }
 
