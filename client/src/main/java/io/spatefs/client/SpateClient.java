@@ -132,7 +132,6 @@ public final class SpateClient implements AutoCloseable {
     return waitFor(() -> async.readSymlink(path));
   }
 
-  /** Moves an entry and its subtree atomically; {@code ALREADY_EXISTS} if the name is in use. */
   /**
    * Creates a hard link: gives the file at {@code existing} the additional name {@code
    * destination}.
@@ -141,6 +140,7 @@ public final class SpateClient implements AutoCloseable {
     return waitFor(() -> async.link(existing, destination));
   }
 
+  /** Moves an entry and its subtree atomically; {@code ALREADY_EXISTS} if the name is in use. */
   public Attributes rename(String source, String destination) throws SpateException {
     return rename(source, destination, false);
   }
