@@ -14,9 +14,9 @@ import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -111,9 +111,7 @@ public final class AsyncSpateClient implements AutoCloseable {
       String directory, int limit, String previousName) {
     return executeOnPath(
         directory,
-        parsed ->
-            fetchPage(
-                Requests.list(parsed, limit).setStartAfter(ByteString.copyFromUtf8(previousName))));
+        parsed -> fetchPage(Requests.list(parsed, limit, ByteString.copyFromUtf8(previousName))));
   }
 
   public CompletableFuture<Attributes> create(String path, int mode, boolean replace) {
@@ -187,14 +185,14 @@ public final class AsyncSpateClient implements AutoCloseable {
   }
 
   public CompletableFuture<ClientReply> execute(ClientRequest.Builder request) {
-    OperationType type = request.getType();
+    OperationCase type = request.getOperationCase();
     return sendRequest(request.build(), false)
         .thenApply(reply -> DirectoryTimes.hideStoredTimes(type, reply));
   }
 
   public CompletableFuture<ClientReply> resume(ClientRequest request) {
     return sendRequest(request, true)
-        .thenApply(reply -> DirectoryTimes.hideStoredTimes(request.getType(), reply));
+        .thenApply(reply -> DirectoryTimes.hideStoredTimes(request.getOperationCase(), reply));
   }
 
   /** Fails the unfinished operations and closes the connections, for all views of this client. */

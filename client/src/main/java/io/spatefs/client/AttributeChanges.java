@@ -3,11 +3,13 @@ package io.spatefs.client;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.time.Instant;
 
 /** The attributes that one atomic {@code setAttributes} changes. The others keep their values. */
 public final class AttributeChanges {
-  private final ClientRequest.Builder fields = ClientRequest.newBuilder();
+  private final SetAttributesRequest.Builder fields = SetAttributesRequest.newBuilder();
+  private long expectedId;
 
   public AttributeChanges setMode(int mode) {
     fields.setMode(mode);
@@ -57,11 +59,11 @@ public final class AttributeChanges {
 
   /** Makes the change fail with {@code ID_MISMATCH} unless the entry has {@code id}. */
   public AttributeChanges setExpectedId(long id) {
-    fields.setExpectedId(id);
+    expectedId = id;
     return this;
   }
 
   public ClientRequest.Builder createRequest(SpatePath path) {
-    return Requests.setAttributes(path).mergeFrom(fields.build());
+    return Requests.setAttributes(path).setSetAttributes(fields).setExpectedId(expectedId);
   }
 }

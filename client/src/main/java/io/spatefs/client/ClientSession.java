@@ -4,6 +4,7 @@ import io.spatefs.client.core.Call;
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.client.core.Session;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
@@ -11,7 +12,6 @@ import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -96,9 +96,11 @@ final class ClientSession {
 
   private static SpateException createException(ClientRequest request, ClientReply reply) {
     String subject =
-        SpateException.formatConstant(request.getType()) + " " + request.getPath().toStringUtf8();
-    if (request.getType() == OperationType.RENAME) {
-      subject += " to " + request.getDestination().toStringUtf8();
+        SpateException.formatConstant(request.getOperationCase())
+            + " "
+            + request.getPath().toStringUtf8();
+    if (request.hasRename() || request.hasLink()) {
+      subject += " to " + ClientRequests.getDestination(request).toStringUtf8();
     }
     return SpateException.create(subject, reply, request);
   }

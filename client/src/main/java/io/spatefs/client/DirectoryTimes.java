@@ -6,9 +6,9 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.OperationType;
 import java.time.Instant;
 
 /**
@@ -46,19 +46,19 @@ public final class DirectoryTimes {
   }
 
   /** Returns {@code reply} with each directory's times either final or omitted. */
-  static ClientReply hideStoredTimes(OperationType type, ClientReply reply) {
-    if (type == OperationType.LIST) {
+  static ClientReply hideStoredTimes(OperationCase type, ClientReply reply) {
+    if (type == OperationCase.LIST) {
       ListingPage page = Messages.parse(ListingPage.parser(), reply.getPage());
       return page.getAttributesList().stream().anyMatch(DirectoryTimes::isDirectory)
           ? reply.toBuilder().setPage(omitTimes(page).toByteString()).build()
           : reply;
     }
-    if (type == OperationType.MKDIR || !isDirectory(reply.getAttributes())) {
+    if (type == OperationCase.MKDIR || !isDirectory(reply.getAttributes())) {
       return reply;
     }
     return reply.toBuilder()
         .setAttributes(
-            type == OperationType.GET_CHILD_CHANGE_TIME
+            type == OperationCase.GET_CHILD_CHANGE_TIME
                 ? decode(reply).toByteString()
                 : omitTimes(reply.getAttributes()))
         .build();

@@ -1,14 +1,27 @@
 package io.spatefs.client;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CreateRequest;
+import io.spatefs.protocol.wire.CreateSymlinkRequest;
+import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.LinkRequest;
+import io.spatefs.protocol.wire.ListRequest;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.MkdirRequest;
+import io.spatefs.protocol.wire.NewEntry;
+import io.spatefs.protocol.wire.NoArguments;
+import io.spatefs.protocol.wire.OpenForReadRequest;
+import io.spatefs.protocol.wire.OpenForWriteRequest;
+import io.spatefs.protocol.wire.RenameRequest;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Builds requests. Options such as {@code setExpectedId} are set on the returned builder. */
 public final class Requests {
@@ -19,12 +32,17 @@ public final class Requests {
   private Requests() {}
 
   public static ClientRequest.Builder stat(SpatePath path) {
-    return createBuilder(OperationType.STAT, path);
+    return createBuilder(path).setStat(NoArguments.getDefaultInstance());
   }
 
   /** Requests the first page of a listing. */
   public static ClientRequest.Builder list(SpatePath directory, int limit) {
-    return createBuilder(OperationType.LIST, directory).setLimit(limit);
+    return list(directory, limit, ByteString.EMPTY);
+  }
+
+  public static ClientRequest.Builder list(SpatePath directory, int limit, ByteString startAfter) {
+    return createBuilder(directory)
+        .setList(ListRequest.newBuilder().setLimit(limit).setStartAfter(startAfter));
   }
 
   /**
@@ -32,13 +50,29 @@ public final class Requests {
    */
   public static ClientRequest.Builder listAfter(
       SpatePath directory, int limit, ListingPage previous) {
-    return list(directory, limit)
-        .setExpectedId(previous.getDirectoryId())
-        .setStartAfter(previous.getNames(previous.getNamesCount() - 1));
+    return list(directory, limit, previous.getNames(previous.getNamesCount() - 1))
+        .setExpectedId(previous.getDirectoryId());
   }
 
   public static ClientRequest.Builder create(SpatePath path, int mode, boolean replace) {
-    return createBuilder(OperationType.CREATE, path).setMode(mode).setReplace(replace);
+    return create(path, mode, replace, UnaryOperator.identity());
+  }
+
+  public static ClientRequest.Builder create(
+      SpatePath path, int mode, boolean replace, UnaryOperator<CreateRequest.Builder> options) {
+    return createBuilder(path)
+        .setCreate(
+            options.apply(
+                CreateRequest.newBuilder()
+                    .setEntry(NewEntry.newBuilder().setMode(mode))
+                    .setReplace(replace)));
+  }
+
+  /** Changes the options of the entry that {@code request} creates, and returns {@code request}. */
+  public static ClientRequest.Builder withNewEntry(
+      ClientRequest.Builder request, Consumer<NewEntry.Builder> options) {
+    options.accept(ClientRequests.getNewEntryBuilder(request));
+    return request;
   }
 
   /**
@@ -46,78 +80,111 @@ public final class Requests {
    */
   public static ClientRequest.Builder createSpecialFile(
       SpatePath path, EntryType type, int mode, long device) {
-    return create(path, mode, false).setEntryType(type).setDevice(device);
+    return create(path, mode, false, options -> options.setEntryType(type).setDevice(device));
   }
 
   public static ClientRequest.Builder mkdir(SpatePath path, int mode) {
-    return createBuilder(OperationType.MKDIR, path).setMode(mode);
+    return mkdir(path, mode, UnaryOperator.identity());
+  }
+
+  public static ClientRequest.Builder mkdir(
+      SpatePath path, int mode, UnaryOperator<MkdirRequest.Builder> options) {
+    return createBuilder(path)
+        .setMkdir(
+            options.apply(MkdirRequest.newBuilder().setEntry(NewEntry.newBuilder().setMode(mode))));
   }
 
   public static ClientRequest.Builder createSymlink(SpatePath path, String target) {
+    return createSymlink(path, target, UnaryOperator.identity());
+  }
+
+  public static ClientRequest.Builder createSymlink(
+      SpatePath path, String target, UnaryOperator<CreateSymlinkRequest.Builder> options) {
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(target)) {
       throw new IllegalArgumentException("target has an unpaired surrogate");
     }
-    return createBuilder(OperationType.CREATE_SYMLINK, path)
-        .setDestination(ByteString.copyFromUtf8(target));
+    return createBuilder(path)
+        .setCreateSymlink(
+            options.apply(
+                CreateSymlinkRequest.newBuilder().setTarget(ByteString.copyFromUtf8(target))));
   }
 
   /** Also records the path in the namespace for which a target below a mount point stands. */
   public static ClientRequest.Builder createSymlink(
       SpatePath path, String target, MountPoints mountPoints) {
-    return createSymlink(path, target).setNamespaceTarget(mountPoints.findNamespaceTarget(target));
+    return createSymlink(
+        path,
+        target,
+        options -> options.setNamespaceTarget(mountPoints.findNamespaceTarget(target)));
   }
 
   public static ClientRequest.Builder rename(
       SpatePath source, SpatePath destination, boolean replace) {
-    return createBuilder(OperationType.RENAME, source)
-        .setDestination(destination.encode())
-        .setReplace(replace);
+    return createBuilder(source)
+        .setRename(
+            RenameRequest.newBuilder().setDestination(destination.encode()).setReplace(replace));
   }
 
   /** Gives the file at {@code existing} the additional name {@code destination}. */
   public static ClientRequest.Builder link(SpatePath existing, SpatePath destination) {
-    return createBuilder(OperationType.LINK, existing)
+    return createBuilder(existing)
         .setLink(LinkRequest.newBuilder().setDestination(destination.encode()));
   }
 
   public static ClientRequest.Builder delete(SpatePath path, boolean recursive) {
-    return createBuilder(OperationType.DELETE, path).setRecursive(recursive);
+    return createBuilder(path).setDelete(DeleteRequest.newBuilder().setRecursive(recursive));
   }
 
-  /** Changes the attributes that are then set on the builder. */
+  /** Changes the attributes that are then set on {@code getSetAttributesBuilder()}. */
   public static ClientRequest.Builder setAttributes(SpatePath path) {
-    return createBuilder(OperationType.SET_ATTRIBUTES, path);
+    return setAttributes(path, UnaryOperator.identity());
+  }
+
+  public static ClientRequest.Builder setAttributes(
+      SpatePath path, UnaryOperator<SetAttributesRequest.Builder> changes) {
+    return createBuilder(path).setSetAttributes(changes.apply(SetAttributesRequest.newBuilder()));
   }
 
   /** The reply's {@code xattrs} have values if the caller may read the entry. */
   public static ClientRequest.Builder getXattrs(SpatePath path) {
-    return openForRead(path).setWithXattrs(true);
+    return createBuilder(path).setOpenForRead(OpenForReadRequest.newBuilder().setWithXattrs(true));
   }
 
   public static ClientRequest.Builder setXattr(SpatePath path, String name, ByteString value) {
     ClientRequest.Builder request = setAttributes(path);
-    request.getXattrChangeBuilder().getXattrBuilder().setName(name).setValue(value);
+    request
+        .getSetAttributesBuilder()
+        .getXattrChangeBuilder()
+        .getXattrBuilder()
+        .setName(name)
+        .setValue(value);
     return request;
   }
 
   public static ClientRequest.Builder removeXattr(SpatePath path, String name) {
     ClientRequest.Builder request = setAttributes(path);
-    request.getXattrChangeBuilder().setExpectExisting(true).getXattrBuilder().setName(name);
+    request
+        .getSetAttributesBuilder()
+        .getXattrChangeBuilder()
+        .setExpectExisting(true)
+        .getXattrBuilder()
+        .setName(name);
     return request;
   }
 
   public static ClientRequest.Builder getChildChangeTime(SpatePath directory) {
-    return createBuilder(OperationType.GET_CHILD_CHANGE_TIME, directory);
+    return createBuilder(directory).setGetChildChangeTime(NoArguments.getDefaultInstance());
   }
 
   public static ClientRequest.Builder openForRead(SpatePath path) {
-    return createBuilder(OperationType.OPEN_FOR_READ, path);
+    return createBuilder(path).setOpenForRead(OpenForReadRequest.getDefaultInstance());
   }
 
   public static ClientRequest.Builder openForWrite(SpatePath path, boolean truncate) {
-    ClientRequest.Builder request = createBuilder(OperationType.OPEN_FOR_WRITE, path);
+    ClientRequest.Builder request =
+        createBuilder(path).setOpenForWrite(OpenForWriteRequest.getDefaultInstance());
     if (truncate) {
-      request.getContentBuilder().getEditBuilder().setTruncatedSize(0);
+      request.getOpenForWriteBuilder().getEditBuilder().setTruncatedSize(0);
     }
     return request;
   }
@@ -131,7 +198,7 @@ public final class Requests {
     return getResolvedPath(SpatePath.decode(request.getPath()), reply);
   }
 
-  private static ClientRequest.Builder createBuilder(OperationType type, SpatePath path) {
-    return ClientRequest.newBuilder().setType(type).setPath(path.encode());
+  private static ClientRequest.Builder createBuilder(SpatePath path) {
+    return ClientRequest.newBuilder().setPath(path.encode());
   }
 }

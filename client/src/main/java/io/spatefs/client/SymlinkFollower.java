@@ -8,7 +8,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Symlink;
 import java.util.List;
@@ -113,8 +113,10 @@ final class SymlinkFollower {
     Principal caller = session.getPrincipal();
     return !caller.superuser()
         || caller.user().equals(link.getOwner())
-        || request.getType() != OperationType.SET_ATTRIBUTES
-        || !(request.hasMode() || request.hasOwner() || request.hasGroup());
+        || request.getOperationCase() != OperationCase.SET_ATTRIBUTES
+        || !(request.getSetAttributes().hasMode()
+            || request.getSetAttributes().hasOwner()
+            || request.getSetAttributes().hasGroup());
   }
 
   private CompletableFuture<ClientReply> executeAtTarget(
@@ -130,9 +132,9 @@ final class SymlinkFollower {
               ? replacePrefix(destination, link, target).encode()
               : encoded;
         };
-    boolean rename = request.getType() == OperationType.RENAME;
+    boolean rename = request.getOperationCase() == OperationCase.RENAME;
     if (rename) {
-      next.setDestination(redirect.apply(request.getDestination()));
+      next.getRenameBuilder().setDestination(redirect.apply(request.getRename().getDestination()));
     } else if (request.hasLink()) {
       next.getLinkBuilder().setDestination(redirect.apply(request.getLink().getDestination()));
     }

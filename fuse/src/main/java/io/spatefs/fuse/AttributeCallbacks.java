@@ -13,7 +13,7 @@ import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 
@@ -54,8 +54,8 @@ final class AttributeCallbacks {
     }
     // Publishing later would overwrite an explicit mtime.
     inode.publishWrites(caller.thread().id());
-    ClientRequest changes = encodeChanges(caller, inode, values, fields);
-    if (!changes.equals(ClientRequest.getDefaultInstance())) {
+    SetAttributesRequest changes = encodeChanges(caller, inode, values, fields);
+    if (!changes.equals(SetAttributesRequest.getDefaultInstance())) {
       applyChanges(caller, inode, changes);
     }
     request.replyAttributes(mount.fetchStat(caller, inode));
@@ -79,11 +79,12 @@ final class AttributeCallbacks {
     request.replyCapacity(capacity.totalBytes(), capacity.freeBytes(), SpatePath.MAX_NAME_BYTES);
   }
 
-  private void applyChanges(Caller caller, Inode inode, ClientRequest changes) throws IOException {
+  private void applyChanges(Caller caller, Inode inode, SetAttributesRequest changes)
+      throws IOException {
     try {
       if (!inode.isUnlinked()) {
         mount.executeOnInode(
-            caller, inode, path -> Requests.setAttributes(path).mergeFrom(changes));
+            caller, inode, path -> Requests.setAttributes(path).setSetAttributes(changes));
         return;
       }
     } catch (OperationFailedException e) {
@@ -115,8 +116,8 @@ final class AttributeCallbacks {
     }
   }
 
-  private ClientRequest encodeChanges(Caller caller, Inode inode, Stat values, int fields) {
-    ClientRequest.Builder changes = ClientRequest.newBuilder();
+  private SetAttributesRequest encodeChanges(Caller caller, Inode inode, Stat values, int fields) {
+    SetAttributesRequest.Builder changes = SetAttributesRequest.newBuilder();
     if ((fields & SET_MODE) != 0) {
       encodeMode(caller, inode, values.mode() & ~Stat.S_IFMT, fields, changes);
     }
@@ -146,7 +147,7 @@ final class AttributeCallbacks {
 
   /** Before a write, the kernel clears set-id bits with a chmod in the name of the writer. */
   private static void encodeMode(
-      Caller caller, Inode inode, int mode, int fields, ClientRequest.Builder changes) {
+      Caller caller, Inode inode, int mode, int fields, SetAttributesRequest.Builder changes) {
     Attributes current = inode.getAttributes();
     if ((fields & SET_SIZE) != 0) {
       // The truncation has cleared them.

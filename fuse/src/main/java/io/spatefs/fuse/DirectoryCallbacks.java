@@ -41,9 +41,7 @@ final class DirectoryCallbacks {
                     .executeOnInode(
                         caller,
                         directory,
-                        path ->
-                            Requests.list(path, Requests.DEFAULT_PAGE_SIZE)
-                                .setStartAfter(startAfter))
+                        path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE, startAfter))
                     .getPage());
     descriptor.setHandle(lastHandle.incrementAndGet());
     directories.put(

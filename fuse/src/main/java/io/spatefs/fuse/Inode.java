@@ -15,6 +15,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.Set;
@@ -159,7 +160,7 @@ final class Inode {
   }
 
   /** Applies a {@code SET_ATTRIBUTES} to an unlinked entry, which exists only here. */
-  synchronized void changeLocally(ClientRequest changes, Principal caller, long nowMicros) {
+  synchronized void changeLocally(SetAttributesRequest changes, Principal caller, long nowMicros) {
     snapshot =
         new FileSnapshot(
             AttributeRules.applyChanges(getAttributes(), changes, caller, nowMicros).build(),

@@ -14,7 +14,9 @@ import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.RenameRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -118,7 +120,10 @@ final class NamespaceCallbacks {
                                   paths.get(1).resolve(newName),
                                   flags == 0))
                           .setExpectedParentId(parentId)
-                          .setExpectedDestinationParentId(newParentId)));
+                          .mergeRename(
+                              RenameRequest.newBuilder()
+                                  .setExpectedDestinationParentId(newParentId)
+                                  .build())));
       replaced =
           mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
     } finally {
@@ -140,7 +145,9 @@ final class NamespaceCallbacks {
         mount.executeOnLink(
             mount.beginChange(request),
             link,
-            path -> Requests.delete(path, false).setExpectDirectory(directory));
+            path ->
+                Requests.delete(path, false)
+                    .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
     mount.inodes.recordRemoval(removed.attributes().getId());
     request.replySuccess();
   }

@@ -71,7 +71,10 @@ final class XattrCallbacks {
         path -> {
           ClientRequest.Builder change = Requests.setXattr(path, name, value);
           if ((flags & (XATTR_CREATE | XATTR_REPLACE)) != 0) {
-            change.getXattrChangeBuilder().setExpectExisting((flags & XATTR_REPLACE) != 0);
+            change
+                .getSetAttributesBuilder()
+                .getXattrChangeBuilder()
+                .setExpectExisting((flags & XATTR_REPLACE) != 0);
           }
           return change;
         });

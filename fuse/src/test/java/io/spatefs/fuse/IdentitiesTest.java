@@ -9,7 +9,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.CollectGarbageRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +38,7 @@ class IdentitiesTest {
     ClientRequest.Builder request = root.addIdentity(Requests.stat(SpatePath.ROOT));
     assertThat(mount.superuser()).isFalse();
     assertThat(mount.delegation().authorizeRequest(request.build()).superuser()).isTrue();
-    request.setType(OperationType.COLLECT_GARBAGE);
+    request.setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
     assertThatThrownBy(() -> mount.delegation().authorizeRequest(request.build()))
         .hasMessageContaining("file system operations");
   }

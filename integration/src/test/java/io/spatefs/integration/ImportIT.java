@@ -18,7 +18,7 @@ import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.CollectGarbageRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -168,8 +168,9 @@ class ImportIT {
       int partition = client.stat(top).getChildPartition();
       client.delete(top, true);
       ClientRequest.Builder garbageRequest =
-          Requests.stat(SpatePath.ROOT).setType(OperationType.COLLECT_GARBAGE);
-      garbageRequest.getContentBuilder().getLocatorBuilder().setPartition(partition);
+          Requests.stat(SpatePath.ROOT)
+              .setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
+      garbageRequest.getLocatorBuilder().setPartition(partition);
       List<Path> garbageSources =
           await()
               .atMost(Duration.ofMinutes(1))

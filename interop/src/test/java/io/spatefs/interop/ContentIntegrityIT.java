@@ -16,8 +16,8 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.PageReference;
+import io.spatefs.protocol.wire.ReadExtentPageRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,18 +86,15 @@ class ContentIntegrityIT extends ContentsFixture {
             .getExtents(0)
             .getPage();
     ClientRequest.Builder request =
-        Requests.stat(SpatePath.ROOT).setType(OperationType.READ_EXTENT_PAGE);
-    request
-        .getContentBuilder()
-        .addPageKeys(page.getKey())
-        .getLocatorBuilder()
-        .setPartition(page.getPartition());
+        Requests.stat(SpatePath.ROOT)
+            .setReadExtentPage(ReadExtentPageRequest.newBuilder().setKey(page.getKey()));
+    request.getLocatorBuilder().setPartition(page.getPartition());
     assertThat(bob.client.execute(request).getContent().getPage().getExtentsList())
         .isNotEmpty()
         .allMatch(
             extent ->
                 extent.getSeal().getSecret().isEmpty() && extent.getGrants(0).getLength() <= 90);
-    request.getContentBuilder().setWithSecrets(true);
+    request.getReadExtentPageBuilder().setWithSecrets(true);
     assertFailure(Status.PERMISSION_DENIED, () -> bob.client.execute(request));
   }
 
@@ -194,13 +191,18 @@ class ContentIntegrityIT extends ContentsFixture {
         () -> alice.client.execute(addAdoption(Requests.setAttributes(target), source, false)));
     ClientRequest.Builder open = Requests.openForWrite(target, false);
     FileContent forged = ExternalSources.createContent(ExternalSources.describeFile(source, false));
-    open.getContentBuilder().getEditBuilder().setMinSize(7).addAllExtents(forged.getExtentsList());
+    open.getOpenForWriteBuilder()
+        .getEditBuilder()
+        .setMinSize(7)
+        .addAllExtents(forged.getExtentsList());
     assertFailure(Status.INVALID_ARGUMENT, () -> alice.contents.openForWrite(open));
   }
 
   private long adoptFile(Path source, boolean owned) throws IOException {
     ClientRequest.Builder create =
-        Requests.create(SpatePath.parse(path), 0644, false).setOwner("alice");
+        Requests.withNewEntry(
+            Requests.create(SpatePath.parse(path), 0644, false),
+            newEntry -> newEntry.setOwner("alice"));
     return FileSnapshot.decode(root.client.execute(addAdoption(create, source, owned)))
         .attributes()
         .getId();
@@ -208,9 +210,13 @@ class ContentIntegrityIT extends ContentsFixture {
 
   private static ClientRequest.Builder addAdoption(
       ClientRequest.Builder request, Path source, boolean owned) throws IOException {
-    request
-        .getContentBuilder()
-        .setAdopted(ExternalSources.createContent(ExternalSources.describeFile(source, owned)));
-    return request.setSize(Files.size(source));
+    FileContent content =
+        ExternalSources.createContent(ExternalSources.describeFile(source, owned));
+    if (request.hasCreate()) {
+      request.getCreateBuilder().setAdopted(content).setSize(Files.size(source));
+    } else {
+      request.getSetAttributesBuilder().setAdopted(content).setSize(Files.size(source));
+    }
+    return request;
   }
 }

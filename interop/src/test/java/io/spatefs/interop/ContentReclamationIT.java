@@ -13,7 +13,6 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -188,11 +187,10 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   private boolean isPinned(long fileId) throws IOException {
-    ClientRequest.Builder request =
-        Requests.stat(SpatePath.ROOT).setType(OperationType.LIST_CONTENT_RECORDS);
-    request.getContentBuilder().setMinAgeMicros(TimeUnit.HOURS.toMicros(1));
+    ClientRequest.Builder request = Requests.stat(SpatePath.ROOT);
+    request.getListContentRecordsBuilder().setMinAgeMicros(TimeUnit.HOURS.toMicros(1));
     for (int partition = 0, partitionCount = 1; partition < partitionCount; partition++) {
-      request.getContentBuilder().getLocatorBuilder().setPartition(partition);
+      request.getLocatorBuilder().setPartition(partition);
       ContentReply records = root.client.execute(request).getContent();
       partitionCount = records.getPartitionCount();
       if (records.getPinsList().stream().anyMatch(pin -> pin.getFileId() == fileId)) {

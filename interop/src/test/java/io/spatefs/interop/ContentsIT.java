@@ -13,7 +13,7 @@ import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -343,12 +343,13 @@ class ContentsIT extends ContentsFixture {
         OpenFile other = bob.contents.openForWrite(directory + "/shared")) {
       target.publish();
       ClientRequest.Builder commit =
-          Requests.openForWrite(SpatePath.parse(path), true)
-              .setType(OperationType.COMMIT_CONTENT)
+          ClientRequest.newBuilder()
+              .setPath(SpatePath.parse(path).encode())
               .setExpectedId(target.getSnapshot().attributes().getId());
       commit
-          .getContentBuilder()
           .setLocator(target.getSnapshot().reply().getLocator())
+          .getCommitContentBuilder()
+          .setEdit(ContentEdit.newBuilder().setTruncatedSize(0))
           .setWriter(other.getSnapshot().reply().getContent().getWriters(0));
       assertFailure(Status.NOT_FOUND, () -> bob.client.execute(commit));
     }

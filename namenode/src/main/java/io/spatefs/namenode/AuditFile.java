@@ -2,11 +2,15 @@ package io.spatefs.namenode;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.procedure.AuditLog;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.NewEntry;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,7 +44,7 @@ final class AuditFile implements AuditLog {
             .objectNode()
             .put("time", Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString())
             .put("user", principal.user())
-            .put("operation", request.getType().name())
+            .put("operation", request.getOperationCase().name())
             .put("path", request.getPath().toStringUtf8())
             .put("status", status.name())
             .put(
@@ -49,32 +53,35 @@ final class AuditFile implements AuditLog {
     if (request.getExpectedId() != 0) {
       line.put("id", Long.toUnsignedString(request.getExpectedId()));
     }
-    if (!request.getDestination().isEmpty()) {
-      line.put("destination", request.getDestination().toStringUtf8());
+    ByteString destination =
+        request.hasCreateSymlink()
+            ? request.getCreateSymlink().getTarget()
+            : ClientRequests.getDestination(request);
+    if (!destination.isEmpty()) {
+      line.put("destination", destination.toStringUtf8());
     }
-    if (request.hasLink()) {
-      line.put("destination", request.getLink().getDestination().toStringUtf8());
-    }
-    if (request.getRecursive()) {
+    if (request.getDelete().getRecursive()) {
       line.put("recursive", true);
     }
-    if (request.hasMode()) {
-      line.put("mode", "%04o".formatted(request.getMode()));
+    NewEntry entry = ClientRequests.getNewEntry(request);
+    SetAttributesRequest changes = request.getSetAttributes();
+    if (entry.hasMode() || changes.hasMode()) {
+      line.put("mode", "%04o".formatted(entry.hasMode() ? entry.getMode() : changes.getMode()));
     }
-    if (request.hasOwner()) {
-      line.put("owner", request.getOwner());
+    if (entry.hasOwner() || changes.hasOwner()) {
+      line.put("owner", entry.hasOwner() ? entry.getOwner() : changes.getOwner());
     }
-    if (request.hasGroup()) {
-      line.put("group", request.getGroup());
+    if (entry.hasGroup() || changes.hasGroup()) {
+      line.put("group", entry.hasGroup() ? entry.getGroup() : changes.getGroup());
     }
     if (request.hasActingUser()) {
       line.put("delegated", true);
     }
-    if (request.hasXattrChange()) {
-      line.put("xattr", request.getXattrChange().getXattr().getName());
+    if (changes.hasXattrChange()) {
+      line.put("xattr", changes.getXattrChange().getXattr().getName());
     }
-    if (request.hasSize()) {
-      line.put("size", request.getSize());
+    if (changes.hasSize() || request.getCreate().getSize() != 0) {
+      line.put("size", changes.hasSize() ? changes.getSize() : request.getCreate().getSize());
     }
     if (lines.isEmpty()) {
       loop.execute(this::flush);

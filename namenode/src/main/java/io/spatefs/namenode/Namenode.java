@@ -241,7 +241,9 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         connection,
         relayed.getRequest().toBuilder().setHopCount(request.getHopCount()).build(),
         new Principal(relayed.getUser(), relayed.getGroupsList(), relayed.getSuperuser(), false),
-        reply -> responder.accept(PartitionReply.newBuilder().setClientReply(reply)));
+        reply ->
+            responder.accept(
+                PartitionReply.newBuilder().setStatus(Status.OK).setClientReply(reply)));
   }
 
   /** A delayed invalidation may name a partition that is now owned; its cache holds no copies. */

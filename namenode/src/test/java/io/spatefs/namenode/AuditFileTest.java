@@ -8,7 +8,8 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.CreateRequest;
+import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,11 +24,10 @@ class AuditFileTest {
     Principal user = new Principal("alice", List.of(), false, false);
     ClientRequest request =
         ClientRequest.newBuilder()
-            .setType(OperationType.CREATE)
             .setPath(SpatePath.parse("/a\nb").encode())
             .setSessionId(255)
             .setSequence(7)
-            .setMode(0640)
+            .setCreate(CreateRequest.newBuilder().setEntry(NewEntry.newBuilder().setMode(0640)))
             .build();
     try (NettyRuntime loop =
         NettyRuntime.createClient(Settings.DEFAULTS, ClusterSecret.generate())) {

@@ -3,9 +3,9 @@ package io.spatefs.protocol;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.time.Instant;
 
 /** The effects of POSIX calls on modes and times. Callers check permissions first. */
@@ -16,9 +16,9 @@ public final class AttributeRules {
 
   private AttributeRules() {}
 
-  /** Returns {@code current} after {@code request}, a {@code SET_ATTRIBUTES}. */
+  /** Returns {@code current} after {@code request}. */
   public static Attributes.Builder applyChanges(
-      Attributes current, ClientRequest request, Principal caller, long clockMicros) {
+      Attributes current, SetAttributesRequest request, Principal caller, long clockMicros) {
     long nowMicros = Math.max(clockMicros, current.getCtimeMicros());
     Instant now = Timestamps.toInstant(nowMicros, 0);
     Attributes.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);

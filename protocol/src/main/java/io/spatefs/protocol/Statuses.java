@@ -10,6 +10,7 @@ public final class Statuses {
   public static boolean isRetryable(Status status) {
     return status == Status.NOT_OWNER
         || status == Status.OVERLOADED
-        || status == Status.UNAVAILABLE;
+        || status == Status.UNAVAILABLE
+        || status == Status.STATUS_UNSPECIFIED;
   }
 }

@@ -2,6 +2,7 @@ package io.spatefs.simulation;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
@@ -9,10 +10,11 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.XattrChange;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.SimulatedCluster;
@@ -42,7 +44,7 @@ final class RequestGenerator {
   private final int partitionCount;
   private final List<String> names;
   private final double recentProbability;
-  private final List<OperationType> types = new ArrayList<>();
+  private final List<OperationCase> types = new ArrayList<>();
   private final List<SpatePath> recentPaths = new ArrayList<>(List.of(SpatePath.ROOT));
   private final Map<ByteString, Long> observedIds = new HashMap<>();
 
@@ -63,38 +65,38 @@ final class RequestGenerator {
     // An imported directory has the name a0.
     names = List.of("a", "b", "a0", "\0FF").subList(0, scheduler.drawElement(List.of(2, 2, 3, 4)));
     recentProbability = scheduler.drawElement(List.of(0.3, 0.6, 0.85));
-    addType(OperationType.STAT, 2, 30);
-    addType(OperationType.LIST, 1, 20);
-    addType(OperationType.MKDIR, 3, 10);
-    addType(OperationType.RENAME, 0, 20);
-    addType(OperationType.DELETE, 1, 8);
-    addType(OperationType.CREATE, 0, 5);
-    addType(OperationType.SET_ATTRIBUTES, 0, 8);
-    addType(OperationType.CREATE_SYMLINK, 0, 2);
-    addType(OperationType.OPEN_FOR_READ, 0, 2);
-    addType(OperationType.GET_CHILD_CHANGE_TIME, 0, 1);
+    addType(OperationCase.STAT, 2, 30);
+    addType(OperationCase.LIST, 1, 20);
+    addType(OperationCase.MKDIR, 3, 10);
+    addType(OperationCase.RENAME, 0, 20);
+    addType(OperationCase.DELETE, 1, 8);
+    addType(OperationCase.CREATE, 0, 5);
+    addType(OperationCase.SET_ATTRIBUTES, 0, 8);
+    addType(OperationCase.CREATE_SYMLINK, 0, 2);
+    addType(OperationCase.OPEN_FOR_READ, 0, 2);
+    addType(OperationCase.GET_CHILD_CHANGE_TIME, 0, 1);
     if (scheduler.drawBoolean(0.4)) {
-      addType(OperationType.LINK, 2, 12);
-      addType(OperationType.CREATE, 2, 5);
+      addType(OperationCase.LINK, 2, 12);
+      addType(OperationCase.CREATE, 2, 5);
     }
     withContents = scheduler.drawBoolean(0.25);
     if (withContents) {
-      addType(OperationType.CREATE, 2, 6);
-      addType(OperationType.OPEN_FOR_WRITE, 1, 4);
-      addType(OperationType.OPEN_FOR_READ, 1, 4);
-      addType(OperationType.COMMIT_CONTENT, 4, 20);
+      addType(OperationCase.CREATE, 2, 6);
+      addType(OperationCase.OPEN_FOR_WRITE, 1, 4);
+      addType(OperationCase.OPEN_FOR_READ, 1, 4);
+      addType(OperationCase.COMMIT_CONTENT, 4, 20);
     }
   }
 
   ClientRequest.Builder drawRequest() {
     RandomGenerator random = scheduler.getRandom();
     boolean hdfsOptions = ++requestCount % 3 == 0;
-    OperationType type = scheduler.drawElement(types);
+    OperationCase type = scheduler.drawElement(types);
     SpatePath path =
         drawPath(
-            type == OperationType.MKDIR
-                    || type == OperationType.CREATE
-                    || type == OperationType.LINK
+            type == OperationCase.MKDIR
+                    || type == OperationCase.CREATE
+                    || type == OperationCase.LINK
                 ? 0
                 : 0.5);
     long expectedId = scheduler.drawBoolean(0.1) ? observedIds.getOrDefault(path.encode(), 0L) : 0;
@@ -102,22 +104,29 @@ final class RequestGenerator {
       case LIST ->
           Requests.list(
                   scheduler.drawBoolean(0.5) ? path.getParent() : path,
-                  scheduler.drawElement(List.of(1, 2, 100, 100)))
-              .setStartAfter(
+                  scheduler.drawElement(List.of(1, 2, 100, 100)),
                   ByteString.copyFromUtf8(
                       scheduler.drawBoolean(0.2) ? scheduler.drawElement(names) : ""))
               .setExpectedId(expectedId);
       case MKDIR ->
           scheduler.drawBoolean(0.8)
-              ? Requests.mkdir(path, 0777).setInheritGroup(hdfsOptions)
+              ? Requests.withNewEntry(
+                  Requests.mkdir(path, 0777), newEntry -> newEntry.setInheritGroup(hdfsOptions))
               : Requests.mkdir(path, scheduler.drawElement(MODES));
       case CREATE -> {
         ClientRequest.Builder request =
-            Requests.create(path, 0666, random.nextBoolean())
-                .setInheritGroup(hdfsOptions)
-                .setRequireWritable(hdfsOptions)
+            Requests.withNewEntry(
+                    Requests.create(
+                        path,
+                        0666,
+                        random.nextBoolean(),
+                        options -> options.setRequireWritable(hdfsOptions)),
+                    newEntry -> newEntry.setInheritGroup(hdfsOptions))
                 .setFollowSymlink(hdfsOptions);
-        yield withContents ? addWriter(request) : request.setSize(random.nextInt(1_000));
+        if (!withContents) {
+          request.getCreateBuilder().setSize(random.nextInt(1_000));
+        }
+        yield withContents ? addWriter(request) : request;
       }
       case OPEN_FOR_WRITE ->
           addWriter(
@@ -129,15 +138,19 @@ final class RequestGenerator {
       case CREATE_SYMLINK ->
           scheduler.drawBoolean(0.3)
               ? drawSpecialFile(path)
-              : Requests.createSymlink(path, "target" + requestCount)
-                  .setNamespaceTarget(hdfsOptions ? "/target" : "")
-                  .setInheritGroup(hdfsOptions);
+              : Requests.withNewEntry(
+                  Requests.createSymlink(
+                      path,
+                      "target" + requestCount,
+                      options -> options.setNamespaceTarget(hdfsOptions ? "/target" : "")),
+                  newEntry -> newEntry.setInheritGroup(hdfsOptions));
       case RENAME -> Requests.rename(path, drawPath(0.15), scheduler.drawBoolean(0.7));
       case LINK -> Requests.link(path, drawPath(0));
       case DELETE -> Requests.delete(path, scheduler.drawBoolean(0.3)).setExpectedId(expectedId);
       case SET_ATTRIBUTES ->
-          drawChange(
-              Requests.setAttributes(path).setExpectedId(expectedId).setFollowSymlink(hdfsOptions));
+          Requests.setAttributes(path, this::drawChange)
+              .setExpectedId(expectedId)
+              .setFollowSymlink(hdfsOptions);
       case GET_CHILD_CHANGE_TIME -> Requests.getChildChangeTime(path);
       default -> Requests.stat(path).setFollowSymlink(hdfsOptions);
     };
@@ -154,13 +167,12 @@ final class RequestGenerator {
       boolean moved = content.getResult() == ContentReply.Result.MOVED;
       ClientRequest.Builder append =
           ClientRequest.newBuilder()
-              .setType(OperationType.COMMIT_CONTENT)
               .setPath(request.getPath())
               .setExpectedId(moved ? request.getExpectedId() : id);
       append
-          .getContentBuilder()
           .setLocator(content.getLocator())
-          .setWriter(moved ? request.getContent().getWriter() : content.getContent().getWriters(0))
+          .getCommitContentBuilder()
+          .setWriter(moved ? ClientRequests.getWriter(request) : content.getContent().getWriters(0))
           .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1))
           .setClose(scheduler.drawBoolean(0.1));
       appends.add(append);
@@ -170,16 +182,16 @@ final class RequestGenerator {
   private ClientRequest.Builder addWriter(ClientRequest.Builder request) {
     byte[] token = new byte[ExtentMap.KEY_BYTES];
     scheduler.getRandom().nextBytes(token);
-    request.getContentBuilder().getWriterBuilder().setToken(ByteString.copyFrom(token));
+    ClientRequests.getWriterBuilder(request).setToken(ByteString.copyFrom(token));
     return request;
   }
 
-  private void addType(OperationType type, int minWeight, int maxWeight) {
+  private void addType(OperationCase type, int minWeight, int maxWeight) {
     types.addAll(
         Collections.nCopies(scheduler.getRandom().nextInt(minWeight, maxWeight + 1), type));
   }
 
-  private ClientRequest.Builder drawChange(ClientRequest.Builder request) {
+  private SetAttributesRequest.Builder drawChange(SetAttributesRequest.Builder request) {
     RandomGenerator random = scheduler.getRandom();
     return switch (random.nextInt(12)) {
       case 0 -> request.setOwner(scheduler.drawElement(List.of("alice", "bob")));

@@ -98,8 +98,7 @@ public final class Simulation {
         index += 900) {
       ByteString startAfter = ByteString.copyFromUtf8(index == 0 ? "" : files.get(index).getName());
       client.startOperation(
-          Requests.list(files.getLast().getParent(), Requests.DEFAULT_PAGE_SIZE)
-              .setStartAfter(startAfter),
+          Requests.list(files.getLast().getParent(), Requests.DEFAULT_PAGE_SIZE, startAfter),
           _ -> {});
     }
   }

@@ -110,7 +110,8 @@ class FrozenInstanceScenarioTest {
     List<SpatePath> directories = shareTopDirectory(scenario, 40);
     scenario.getOwner(directories.getFirst()).freeze(FREEZE_NANOS, StoppedClocks.NONE);
     List<ClientReply> writeReplies = new ArrayList<>();
-    scenario.first.startOperation(Requests.setAttributes(TOP).setMode(0777), writeReplies::add);
+    scenario.first.startOperation(
+        Requests.setAttributes(TOP, update -> update.setMode(0777)), writeReplies::add);
 
     List<Duration> readDurations = new ArrayList<>();
     while (writeReplies.isEmpty()) {

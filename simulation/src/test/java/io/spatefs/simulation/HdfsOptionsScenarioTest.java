@@ -28,25 +28,36 @@ class HdfsOptionsScenarioTest {
 
   HdfsOptionsScenarioTest() {
     runSuccessfully(scenario.first, Requests.mkdir(DIRECTORY, 0777));
-    runSuccessfully(scenario.first, Requests.setAttributes(DIRECTORY).setGroup("proj"));
+    runSuccessfully(
+        scenario.first, Requests.setAttributes(DIRECTORY, update -> update.setGroup("proj")));
   }
 
   @Test
   void inheritsGroupButNeverWithSetgid() {
-    assertThat(getStatus(Requests.create(FILE, 02755, false).setInheritGroup(true)))
+    assertThat(
+            getStatus(
+                Requests.withNewEntry(
+                    Requests.create(FILE, 02755, false),
+                    newEntry -> newEntry.setInheritGroup(true))))
         .isEqualTo(Status.INVALID_ARGUMENT);
     Attributes file =
-        runSuccessfully(alice, Requests.create(FILE, 0640, false).setInheritGroup(true));
+        runSuccessfully(
+            alice,
+            Requests.withNewEntry(
+                Requests.create(FILE, 0640, false), newEntry -> newEntry.setInheritGroup(true)));
     assertThat(file.getGroup()).isEqualTo("proj");
   }
 
   @Test
   void replacesOnlyWritableFile() {
     runSuccessfully(scenario.first, Requests.create(FILE, 0444, false));
-    assertThat(getStatus(Requests.create(FILE, 0644, true).setRequireWritable(true)))
+    assertThat(
+            getStatus(
+                Requests.create(FILE, 0644, true, options -> options.setRequireWritable(true))))
         .isEqualTo(Status.PERMISSION_DENIED);
-    runSuccessfully(scenario.first, Requests.setAttributes(FILE).setMode(0666));
-    runSuccessfully(alice, Requests.create(FILE, 0644, true).setRequireWritable(true));
+    runSuccessfully(scenario.first, Requests.setAttributes(FILE, update -> update.setMode(0666)));
+    runSuccessfully(
+        alice, Requests.create(FILE, 0644, true, options -> options.setRequireWritable(true)));
   }
 
   @Test
@@ -62,7 +73,7 @@ class HdfsOptionsScenarioTest {
             Requests.openForRead(link).setFollowSymlink(true),
             Requests.rename(FILE, link.resolve("a"), false),
             Requests.create(link, 0644, true).setFollowSymlink(true),
-            Requests.setAttributes(link).setMode(0600).setFollowSymlink(true))) {
+            Requests.setAttributes(link, update -> update.setMode(0600)).setFollowSymlink(true))) {
       ClientReply reply = alice.runOperation(request);
       assertThat(reply.getStatus()).isEqualTo(Status.NOT_DIRECTORY);
       assertThat(reply.getSymlink().getPath()).isEqualTo("/project/link");
@@ -82,10 +93,14 @@ class HdfsOptionsScenarioTest {
 
   @Test
   void givesOnlyHomeRootToOwnerOfRoot() {
-    assertThat(getStatus(Requests.mkdir(SpatePath.parse("/other"), 0700).setHomeRoot(true)))
+    assertThat(
+            getStatus(
+                Requests.mkdir(
+                    SpatePath.parse("/other"), 0700, options -> options.setHomeRoot(true))))
         .isEqualTo(Status.INVALID_ARGUMENT);
     Attributes homeRoot =
-        runSuccessfully(alice, Requests.mkdir(SpatePath.HOME_ROOT, 0700).setHomeRoot(true));
+        runSuccessfully(
+            alice, Requests.mkdir(SpatePath.HOME_ROOT, 0700, options -> options.setHomeRoot(true)));
     assertThat(homeRoot.getOwner()).isEqualTo("root");
     assertThat(homeRoot.getMode()).isEqualTo(01777);
   }

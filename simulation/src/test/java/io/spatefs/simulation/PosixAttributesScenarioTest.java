@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
@@ -48,7 +49,8 @@ class PosixAttributesScenarioTest {
     assertThat(runSuccessfully(bob, Requests.stat(FILE)))
         .extracting(Attributes::getType, Attributes::getDevice)
         .containsExactly(type, device);
-    assertStatus(root, Requests.setAttributes(FILE).setSize(1), Status.INVALID_ARGUMENT);
+    assertStatus(
+        root, Requests.setAttributes(FILE, update -> update.setSize(1)), Status.INVALID_ARGUMENT);
     assertStatus(root, addWriter(Requests.openForWrite(FILE, false)), Status.INVALID_ARGUMENT);
     assertStatus(
         root, Requests.createSpecialFile(FILE, EntryType.DIRECTORY, 0, 0), Status.INVALID_ARGUMENT);
@@ -72,7 +74,9 @@ class PosixAttributesScenarioTest {
         .isAfter(created)
         .isEqualTo(Timestamps.getMtime(touched));
     assertStatus(
-        alice, Requests.setAttributes(FILE).setMtimeExtraNanos(1_000), Status.INVALID_ARGUMENT);
+        alice,
+        Requests.setAttributes(FILE, update -> update.setMtimeExtraNanos(1_000)),
+        Status.INVALID_ARGUMENT);
   }
 
   @Test
@@ -108,11 +112,15 @@ class PosixAttributesScenarioTest {
     runSuccessfully(alice, Requests.create(FILE, 06777, false));
     assertThat(truncateAt(root, 0).getMode()).isEqualTo(06777);
     assertThat(truncateAt(bob, 0).getMode()).isEqualTo(0777);
-    runSuccessfully(alice, Requests.setAttributes(FILE).setMode(06777));
-    assertThat(runSuccessfully(root, Requests.setAttributes(FILE).setOwner("bob")).getMode())
+    runSuccessfully(alice, Requests.setAttributes(FILE, update -> update.setMode(06777)));
+    assertThat(
+            runSuccessfully(root, Requests.setAttributes(FILE, update -> update.setOwner("bob")))
+                .getMode())
         .isEqualTo(0777);
     // The file's group is still alice's.
-    assertThat(runSuccessfully(bob, Requests.setAttributes(FILE).setMode(06777)).getMode())
+    assertThat(
+            runSuccessfully(bob, Requests.setAttributes(FILE, update -> update.setMode(06777)))
+                .getMode())
         .isEqualTo(04777);
   }
 
@@ -173,14 +181,12 @@ class PosixAttributesScenarioTest {
 
   private static Attributes truncateAt(SimulatedClient client, long writeTimeMicros) {
     ClientRequest.Builder request = addWriter(Requests.openForWrite(FILE, true));
-    request.getContentBuilder().getEditBuilder().setWriteTimeMicros(writeTimeMicros);
+    request.getOpenForWriteBuilder().getEditBuilder().setWriteTimeMicros(writeTimeMicros);
     return runSuccessfully(client, request);
   }
 
   private static ClientRequest.Builder addWriter(ClientRequest.Builder request) {
-    request
-        .getContentBuilder()
-        .getWriterBuilder()
+    ClientRequests.getWriterBuilder(request)
         .setToken(ByteString.copyFrom(new byte[ExtentMap.KEY_BYTES]));
     return request;
   }

@@ -128,8 +128,11 @@ class RecursiveDeleteScenarioTest {
     runSuccessfully(change.startsWith("ch") ? alice : bob, Requests.mkdir(created, 0755));
     runSuccessfully(superuser, createFile(created.resolve("file")));
     switch (change) {
-      case "chmod" -> runSuccessfully(alice, Requests.setAttributes(inner).setMode(0555));
-      case "chown" -> runSuccessfully(superuser, Requests.setAttributes(inner).setOwner("bob"));
+      case "chmod" ->
+          runSuccessfully(alice, Requests.setAttributes(inner, update -> update.setMode(0555)));
+      case "chown" ->
+          runSuccessfully(
+              superuser, Requests.setAttributes(inner, update -> update.setOwner("bob")));
       case "rename" -> runSuccessfully(bob, Requests.rename(created, inner, false));
       default -> {}
     }
@@ -147,7 +150,9 @@ class RecursiveDeleteScenarioTest {
     paths
         .reversed()
         .forEach(
-            path -> runSuccessfully(superuser, Requests.setAttributes(path).setOwner("alice")));
+            path ->
+                runSuccessfully(
+                    superuser, Requests.setAttributes(path, update -> update.setOwner("alice"))));
 
     assertThat(runSuccessfully(alice, Requests.stat(TOP)).getOwnerRemovable()).isTrue();
   }

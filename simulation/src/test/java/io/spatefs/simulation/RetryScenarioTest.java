@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -16,10 +17,10 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
@@ -49,7 +50,7 @@ class RetryScenarioTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CREATE", "DELETE", "RENAME"})
-  void returnsOriginalOutcomeAfterServerDiesWithReply(OperationType type) {
+  void returnsOriginalOutcomeAfterServerDiesWithReply(OperationCase type) {
     SpatePath target = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("target");
     runSuccessfully(scenario.second, createFile(FILE));
     var outcome =
@@ -66,7 +67,7 @@ class RetryScenarioTest {
     assertThat(outcome.get().getAttributes())
         .isEqualTo(lostReply.envelope().getClientReply().getAttributes());
     assertThat(scenario.second.runOperation(createFile(target)).getStatus())
-        .isEqualTo(type == OperationType.DELETE ? Status.OK : Status.ALREADY_EXISTS);
+        .isEqualTo(type == OperationCase.DELETE ? Status.OK : Status.ALREADY_EXISTS);
   }
 
   @Test
@@ -125,11 +126,10 @@ class RetryScenarioTest {
     SimulatedClient alice = addUser("alice");
     runSuccessfully(alice, Requests.create(FILE, 0600, false));
     ClientRequest.Builder open = Requests.openForWrite(FILE, false);
-    open.getContentBuilder()
-        .getWriterBuilder()
+    ClientRequests.getWriterBuilder(open)
         .setToken(ByteString.copyFrom(new byte[ExtentMap.KEY_BYTES]));
     alice.startOperation(open, _ -> {});
-    var attempt = scenario.interceptNext(envelope -> envelope.getClientRequest().hasContent());
+    var attempt = scenario.interceptNext(envelope -> envelope.getClientRequest().hasOpenForWrite());
     scenario.scheduler.runFor(3 * Scheduler.SECOND);
 
     assertThat(deliverAttempt(attempt)).isEqualTo(Status.OK);
@@ -199,6 +199,8 @@ class RetryScenarioTest {
         replica ->
             replica.applyClaim(Partitioning.ROOT_PARTITION, state.getEpoch(), state.getOwner()));
     store.applyWrite(replica -> replica.applyCommit(commit));
-    runSuccessfully(scenario.second, Requests.setAttributes(SpatePath.ROOT).setMtimeNow(true));
+    runSuccessfully(
+        scenario.second,
+        Requests.setAttributes(SpatePath.ROOT, update -> update.setMtimeNow(true)));
   }
 }

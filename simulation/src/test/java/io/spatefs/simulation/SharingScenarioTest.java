@@ -89,7 +89,7 @@ class SharingScenarioTest {
               return false;
             });
 
-    runSuccessfully(scenario.second, Requests.setAttributes(TOP).setMode(0750));
+    runSuccessfully(scenario.second, Requests.setAttributes(TOP, update -> update.setMode(0750)));
     assertThat(recipients).hasSize(8);
 
     assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
@@ -126,7 +126,9 @@ class SharingScenarioTest {
     directories
         .subList(0, 60)
         .forEach(
-            path -> runSuccessfully(scenario.second, Requests.setAttributes(path).setMode(0750)));
+            path ->
+                runSuccessfully(
+                    scenario.second, Requests.setAttributes(path, update -> update.setMode(0750))));
 
     // A third of these writes have the lost sharer, and one query is six requests.
     assertThat(expulsions).hasSizeBetween(1, 24);

@@ -6,6 +6,7 @@ import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
@@ -67,7 +68,8 @@ final class OnlineImport {
                 + " already exists, and is not an unfinished import of this source; --abandon removes one of another");
       }
       client.execute(
-          Requests.setAttributes(destination).setExpectedId(top.getId()).setGroup(marker));
+          Requests.setAttributes(destination, update -> update.setGroup(marker))
+              .setExpectedId(top.getId()));
     }
     completeEntry(0, destination, job.source().getTopAttributes(), top.getId());
   }
@@ -97,13 +99,17 @@ final class OnlineImport {
         switch (attributes.getType()) {
           case DIRECTORY -> Requests.mkdir(path, attributes.getMode());
           case SYMLINK ->
-              Requests.createSymlink(path, attributes.getSymlinkTarget())
-                  .setNamespaceTarget(attributes.getNamespaceTarget());
+              Requests.createSymlink(
+                  path,
+                  attributes.getSymlinkTarget(),
+                  options -> options.setNamespaceTarget(attributes.getNamespaceTarget()));
           case FILE -> Requests.create(path, 0, false);
           default ->
               Requests.createSpecialFile(path, attributes.getType(), 0, attributes.getDevice());
         };
-    creation.setOwner(attributes.getOwner()).setGroup(attributes.getGroup());
+    ClientRequests.getNewEntryBuilder(creation)
+        .setOwner(attributes.getOwner())
+        .setGroup(attributes.getGroup());
     Attributes stored = createOrStat(creation.setExpectedParentId(parentId), path);
     boolean complete =
         stored.getType() == EntryType.DIRECTORY
@@ -119,21 +125,24 @@ final class OnlineImport {
   private void completeEntry(long index, SpatePath path, Attributes attributes, long id)
       throws IOException {
     ClientRequest.Builder change =
-        Requests.setAttributes(path)
-            .setExpectedId(id)
-            .setMode(attributes.getMode())
-            .setOwner(attributes.getOwner())
-            .setGroup(attributes.getGroup())
-            .setMtimeMicros(attributes.getMtimeMicros())
-            .setMtimeExtraNanos(attributes.getMtimeExtraNanos());
+        Requests.setAttributes(
+                path,
+                update ->
+                    update
+                        .setMode(attributes.getMode())
+                        .setOwner(attributes.getOwner())
+                        .setGroup(attributes.getGroup())
+                        .setMtimeMicros(attributes.getMtimeMicros())
+                        .setMtimeExtraNanos(attributes.getMtimeExtraNanos()))
+            .setExpectedId(id);
     if (attributes.getType() == EntryType.DIRECTORY) {
       importChildren(index, path, id);
     } else if (copy != null && attributes.hasContent()) {
       copy.copyFile(attributes.getContent().getExtents(0).getSource(), path);
     } else if (attributes.getType() == EntryType.FILE) {
-      change.setSize(attributes.getSize());
+      change.getSetAttributesBuilder().setSize(attributes.getSize());
       if (attributes.hasContent()) {
-        change.getContentBuilder().setAdopted(attributes.getContent());
+        change.getSetAttributesBuilder().setAdopted(attributes.getContent());
       }
     }
     for (ExtendedAttribute xattr : attributes.getXattrsList()) {

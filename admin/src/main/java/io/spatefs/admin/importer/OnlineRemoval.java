@@ -52,9 +52,10 @@ final class OnlineRemoval {
         client.execute(Requests.openForRead(path)).getContent().getContent().getExtentsList()) {
       if (extent.getSource().getOwned()) {
         ClientRequest.Builder change =
-            Requests.setAttributes(path).setExpectedId(file.getId()).setSize(file.getSize());
+            Requests.setAttributes(path, update -> update.setSize(file.getSize()))
+                .setExpectedId(file.getId());
         change
-            .getContentBuilder()
+            .getSetAttributesBuilder()
             .setAdopted(
                 ExternalSources.createContent(extent.getSource().toBuilder().clearOwned().build()));
         client.execute(change);

@@ -82,10 +82,10 @@ final class SpateSession implements Session {
   private static ClientRequest.Builder createAttributeRequest(Operation operation) {
     ClientRequest.Builder request = Requests.setAttributes(operation.path());
     if (operation.mode() != null) {
-      request.setMode(operation.mode());
+      request.getSetAttributesBuilder().setMode(operation.mode());
     }
     if (operation.size() != null) {
-      request.setSize(operation.size());
+      request.getSetAttributesBuilder().setSize(operation.size());
     }
     return request;
   }

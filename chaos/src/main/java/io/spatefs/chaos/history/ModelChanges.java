@@ -3,9 +3,9 @@ package io.spatefs.chaos.history;
 import static io.spatefs.chaos.history.ModelNode.UNKNOWN;
 
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +16,7 @@ final class ModelChanges {
   private ModelChanges() {}
 
   static Attributes applyChanges(
-      Attributes entry, ClientRequest request, ModelPermissions permissions) {
+      Attributes entry, SetAttributesRequest request, ModelPermissions permissions) {
     Attributes.Builder changed = entry.toBuilder().setCtimeMicros(UNKNOWN);
     if (entry.getType() != EntryType.DIRECTORY
         && (request.hasOwner() || request.hasGroup() || request.getClearSetId())) {

@@ -2,8 +2,8 @@ package io.spatefs.chaos.history;
 
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ record ModelPermissions(Principal caller) {
             && mayAccess(file, READ | WRITE));
   }
 
-  boolean maySetAttributes(ModelNode node, ClientRequest request) {
+  boolean maySetAttributes(ModelNode node, SetAttributesRequest request) {
     Attributes attributes = node.attributes();
     boolean changesOwner = request.hasOwner() && !request.getOwner().equals(attributes.getOwner());
     boolean changesGroup = request.hasGroup() && !request.getGroup().equals(attributes.getGroup());

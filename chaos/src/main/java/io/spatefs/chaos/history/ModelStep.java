@@ -3,10 +3,10 @@ package io.spatefs.chaos.history;
 import static io.spatefs.chaos.history.ModelNode.UNKNOWN;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -15,6 +15,7 @@ import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.XattrChange;
 import java.util.ArrayList;
@@ -83,15 +84,15 @@ final class ModelStep {
 
   private void executeRequest() throws StepFailure {
     List<ByteString> path = splitPath(request.getPath());
-    switch (request.getType()) {
+    switch (request.getOperationCase()) {
       case OPEN_FOR_WRITE -> openFile(path);
       case COMMIT_CONTENT -> commitEdit();
       case STAT, OPEN_FOR_READ -> readEntry(path);
       case LIST -> listDirectory(path);
-      case CREATE -> createEntry(path, request.getEntryType(), 0644);
+      case CREATE -> createEntry(path, request.getCreate().getEntryType(), 0644);
       case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
       case CREATE_SYMLINK -> createEntry(path, EntryType.SYMLINK, 0777);
-      case RENAME -> renameEntry(path, splitPath(request.getDestination()));
+      case RENAME -> renameEntry(path, splitPath(request.getRename().getDestination()));
       case LINK -> linkFile(path, splitPath(request.getLink().getDestination()));
       case DELETE -> deleteEntry(path);
       case SET_ATTRIBUTES -> setAttributes(path);
@@ -99,7 +100,8 @@ final class ModelStep {
         requireDirectory(resolveNode(path));
         putNode(path, matchReply(resolveNode(path)));
       }
-      default -> throw new IllegalArgumentException("the model has no " + request.getType());
+      default ->
+          throw new IllegalArgumentException("the model has no " + request.getOperationCase());
     }
   }
 
@@ -107,7 +109,7 @@ final class ModelStep {
     ModelNode node = resolveNode(path);
     stopAtFollowedSymlink(path, node);
     ClientReply reply = operation.reply();
-    if (request.getWithXattrs() && reply != null) {
+    if (request.getOpenForRead().getWithXattrs() && reply != null) {
       boolean readable = permissions.mayAccess(node, ModelPermissions.READ);
       requireMatch(
           node.attributes().getXattrsList().stream()
@@ -126,9 +128,13 @@ final class ModelStep {
     ByteString encoded = Objects.requireNonNull(operation.reply()).getPage();
     ListingPage page = Messages.parse(ListingPage.parser(), encoded);
     int nameCount = page.getNamesCount();
-    requireMatch(request.getLimit() == 0 || nameCount <= request.getLimit());
+    requireMatch(request.getList().getLimit() == 0 || nameCount <= request.getList().getLimit());
     var remaining =
-        directory.children().tailMap(request.getStartAfter(), false).entrySet().iterator();
+        directory
+            .children()
+            .tailMap(request.getList().getStartAfter(), false)
+            .entrySet()
+            .iterator();
     for (int index = 0; index < nameCount; index++) {
       requireMatch(remaining.hasNext());
       Map.Entry<ByteString, ModelNode> child = remaining.next();
@@ -152,45 +158,45 @@ final class ModelStep {
         && !reply.getAttributes().isEmpty()) {
       putNode(path, matchReply(existing));
     }
-    require(
-        existing == null || (request.getReplace() && type == EntryType.FILE),
-        Status.ALREADY_EXISTS);
+    require(existing == null || request.getCreate().getReplace(), Status.ALREADY_EXISTS);
     require(existing == null || !existing.isDirectory(), Status.IS_DIRECTORY);
     ModelNode parent = resolveParent(path);
     if (existing != null) {
       stopAtFollowedSymlink(path, existing);
       requirePermission(
-          !request.getRequireWritable() || permissions.mayAccess(existing, ModelPermissions.WRITE));
+          !request.getCreate().getRequireWritable()
+              || permissions.mayAccess(existing, ModelPermissions.WRITE));
     }
     requirePermission(permissions.mayChangeChild(parent, existing));
     Principal caller = operation.caller();
+    NewEntry options = ClientRequests.getNewEntry(request);
     requirePermission(caller.superuser() || !EntryTypes.isDevice(type));
     boolean inheritsGroup =
-        request.getInheritGroup()
+        options.getInheritGroup()
             || (parent.attributes().getMode() & SETGID) != 0
             || caller.groups().isEmpty();
     Attributes.Builder created =
         Attributes.newBuilder()
             .setId(UNKNOWN)
             .setType(type)
-            .setMode(request.hasMode() ? request.getMode() : defaultMode)
+            .setMode(options.hasMode() ? options.getMode() : defaultMode)
             .setOwner(caller.user())
             .setGroup(inheritsGroup ? parent.attributes().getGroup() : caller.groups().get(0))
-            .setSize(type == EntryType.FILE ? request.getSize() : 0)
-            .setDevice(request.getDevice())
+            .setSize(request.getCreate().getSize())
+            .setDevice(request.getCreate().getDevice())
             .setMtimeMicros(UNKNOWN)
             .setCtimeMicros(UNKNOWN);
     if (type == EntryType.SYMLINK) {
       created
-          .setSymlinkTargetBytes(request.getDestination())
-          .setNamespaceTarget(request.getNamespaceTarget())
+          .setSymlinkTargetBytes(request.getCreateSymlink().getTarget())
+          .setNamespaceTarget(request.getCreateSymlink().getNamespaceTarget())
           .setSize(FileNames.unescape(created.getSymlinkTarget()).length);
     } else if (type == EntryType.DIRECTORY) {
       created.setMode(created.getMode() | (parent.attributes().getMode() & SETGID));
     } else if ((created.getMode() & 010) != 0 && !permissions.isInGroup(created.getGroup())) {
       created.setMode(created.getMode() & ~SETGID);
     }
-    if (request.getHomeRoot()) {
+    if (request.getMkdir().getHomeRoot()) {
       Attributes inherited = parent.attributes();
       created
           .setOwner(inherited.getOwner())
@@ -206,7 +212,7 @@ final class ModelStep {
     ModelNode node = resolveNode(path);
     requireExpectedId(node);
     requirePermission(permissions.mayChangeChild(resolveParent(path), node));
-    require(request.getRecursive() || node.children().isEmpty(), Status.NOT_EMPTY);
+    require(request.getDelete().getRecursive() || node.children().isEmpty(), Status.NOT_EMPTY);
     requirePermission(permissions.mayDeleteSubtree(node));
     ModelNode removed = matchReply(node);
     putNode(path, null);
@@ -253,7 +259,7 @@ final class ModelStep {
     ModelNode node = resolveNode(source);
     ModelNode replaced = findNode(destination);
     if (source.equals(destination)) {
-      require(request.getReplace(), Status.ALREADY_EXISTS);
+      require(request.getRename().getReplace(), Status.ALREADY_EXISTS);
       putNode(source, matchReply(node));
       return;
     }
@@ -261,7 +267,7 @@ final class ModelStep {
     requirePermission(permissions.mayChangeChild(resolveParent(source), node));
     requirePermission(permissions.mayChangeChild(resolveParent(destination), null));
     if (replaced != null) {
-      require(request.getReplace(), Status.ALREADY_EXISTS);
+      require(request.getRename().getReplace(), Status.ALREADY_EXISTS);
       require(!node.isDirectory() || replaced.isDirectory(), Status.NOT_DIRECTORY);
       require(node.isDirectory() || !replaced.isDirectory(), Status.IS_DIRECTORY);
       if (node.getLinkKey() != 0 && node.getLinkKey() == replaced.getLinkKey()) {
@@ -285,15 +291,16 @@ final class ModelStep {
     ModelNode node = resolveNode(path);
     stopAtFollowedSymlink(path, node);
     requireExpectedId(node);
-    require(!request.hasSize() || !node.isDirectory(), Status.IS_DIRECTORY);
+    require(!request.getSetAttributes().hasSize() || !node.isDirectory(), Status.IS_DIRECTORY);
     require(
-        !request.hasSize() || node.attributes().getType() == EntryType.FILE,
+        !request.getSetAttributes().hasSize() || node.attributes().getType() == EntryType.FILE,
         Status.INVALID_ARGUMENT);
-    requirePermission(permissions.maySetAttributes(node, request));
-    Attributes changed = ModelChanges.applyChanges(node.attributes(), request, permissions);
-    if (request.hasXattrChange()) {
+    requirePermission(permissions.maySetAttributes(node, request.getSetAttributes()));
+    Attributes changed =
+        ModelChanges.applyChanges(node.attributes(), request.getSetAttributes(), permissions);
+    if (request.getSetAttributes().hasXattrChange()) {
       requirePermission(permissions.mayChangeXattr(node));
-      XattrChange change = request.getXattrChange();
+      XattrChange change = request.getSetAttributes().getXattrChange();
       boolean exists = ModelChanges.hasXattr(changed, change.getXattr().getName());
       require(
           !change.hasExpectExisting() || change.getExpectExisting() == exists,
@@ -326,10 +333,13 @@ final class ModelStep {
 
   /** The model has the size and times of a file, but not its extents. */
   private ModelNode applyEdit(ModelNode file) {
-    if (!request.getContent().hasEdit()) {
+    if (!request.getOpenForWrite().hasEdit() && !request.getCommitContent().hasEdit()) {
       return file;
     }
-    ContentEdit edit = request.getContent().getEdit();
+    ContentEdit edit =
+        request.hasOpenForWrite()
+            ? request.getOpenForWrite().getEdit()
+            : request.getCommitContent().getEdit();
     long size =
         Math.min(
             file.attributes().getSize(),
@@ -374,7 +384,7 @@ final class ModelStep {
   private void stopAtFollowedSymlink(List<ByteString> path, ModelNode node) throws StepFailure {
     if (request.getFollowSymlink() && node.attributes().getType() == EntryType.SYMLINK) {
       requirePermission(
-          !OperationTypes.isMutation(request.getType())
+          !ClientRequests.isMutation(request)
               || permissions.mayWriteThroughLink(resolveParent(path), node));
       requireDirectory(node);
     }

@@ -40,7 +40,7 @@ public record Operation(
 
   /** Returns whether the operation may have changed the namespace. */
   public boolean mayMutate() {
-    return switch (request.getType()) {
+    return switch (request.getOperationCase()) {
       case STAT, OPEN_FOR_READ, LIST, GET_CHILD_CHANGE_TIME -> false;
       default -> reply == null || reply.getStatus() == Status.OK;
     };
@@ -54,7 +54,7 @@ public record Operation(
   }
 
   boolean isCreation() {
-    return switch (request.getType()) {
+    return switch (request.getOperationCase()) {
       case CREATE, MKDIR, CREATE_SYMLINK -> true;
       default -> false;
     };
@@ -85,9 +85,9 @@ public record Operation(
         endNanos / 1e6,
         client,
         caller.user(),
-        request.getType(),
+        request.getOperationCase(),
         request.getPath().toStringUtf8(),
-        printer.printToString(request.toBuilder().clearType().clearPath()),
+        printer.printToString(request.toBuilder().clearPath()),
         result);
   }
 }

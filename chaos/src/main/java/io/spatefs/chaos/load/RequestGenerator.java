@@ -4,8 +4,8 @@ import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.protocol.wire.OperationType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,23 +54,27 @@ final class RequestGenerator {
     } else if (percentile < 94) {
       return Requests.delete(drawEntry(), random.nextInt(3) == 0);
     }
-    var request = Requests.setAttributes(drawEntry());
-    return random.nextBoolean()
-        ? request.setMode(0700 | random.nextInt(0100))
-        : request.setSize(random.nextInt(1 << 30));
+    return Requests.setAttributes(
+        drawEntry(),
+        update ->
+            random.nextBoolean()
+                ? update.setMode(0700 | random.nextInt(0100))
+                : update.setSize(random.nextInt(1 << 30)));
   }
 
   /** Follows a successful mutation, whose reply had {@code attributes}. */
   synchronized void applyMutation(ClientRequest request, Attributes attributes) {
     SpatePath path = SpatePath.decode(request.getPath());
-    OperationType type = request.getType();
-    if (type == OperationType.RENAME || type == OperationType.DELETE) {
+    OperationCase type = request.getOperationCase();
+    if (type == OperationCase.RENAME || type == OperationCase.DELETE) {
       entries.removeIf(entry -> entry.startsWith(path));
       directories.removeIf(entry -> entry.startsWith(path));
     }
-    if (type != OperationType.DELETE) {
+    if (type != OperationCase.DELETE) {
       addEntry(
-          type == OperationType.RENAME ? SpatePath.decode(request.getDestination()) : path,
+          type == OperationCase.RENAME
+              ? SpatePath.decode(request.getRename().getDestination())
+              : path,
           attributes);
     }
   }

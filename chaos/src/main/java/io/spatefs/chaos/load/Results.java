@@ -51,7 +51,7 @@ public final class Results {
 
   public void recordLatency(Operation operation, long scheduledNanos) {
     OperationKind kind =
-        switch (operation.request().getType()) {
+        switch (operation.request().getOperationCase()) {
           case STAT -> OperationKind.STAT;
           case LIST -> OperationKind.LIST;
           case MKDIR -> OperationKind.MKDIR;

@@ -87,7 +87,8 @@ public final class StormScenario implements Scenario {
   /** Returns the latency of the write, in milliseconds. */
   private double changeMode(ScenarioRun run, int frozenCount) throws IOException {
     var request =
-        Requests.setAttributes(run.load().getDirectory()).setMode(grantsAccess() ? 0755 : 0700);
+        Requests.setAttributes(
+            run.load().getDirectory(), update -> update.setMode(grantsAccess() ? 0755 : 0700));
     if (frozenCount == 0) {
       return ScenarioRun.getMillis(run.expectStatus(Status.OK, request));
     }

@@ -150,7 +150,10 @@ public final class ZombieScenario implements Scenario {
                   reply ->
                       result.complete(Optional.ofNullable(reply).map(Envelope::getClientReply))));
       probes.add(
-          new Probe(request.getType() + " " + request.getPath().toStringUtf8(), expected, result));
+          new Probe(
+              request.getOperationCase() + " " + request.getPath().toStringUtf8(),
+              expected,
+              result));
       return request;
     }
 

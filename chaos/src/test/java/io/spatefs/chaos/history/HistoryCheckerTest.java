@@ -45,7 +45,11 @@ class HistoryCheckerTest {
   void rejectsChangedAttribute() {
     addMkdir(0, 1, A, 2);
     ByteString changed = createDirectory(2).toBuilder().setMtimeMicros(9).build().toByteString();
-    addOperation(2, 3, Requests.stat(A), ClientReply.newBuilder().setAttributes(changed).build());
+    addOperation(
+        2,
+        3,
+        Requests.stat(A),
+        ClientReply.newBuilder().setStatus(Status.OK).setAttributes(changed).build());
     assertLastOperationIsViolation();
   }
 
@@ -101,7 +105,7 @@ class HistoryCheckerTest {
           2,
           3,
           Requests.list(SpatePath.ROOT, 10),
-          ClientReply.newBuilder().setPage(encoded).build());
+          ClientReply.newBuilder().setStatus(Status.OK).setPage(encoded).build());
     }
     assertLastOperationIsViolation();
   }
@@ -144,7 +148,10 @@ class HistoryCheckerTest {
   }
 
   private static ClientReply createSuccess(long id) {
-    return ClientReply.newBuilder().setAttributes(createDirectory(id).toByteString()).build();
+    return ClientReply.newBuilder()
+        .setStatus(Status.OK)
+        .setAttributes(createDirectory(id).toByteString())
+        .build();
   }
 
   private static ClientReply createError(Status status) {

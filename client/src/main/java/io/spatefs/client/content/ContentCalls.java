@@ -6,10 +6,8 @@ import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.ContentRequest;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.ExtentPage;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.PageReference;
 import java.security.SecureRandom;
 
@@ -19,21 +17,17 @@ final class ContentCalls {
 
   private ContentCalls() {}
 
-  static ClientRequest.Builder createRequest(OperationType type, int partition) {
-    return createRequest(type, EntryLocator.newBuilder().setPartition(partition).build());
+  static ClientRequest.Builder createRequest(int partition) {
+    return createRequest(EntryLocator.newBuilder().setPartition(partition).build());
   }
 
-  static ClientRequest.Builder createRequest(OperationType type, EntryLocator locator) {
-    return ClientRequest.newBuilder()
-        .setType(type)
-        .setPath(SpatePath.ROOT.encode())
-        .setContent(ContentRequest.newBuilder().setLocator(locator));
+  static ClientRequest.Builder createRequest(EntryLocator locator) {
+    return ClientRequest.newBuilder().setPath(SpatePath.ROOT.encode()).setLocator(locator);
   }
 
   static ExtentPage readPage(SpateClient client, PageReference reference) throws SpateException {
-    ClientRequest.Builder request =
-        createRequest(OperationType.READ_EXTENT_PAGE, reference.getPartition());
-    request.getContentBuilder().addPageKeys(reference.getKey());
+    ClientRequest.Builder request = createRequest(reference.getPartition());
+    request.getReadExtentPageBuilder().setKey(reference.getKey());
     return client.execute(request).getContent().getPage();
   }
 

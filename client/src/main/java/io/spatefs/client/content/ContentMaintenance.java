@@ -7,7 +7,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.OpenForWriteRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,9 +80,8 @@ final class ContentMaintenance {
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
       LockSupport.parkNanos(partitionDelay.toNanos());
-      ClientRequest.Builder request =
-          ContentCalls.createRequest(OperationType.LIST_CONTENT_RECORDS, partition);
-      request.getContentBuilder().setMinAgeMicros(timeoutMicros);
+      ClientRequest.Builder request = ContentCalls.createRequest(partition);
+      request.getListContentRecordsBuilder().setMinAgeMicros(timeoutMicros);
       do {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
@@ -90,23 +89,24 @@ final class ContentMaintenance {
             .forEach(
                 pin -> pins.versionsByFileId().merge(pin.getFileId(), pin.getVersion(), Math::min));
         dueEntries.addAll(page.getMaintainedEntriesList());
-        request.getContentBuilder().setStartKey(page.getNextKey());
-      } while (!request.getContent().getStartKey().isEmpty());
+        request.getListContentRecordsBuilder().setStartKey(page.getNextKey());
+      } while (!request.getListContentRecords().getStartKey().isEmpty());
     }
     return pins;
   }
 
   private void maintainEntry(EntryLocator entry) throws IOException {
-    ClientRequest.Builder request =
-        ContentCalls.createRequest(OperationType.MAINTAIN_CONTENT, entry);
-    request.getContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
+    ClientRequest.Builder request = ContentCalls.createRequest(entry);
+    request.getMaintainContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
     FileContent remaining;
     do {
       remaining = client.execute(request).getContent().getContent();
     } while (remaining.getDetachedPagesCount() > 0);
     if (remaining.getCompactionRequested()) {
       try (OpenFile file =
-          contents.openForWrite(ContentCalls.createRequest(OperationType.OPEN_FOR_WRITE, entry))) {
+          contents.openForWrite(
+              ContentCalls.createRequest(entry)
+                  .setOpenForWrite(OpenForWriteRequest.getDefaultInstance()))) {
         file.compact();
       }
     }

@@ -8,12 +8,12 @@ import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.Garbage;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
@@ -83,11 +83,12 @@ public final class GarbageCollector {
     lastPartition = partition;
     deletedCount = 0;
     ClientRequest.Builder request =
-        ContentCalls.createRequest(OperationType.COLLECT_GARBAGE, partition);
+        ContentCalls.createRequest(partition)
+            .setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
     while (true) {
       // A file that was pinned after the pins were read has only younger garbage.
       request
-          .getContentBuilder()
+          .getCollectGarbageBuilder()
           .setMinAgeMicros(TimeUnit.MICROSECONDS.convert(retention.plus(pins.getAge())));
       ContentReply page = client.execute(request).getContent();
       // CollectionLock must be tested after the records are fetched.
@@ -95,13 +96,13 @@ public final class GarbageCollector {
         return deletedCount;
       }
       request
-          .getContentBuilder()
+          .getCollectGarbageBuilder()
           .clearDeferredIndexes()
           .setCollectedEndIndex(page.getGarbageEndIndex());
       long index = page.getGarbageEndIndex() - page.getGarbageCount();
       for (Garbage garbage : page.getGarbageList()) {
         if (pins.holds(garbage) || !collectRecord(garbage)) {
-          request.getContentBuilder().addDeferredIndexes(index);
+          request.getCollectGarbageBuilder().addDeferredIndexes(index);
         }
         index++;
       }
@@ -173,9 +174,10 @@ public final class GarbageCollector {
       List<ByteString> keys = entry.getValue().stream().map(PageReference::getKey).toList();
       for (int start = 0; start < keys.size(); start += MAX_PAGE_KEYS_PER_REQUEST) {
         ClientRequest.Builder request =
-            ContentCalls.createRequest(OperationType.COLLECT_GARBAGE, entry.getKey());
+            ContentCalls.createRequest(entry.getKey())
+                .setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
         request
-            .getContentBuilder()
+            .getCollectGarbageBuilder()
             .addAllPageKeys(
                 keys.subList(start, Math.min(keys.size(), start + MAX_PAGE_KEYS_PER_REQUEST)));
         client.execute(request);

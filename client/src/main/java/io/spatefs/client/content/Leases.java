@@ -8,7 +8,6 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Pin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,9 +150,8 @@ final class Leases {
   private void sendPinSet(ByteString token, List<Pin> setPins) throws SpateException {
     // The path is never resolved. It only spreads the clients over the partitions.
     SpatePath path = SpatePath.parse("/" + HexFormat.of().formatHex(token.toByteArray()) + "/pins");
-    ClientRequest.Builder request =
-        ClientRequest.newBuilder().setType(OperationType.PIN_FILES).setPath(path.encode());
-    request.getContentBuilder().getPinSetBuilder().setToken(token).addAllPins(setPins);
+    ClientRequest.Builder request = ClientRequest.newBuilder().setPath(path.encode());
+    request.getPinFilesBuilder().setToken(token).addAllPins(setPins);
     client.execute(request);
   }
 

@@ -27,7 +27,7 @@ public final class Upload {
   public Upload(FileContents contents, ClientRequest.Builder create) throws SpateException {
     this.contents = contents;
     create
-        .getContentBuilder()
+        .getCreateBuilder()
         .setTemporaryName(ByteString.copyFromUtf8(".spate-" + UUID.randomUUID()));
     WriterRegistration writer = contents.registerWriter(create);
     ClientReply reply = writer.getInitialReply();
@@ -36,7 +36,7 @@ public final class Upload {
     // Under a repeated request id, the name is that of the first execution.
     temporaryPath =
         destination.getParent().resolve(reply.getContent().getLocator().getName().toStringUtf8());
-    rename = Requests.rename(temporaryPath, destination, create.getReplace());
+    rename = Requests.rename(temporaryPath, destination, create.getCreate().getReplace());
   }
 
   public SpatePath getTemporaryPath() {

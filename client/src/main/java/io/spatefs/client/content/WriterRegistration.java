@@ -6,16 +6,16 @@ import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
-import io.spatefs.protocol.wire.ContentRequest;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.OperationType;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -54,16 +54,13 @@ final class WriterRegistration {
     this.client = client;
     this.executor = executor;
     ByteString firstKey = ContentCalls.generateKey();
-    request
-        .getContentBuilder()
-        .setWriter(
-            ContentWriter.newBuilder()
-                .setToken(ContentCalls.generateKey())
-                .addReservedKeys(firstKey));
+    ClientRequests.getWriterBuilder(request)
+        .clear()
+        .setToken(ContentCalls.generateKey())
+        .addReservedKeys(firstKey);
     initialReply = executor.execute(request);
     commitTemplate =
         ClientRequest.newBuilder()
-            .setType(OperationType.COMMIT_CONTENT)
             .setPath(Requests.getResolvedPath(request, initialReply).encode())
             .setExpectedId(FileSnapshot.decode(initialReply).attributes().getId());
     if (request.hasActingUser()) {
@@ -103,8 +100,11 @@ final class WriterRegistration {
    */
   synchronized FileSnapshot commitEdit(ContentEdit edit, boolean close, FileBlobs blobs)
       throws SpateException {
-    ContentRequest.Builder content =
-        ContentRequest.newBuilder().setEdit(edit).setClose(close).setCommitNumber(commitCount + 1);
+    CommitContentRequest.Builder content =
+        CommitContentRequest.newBuilder()
+            .setEdit(edit)
+            .setClose(close)
+            .setCommitNumber(commitCount + 1);
     FileSnapshot result = sendEdit(executor, content, blobs);
     commitCount++;
     return result;
@@ -112,7 +112,7 @@ final class WriterRegistration {
 
   synchronized FileSnapshot commitCompaction(ContentEdit edit, FileBlobs blobs)
       throws SpateException {
-    return sendEdit(client::execute, ContentRequest.newBuilder().setEdit(edit), blobs);
+    return sendEdit(client::execute, CommitContentRequest.newBuilder().setEdit(edit), blobs);
   }
 
   boolean isIdleFor(Duration duration) {
@@ -120,15 +120,15 @@ final class WriterRegistration {
   }
 
   synchronized void renewLease() throws SpateException {
-    sendCommit(client::execute, ContentRequest.newBuilder());
+    sendCommit(client::execute, CommitContentRequest.newBuilder());
   }
 
   synchronized void unregister() throws SpateException {
-    sendCommit(client::execute, ContentRequest.newBuilder().setClose(true));
+    sendCommit(client::execute, CommitContentRequest.newBuilder().setClose(true));
   }
 
   private FileSnapshot sendEdit(
-      RequestExecutor sender, ContentRequest.Builder content, FileBlobs blobs)
+      RequestExecutor sender, CommitContentRequest.Builder content, FileBlobs blobs)
       throws SpateException {
     List<Extent> extents = content.getEdit().getExtentsList();
     try {
@@ -144,7 +144,7 @@ final class WriterRegistration {
     }
   }
 
-  private FileSnapshot sendCommit(RequestExecutor sender, ContentRequest.Builder content)
+  private FileSnapshot sendCommit(RequestExecutor sender, CommitContentRequest.Builder content)
       throws SpateException {
     if (content.getClose() && spareKey != null) {
       releasedKeys.add(spareKey);
@@ -160,7 +160,7 @@ final class WriterRegistration {
     ClientReply reply;
     try {
       do {
-        reply = sender.execute(commitTemplate.clone().mergeContent(content.build()));
+        reply = sender.execute(commitTemplate.clone().mergeCommitContent(content.build()));
       } while (followMove(reply.getContent()));
     } catch (OutcomeUnknownException e) {
       unresolvedRequest = e.getRequest().orElse(null);
@@ -194,7 +194,7 @@ final class WriterRegistration {
     if (reply.getResult() != ContentReply.Result.MOVED) {
       return false;
     }
-    commitTemplate.getContentBuilder().setLocator(reply.getLocator());
+    commitTemplate.setLocator(reply.getLocator());
     // A forwarding record of storage format 1 has no path.
     if (!reply.getMovedPath().isEmpty()) {
       commitTemplate.setPath(reply.getMovedPath());
@@ -206,8 +206,8 @@ final class WriterRegistration {
   private void updateRegistration(ContentReply reply, @Nullable ByteString addedKey) {
     for (ContentWriter writer : reply.getContent().getWritersList()) {
       commitTemplate
-          .getContentBuilder()
           .setLocator(reply.getLocator())
+          .getCommitContentBuilder()
           .getWriterBuilder()
           .setToken(writer.getToken())
           .setExpiryMicros(writer.getExpiryMicros());

@@ -1,16 +1,17 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.NoArguments;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
@@ -93,7 +94,7 @@ public final class Call {
     this.origin = origin;
     this.callback = callback;
     path = SpatePath.decode(request.getPath());
-    mutation = OperationTypes.isMutation(request.getType());
+    mutation = ClientRequests.isMutation(request);
     inDoubt = origin != Origin.NEW;
     startNanos = core.loop.getMonotonicNanos();
     resendNanos = startNanos;
@@ -105,8 +106,8 @@ public final class Call {
   }
 
   private boolean readsChildren() {
-    return request.getType() == OperationType.LIST
-        || request.getType() == OperationType.GET_CHILD_CHANGE_TIME;
+    return request.getOperationCase() == OperationCase.LIST
+        || request.getOperationCase() == OperationCase.GET_CHILD_CHANGE_TIME;
   }
 
   private SpatePath getDirectory() {
@@ -130,8 +131,8 @@ public final class Call {
           .setPartition(Partitioning.hashDirectory(getDirectory(), partitionCount))
           .setAttempt(1);
     }
-    if (request.hasContent() && request.getContent().hasLocator()) {
-      request.setPartition(request.getContent().getLocator().getPartition());
+    if (request.hasLocator()) {
+      request.setPartition(request.getLocator().getPartition());
     }
     if (mutation && origin == Origin.NEW) {
       if (!core.clock.hasRecentSample(nowNanos)) {
@@ -153,6 +154,7 @@ public final class Call {
     if (timeQuery == null) {
       var stat =
           ClientRequest.newBuilder()
+              .setStat(NoArguments.getDefaultInstance())
               .setPath(SpatePath.ROOT.encode())
               .setPartition(request.getPartition())
               .setSessionId(request.getSessionId());
@@ -209,7 +211,7 @@ public final class Call {
     }
     router.applyAdvice(link, reply);
     Status status = reply.getStatus();
-    endAttempt(status == Status.UNAVAILABLE);
+    endAttempt(status == Status.UNAVAILABLE || status == Status.STATUS_UNSPECIFIED);
     if (Statuses.isRetryable(status)) {
       lastFailure = (status + " " + reply.getMessage()).strip();
       overloaded = status == Status.OVERLOADED;
@@ -255,12 +257,14 @@ public final class Call {
 
   /** Saves the redirect of the first operation in a directory that was just created or renamed. */
   private void updateHints(ClientReply reply) {
-    boolean renamed = request.getType() == OperationType.RENAME;
-    if (reply.getStatus() == Status.OK && (renamed || request.getType() == OperationType.MKDIR)) {
+    boolean renamed = request.getOperationCase() == OperationCase.RENAME;
+    if (reply.getStatus() == Status.OK
+        && (renamed || request.getOperationCase() == OperationCase.MKDIR)) {
       Attributes attributes = Messages.parse(Attributes.parser(), reply.getAttributes());
       if (attributes.getType() == EntryType.DIRECTORY) {
         core.hints.removeHint(path);
-        SpatePath directory = renamed ? SpatePath.decode(request.getDestination()) : path;
+        SpatePath directory =
+            renamed ? SpatePath.decode(request.getRename().getDestination()) : path;
         core.hints.putPartition(
             directory, attributes.getChildPartition(), core.discovery.getPartitionCount());
       }

@@ -55,7 +55,9 @@ public final class HdfsOperations {
       SpatePath path, int mode, boolean overwrite, OptionalInt ancestorMode, FileCreator<T> creator)
       throws SpateException {
     ClientRequest.Builder request =
-        Requests.create(path, mode, overwrite).setInheritGroup(true).setRequireWritable(true);
+        Requests.withNewEntry(
+            Requests.create(path, mode, overwrite, options -> options.setRequireWritable(true)),
+            newEntry -> newEntry.setInheritGroup(true));
     try {
       return creator.createFile(request.clone());
     } catch (OperationFailedException e) {
@@ -70,7 +72,9 @@ public final class HdfsOperations {
     if (createParent) {
       createAncestors(path, Requests.DEFAULT_DIRECTORY_MODE);
     }
-    contents.executeMutation(Requests.createSymlink(path, target).setInheritGroup(true));
+    contents.executeMutation(
+        Requests.withNewEntry(
+            Requests.createSymlink(path, target), newEntry -> newEntry.setInheritGroup(true)));
   }
 
   /** Succeeds if the directory exists. Without {@code createParent}, its parent must. */
@@ -137,9 +141,13 @@ public final class HdfsOperations {
   public void setOwner(SpatePath path, @Nullable String owner, @Nullable String group)
       throws SpateException {
     ClientRequest.Builder request = Requests.setAttributes(path);
-    Optional.ofNullable(owner).filter(name -> !name.isEmpty()).ifPresent(request::setOwner);
-    Optional.ofNullable(group).filter(name -> !name.isEmpty()).ifPresent(request::setGroup);
-    if (!request.hasOwner() && !request.hasGroup()) {
+    Optional.ofNullable(owner)
+        .filter(name -> !name.isEmpty())
+        .ifPresent(request.getSetAttributesBuilder()::setOwner);
+    Optional.ofNullable(group)
+        .filter(name -> !name.isEmpty())
+        .ifPresent(request.getSetAttributesBuilder()::setGroup);
+    if (!request.getSetAttributes().hasOwner() && !request.getSetAttributes().hasGroup()) {
       throw new IllegalArgumentException("owner and group are both empty");
     }
     contents.executeMutation(request);
@@ -170,7 +178,8 @@ public final class HdfsOperations {
     } catch (OperationFailedException ignored) {
       // The mutation reports the error, or the outcome of its first execution.
     }
-    contents.executeMutation(Requests.setAttributes(path).setMode(mode | keptBits));
+    int newMode = mode | keptBits;
+    contents.executeMutation(Requests.setAttributes(path, update -> update.setMode(newMode)));
   }
 
   /** A file in the trash has lost the protection of its directories, so the trash is private. */
@@ -206,7 +215,9 @@ public final class HdfsOperations {
         path.equals(SpatePath.HOME_ROOT) && (ancestor || !client.getPrincipal().superuser());
     return !path.isRoot()
         && executeUnlessExists(
-            Requests.mkdir(path, mode).setInheritGroup(true).setHomeRoot(homeRoot));
+            Requests.withNewEntry(
+                Requests.mkdir(path, mode, options -> options.setHomeRoot(homeRoot)),
+                newEntry -> newEntry.setInheritGroup(true)));
   }
 
   private boolean executeUnlessExists(ClientRequest.Builder request) throws SpateException {

@@ -295,7 +295,12 @@ class SessionTest {
   void lightSessionMovesToTheReconnectAddress() {
     cluster.script =
         attempt ->
-            attempt.responder().accept(ClientReply.newBuilder().setReconnectAddress("namenode:9"));
+            attempt
+                .responder()
+                .accept(
+                    ClientReply.newBuilder()
+                        .setStatus(Status.OK)
+                        .setReconnectAddress("namenode:9"));
     Session session = core.openSession(ClientMode.LIGHT);
     for (int index = 0; index < 2; index++) {
       createFile(session);
@@ -337,6 +342,7 @@ class SessionTest {
                 .responder()
                 .accept(
                     ClientReply.newBuilder()
+                        .setStatus(Status.OK)
                         .setTimestampMicros(
                             ScriptedCluster.SERVER_EPOCH_MICROS + cluster.clockErrorMicros));
     for (long errorMicros : List.of(3_600_000_000L, 0L, 0L)) {

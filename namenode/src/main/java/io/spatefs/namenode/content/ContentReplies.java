@@ -16,7 +16,8 @@ public final class ContentReplies {
   private ContentReplies() {}
 
   public static ContentReply.Builder createReply(AttributesOrBuilder file, boolean readable) {
-    ContentReply.Builder reply = ContentReply.newBuilder().setReadable(readable);
+    ContentReply.Builder reply =
+        ContentReply.newBuilder().setResult(ContentReply.Result.APPLIED).setReadable(readable);
     if (file.hasContent()) {
       FileContent content = file.getContent();
       reply

@@ -7,7 +7,7 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.procedure.Procedures;
 import io.spatefs.namenode.txn.Procedure;
-import io.spatefs.protocol.OperationTypes;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
@@ -90,7 +90,7 @@ public final class Admission {
             environment
                 .meter()
                 .recordLatency(
-                    OperationTypes.isMutation(request.getType()),
+                    ClientRequests.isMutation(request),
                     environment.loop().getMonotonicNanos() - startNanos);
           }
           sender.accept(completeReply(reply));

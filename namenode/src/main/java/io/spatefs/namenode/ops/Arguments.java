@@ -1,10 +1,10 @@
 package io.spatefs.namenode.ops;
 
+import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Supplier;
 
@@ -47,21 +47,18 @@ final class Arguments {
   static Name decodeName(ByteString name) {
     require(
         decodePath(SpatePath.ROOT.encode().concat(name)).getDepth() == 1,
-        "content.locator and content.temporary_name need a single name");
+        "locator and temporary_name need a single name");
     return Name.decode(name);
   }
 
-  /** Checks the fields that creating and changing an entry have in common. */
-  static void validateAttributes(ClientRequest request) {
-    require((request.getMode() & ~07777) == 0, "mode must be from 0 to 07777");
-    require(request.getSize() >= 0, "size must not be negative");
-    require(
-        (!request.hasOwner() || isValidIdentity(request.getOwnerBytes()))
-            && (!request.hasGroup() || isValidIdentity(request.getGroupBytes())),
-        "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
+  static void validateMode(int mode) {
+    require((mode & ~07777) == 0, "mode must be from 0 to 07777");
   }
 
-  private static boolean isValidIdentity(ByteString name) {
-    return !name.isEmpty() && name.size() <= SpatePath.MAX_NAME_BYTES;
+  /** Checks the name of an owner or a group, if the request has one. */
+  static void validateIdentity(boolean present, String name) {
+    require(
+        !present || (!name.isEmpty() && Utf8.encodedLength(name) <= SpatePath.MAX_NAME_BYTES),
+        "owner and group must have 1 to " + SpatePath.MAX_NAME_BYTES + " bytes");
   }
 }

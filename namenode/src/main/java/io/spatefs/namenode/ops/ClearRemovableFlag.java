@@ -24,6 +24,6 @@ record ClearRemovableFlag(SpatePath path) implements Operation<PartitionReply.Bu
     if (entry.getOwnerRemovable()) {
       location.putEntry(transaction.getWrites(), entry.toBuilder().clearOwnerRemovable().build());
     }
-    return PartitionReply.newBuilder();
+    return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 }

@@ -5,8 +5,8 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.OperationTypes;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.runtime.Principal;
@@ -33,7 +33,9 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
 
   /** Returns a reply with the part of the encoded {@code entry} that any caller may see. */
   static ClientReply.Builder createReply(ByteString entry) {
-    return ClientReply.newBuilder().setAttributes(StoredAttributes.removeContent(entry));
+    return ClientReply.newBuilder()
+        .setStatus(Status.OK)
+        .setAttributes(StoredAttributes.removeContent(entry));
   }
 
   /**
@@ -83,7 +85,7 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   /** Applies {@code follow_symlink} to {@code entry}, which is at {@link #path}. */
   final void stopAtFollowedSymlink(Attributes parent, Attributes entry) {
     if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
-      if (OperationTypes.isMutation(request.getType())) {
+      if (ClientRequests.isMutation(request)) {
         Permissions.requireTrustedLink(principal, parent, entry);
       }
       throw OperationException.createNotDirectory(path, entry);

@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,15 +32,15 @@ final class CollectGarbage extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    if (request.getContent().getPageKeysCount() > 0) {
-      for (ByteString key : request.getContent().getPageKeysList()) {
+    if (request.getCollectGarbage().getPageKeysCount() > 0) {
+      for (ByteString key : request.getCollectGarbage().getPageKeysList()) {
         transaction.getWrites().writeRow(RecordKeys.encodePageKey(key), ByteString.EMPTY);
       }
-      return ClientReply.newBuilder();
+      return ClientReply.newBuilder().setStatus(Status.OK);
     }
     PartitionHeaderOrBuilder header = transaction.getHeader();
     long startIndex =
-        Math.max(header.getGarbageStartIndex(), request.getContent().getCollectedEndIndex());
+        Math.max(header.getGarbageStartIndex(), request.getCollectGarbage().getCollectedEndIndex());
     Arguments.require(
         startIndex
             <= Math.min(header.getGarbageEndIndex(), header.getGarbageStartIndex() + PAGE_SIZE),
@@ -54,21 +55,21 @@ final class CollectGarbage extends ClientOperation {
     if (startIndex > header.getGarbageStartIndex()) {
       transaction.getWrites().removeGarbageBefore(startIndex);
     }
-    return ClientReply.newBuilder().setContent(reply);
+    return ClientReply.newBuilder().setStatus(Status.OK).setContent(reply);
   }
 
   /** Returns the deferred records that no other request has removed yet. */
   private List<Garbage> readDeferredRecords(Transaction transaction, long endIndex) {
     long startIndex = transaction.getHeader().getGarbageStartIndex();
     Set<ByteString> keys =
-        request.getContent().getDeferredIndexesList().stream()
+        request.getCollectGarbage().getDeferredIndexesList().stream()
             .filter(index -> index >= startIndex && index < endIndex)
             .map(RecordKeys::encodeGarbageKey)
             .collect(Collectors.toSet());
     if (keys.isEmpty()) {
       return List.of();
     }
-    long requestedEndIndex = request.getContent().getCollectedEndIndex();
+    long requestedEndIndex = request.getCollectGarbage().getCollectedEndIndex();
     ReadResult rows =
         transaction.readRows(
             Read.newBuilder()
@@ -83,7 +84,7 @@ final class CollectGarbage extends ClientOperation {
 
   private void readPage(Transaction transaction, long startIndex, ContentReply.Builder reply) {
 
-    long maxMicros = transaction.getTimeMicros() - request.getContent().getMinAgeMicros();
+    long maxMicros = transaction.getTimeMicros() - request.getCollectGarbage().getMinAgeMicros();
     for (ByteString value :
         transaction
             .readRows(

@@ -12,9 +12,9 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
-import io.spatefs.protocol.wire.ContentRequest;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
@@ -32,16 +32,16 @@ import java.util.Set;
  * resolution and permission checks. An entry is only ever updated, never created.
  */
 final class CommitContent extends ClientOperation {
-  private final ContentRequest content;
+  private final CommitContentRequest content;
   private final ContentEdit edit;
   private final EntryLocation location;
 
   CommitContent(ClientRequest request, Principal principal) {
     super(request, principal);
-    content = request.getContent();
+    content = request.getCommitContent();
     Arguments.validate(() -> ContentRequests.validateWriter(content.getWriter()));
     edit = Arguments.parse(() -> ContentRequests.completeEdit(content.getEdit()));
-    location = EntryLocation.decode(content.getLocator(), request.getPartition());
+    location = EntryLocation.decode(request.getLocator(), request.getPartition());
   }
 
   @Override
@@ -57,7 +57,9 @@ final class CommitContent extends ClientOperation {
         return publishEdit(transaction, file, index);
       }
     }
-    return ClientReply.newBuilder().setContent(consumeForwardingRecord(transaction));
+    return ClientReply.newBuilder()
+        .setStatus(Status.OK)
+        .setContent(consumeForwardingRecord(transaction));
   }
 
   private ClientReply.Builder publishEdit(
@@ -126,7 +128,7 @@ final class CommitContent extends ClientOperation {
   private ContentReply consumeForwardingRecord(Transaction transaction) {
     // The lock stops the file from returning and leaving again, which would replace the record.
     transaction.lockEntry(location.directory(), location.name());
-    ByteString key = Writers.encodeForwardingKey(content.getWriter(), content.getLocator());
+    ByteString key = Writers.encodeForwardingKey(content.getWriter(), request.getLocator());
     for (ByteString value :
         transaction
             .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))

@@ -12,7 +12,6 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
@@ -23,11 +22,10 @@ import io.spatefs.protocol.wire.Garbage;
 final class Contents {
   private Contents() {}
 
-  /** Returns the edit that a superuser's {@code content.adopted} stands for. */
-  static ContentEdit createAdoption(ClientRequest request, Principal principal) {
+  /** Returns the edit that a superuser's {@code adopted} stands for. */
+  static ContentEdit createAdoption(FileContent adopted, long size, Principal principal) {
     Permissions.require(principal.superuser());
-    return Arguments.parse(
-        () -> ContentRequests.createAdoption(request.getContent().getAdopted(), request.getSize()));
+    return Arguments.parse(() -> ContentRequests.createAdoption(adopted, size));
   }
 
   /** Applies {@code edit} with its effect on times and mode. Returns false if it conflicts. */

@@ -1,11 +1,11 @@
 package io.spatefs.namenode.ops;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.HardLinks;
@@ -19,63 +19,80 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.CreateRequest;
+import io.spatefs.protocol.wire.CreateSymlinkRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an entry of any type. */
 final class Create extends ClientOperation {
+  private final NewEntry options;
+  private final CreateRequest file;
   private final EntryType type;
   private final int mode;
   private final @Nullable ContentEdit adoption;
 
   Create(ClientRequest request, Principal principal, EntryType type, int defaultMode) {
     super(request, principal);
-    Arguments.validateAttributes(request);
-    Arguments.require(
-        request.getEntryType() == EntryType.FILE
-            || (type == EntryType.FILE
-                && EntryTypes.isSpecial(request.getEntryType())
-                && request.getSize() == 0
-                && !request.hasContent()
-                && !request.getReplace()),
-        "entry_type must be a FIFO, socket or device, created without size, writer or replace");
-    this.type = type == EntryType.FILE ? request.getEntryType() : type;
-    this.mode = request.hasMode() ? request.getMode() : defaultMode;
+    this.options = ClientRequests.getNewEntry(request);
+    this.file = request.getCreate();
+    this.type = type;
+    this.mode = options.hasMode() ? options.getMode() : defaultMode;
     validateOptions();
+    if (request.hasCreate()) {
+      validateFile();
+    } else if (request.hasCreateSymlink()) {
+      validateTarget(request.getCreateSymlink());
+    }
     this.adoption =
-        request.getContent().hasAdopted() ? Contents.createAdoption(request, principal) : null;
+        file.hasAdopted()
+            ? Contents.createAdoption(file.getAdopted(), file.getSize(), principal)
+            : null;
   }
 
   private void validateOptions() {
+    Arguments.validateMode(mode);
+    Arguments.validateIdentity(options.hasOwner(), options.getOwner());
+    Arguments.validateIdentity(options.hasGroup(), options.getGroup());
     Arguments.require(
-        request.getDevice() == 0 || EntryTypes.isDevice(type), "only a device has a device number");
-    Arguments.require(
-        !request.getInheritGroup() || (mode & Permissions.SET_GROUP_ID) == 0,
+        !options.getInheritGroup() || (mode & Permissions.SET_GROUP_ID) == 0,
         "mode must not have the setgid bit if the entry takes its parent's group");
     Arguments.require(
-        !request.getHomeRoot() || (type == EntryType.DIRECTORY && path.equals(SpatePath.HOME_ROOT)),
+        !request.getMkdir().getHomeRoot() || path.equals(SpatePath.HOME_ROOT),
         "home_root is valid only for the directory /user");
-    if (request.getContent().hasAdopted()) {
-      // The garbage of a replaced file could be the very source that is adopted.
-      Arguments.require(
-          type == EntryType.FILE && !request.getReplace() && !request.getContent().hasWriter(),
-          "content.adopted is valid only for a file, without replace or a writer");
-    } else if (request.hasContent()) {
-      Arguments.require(
-          type == EntryType.FILE && request.getSize() == 0,
-          "only an empty file can be created with a writer");
-      Arguments.validate(() -> ContentRequests.validateWriter(request.getContent().getWriter()));
+  }
+
+  private void validateFile() {
+    Arguments.require(file.getSize() >= 0, "size must not be negative");
+    Arguments.require(
+        type == EntryType.FILE
+            || (EntryTypes.isSpecial(type)
+                && file.getSize() == 0
+                && !file.hasWriter()
+                && !file.hasAdopted()
+                && !file.getReplace()),
+        "entry_type must be a FIFO, socket or device, created without size, writer or replace");
+    Arguments.require(
+        file.getDevice() == 0 || EntryTypes.isDevice(type), "only a device has a device number");
+    // The garbage of a replaced file could be the very source that is adopted.
+    Arguments.require(
+        !file.hasAdopted() || !(file.getReplace() || file.hasWriter()),
+        "adopted is valid only without replace or a writer");
+    if (file.hasWriter()) {
+      Arguments.require(file.getSize() == 0, "only an empty file can be created with a writer");
+      Arguments.validate(() -> ContentRequests.validateWriter(file.getWriter()));
     }
-    if (type == EntryType.SYMLINK) {
-      ByteString target = request.getDestination();
-      Arguments.require(target.isValidUtf8(), "a link target must be escaped as UTF-8");
-      Arguments.validate(() -> FileNames.validateLinkTarget(target.toStringUtf8()));
-      Arguments.require(
-          request.getNamespaceTargetBytes().size() <= SpatePath.MAX_PATH_BYTES,
-          "namespace_target is longer than a path");
-    }
+  }
+
+  private static void validateTarget(CreateSymlinkRequest symlink) {
+    Arguments.require(symlink.getTarget().isValidUtf8(), "a link target must be escaped as UTF-8");
+    Arguments.validate(() -> FileNames.validateLinkTarget(symlink.getTarget().toStringUtf8()));
+    Arguments.require(
+        symlink.getNamespaceTargetBytes().size() <= SpatePath.MAX_PATH_BYTES,
+        "namespace_target is longer than a path");
   }
 
   @Override
@@ -83,14 +100,12 @@ final class Create extends ClientOperation {
     EntryLocation location = resolveLocation(transaction);
     Attributes parent = location.directory();
     Attributes replaced = location.findEntry(transaction);
-    boolean temporary =
-        request.getContent().hasWriter() && !request.getContent().getTemporaryName().isEmpty();
+    boolean temporary = file.hasWriter() && !file.getTemporaryName().isEmpty();
     boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
     requireCreatable(
         parent, replaced == null || unlinks ? null : Inodes.readFile(transaction, replaced));
     if (temporary) {
-      location =
-          new EntryLocation(parent, Arguments.decodeName(request.getContent().getTemporaryName()));
+      location = new EntryLocation(parent, Arguments.decodeName(file.getTemporaryName()));
       if (location.findEntry(transaction) != null) {
         throw new OperationException(Status.ALREADY_EXISTS, "content.temporary_name exists");
       }
@@ -115,14 +130,13 @@ final class Create extends ClientOperation {
   /** Returns whether {@code existing} is a link whose inode decides if it may be replaced. */
   private boolean replacesLink(Attributes existing) {
     return HardLinks.isLink(existing)
-        && type == EntryType.FILE
-        && request.getReplace()
+        && file.getReplace()
         && !(request.getFollowSymlink() && existing.getType() == EntryType.SYMLINK);
   }
 
   private void unlinkReplaced(Transaction transaction, Attributes parent, Attributes link) {
     Step.Unlink.Builder conditions = Inodes.createConditions(principal, parent);
-    if (request.getRequireWritable() && !principal.superuser()) {
+    if (file.getRequireWritable() && !principal.superuser()) {
       conditions.setRequiredWriter(principal.user()).addAllWriterGroups(principal.groups());
     }
     Inodes.unlink(transaction, link, conditions);
@@ -135,16 +149,16 @@ final class Create extends ClientOperation {
       throw new OperationException(
           createReply(replaced.toByteString()).setStatus(Status.ALREADY_EXISTS));
     } else {
-      PutEntry.requireReplaceable(type, replaced, request.getReplace() && type == EntryType.FILE);
+      PutEntry.requireReplaceable(type, replaced, file.getReplace());
       stopAtFollowedSymlink(parent, replaced);
       Permissions.requireRemovable(principal, parent, replaced);
-      if (request.getRequireWritable()) {
+      if (file.getRequireWritable()) {
         Permissions.requireAccess(principal, replaced, Permissions.WRITE);
       }
     }
     Permissions.require(
         principal.superuser()
-            || !(EntryTypes.isDevice(type) || request.hasOwner() || request.hasGroup()));
+            || !(EntryTypes.isDevice(type) || options.hasOwner() || options.hasGroup()));
   }
 
   private Attributes.Builder createAttributes(Transaction transaction, Attributes parent) {
@@ -162,10 +176,10 @@ final class Create extends ClientOperation {
               .setOwnerRemovable(RemovableSubtrees.isEligible(entry));
       case SYMLINK ->
           entry
-              .setSymlinkTargetBytes(request.getDestination())
-              .setNamespaceTarget(request.getNamespaceTarget())
+              .setSymlinkTargetBytes(request.getCreateSymlink().getTarget())
+              .setNamespaceTarget(request.getCreateSymlink().getNamespaceTarget())
               .setSize(FileNames.unescape(entry.getSymlinkTarget()).length);
-      default -> entry.setSize(request.getSize()).setDevice(request.getDevice());
+      default -> entry.setSize(file.getSize()).setDevice(file.getDevice());
     };
   }
 
@@ -173,17 +187,17 @@ final class Create extends ClientOperation {
   private Attributes.Builder createIdentity(Attributes parent) {
     int inheritedBits = parent.getMode() & Permissions.SET_GROUP_ID;
     boolean inheritsGroup =
-        request.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty();
+        options.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty();
     Attributes.Builder entry =
         Attributes.newBuilder()
             .setType(type)
             .setMode(type == EntryType.DIRECTORY ? mode | inheritedBits : mode)
-            .setOwner(request.hasOwner() ? request.getOwner() : principal.user())
+            .setOwner(options.hasOwner() ? options.getOwner() : principal.user())
             .setGroup(inheritsGroup ? parent.getGroup() : principal.groups().getFirst());
-    if (request.hasGroup()) {
-      entry.setGroup(request.getGroup());
+    if (options.hasGroup()) {
+      entry.setGroup(options.getGroup());
     }
-    if (request.getHomeRoot()) {
+    if (request.getMkdir().getHomeRoot()) {
       entry.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
     }
     AttributeRules.restrictCreationMode(entry, principal);
@@ -192,17 +206,17 @@ final class Create extends ClientOperation {
 
   /** Adds the adopted source or the writer of the request. Returns the reply to a writer. */
   private ContentReply.@Nullable Builder addContent(
-      Attributes.Builder file, EntryLocation location, long nowMicros) {
+      Attributes.Builder entry, EntryLocation location, long nowMicros) {
     if (adoption != null) {
-      file.getContentBuilder().setVersion(1).addAllExtents(adoption.getExtentsList());
-    } else if (request.hasContent()) {
+      entry.getContentBuilder().setVersion(1).addAllExtents(adoption.getExtentsList());
+    } else if (file.hasWriter()) {
       ContentWriter writer =
-          Writers.createWriter(request.getContent().getWriter(), true, nowMicros).toBuilder()
-              .setTemporaryName(request.getContent().getTemporaryName())
+          Writers.createWriter(file.getWriter(), true, nowMicros).toBuilder()
+              .setTemporaryName(file.getTemporaryName())
               .build();
-      file.getContentBuilder().addWriters(writer);
+      entry.getContentBuilder().addWriters(writer);
       return ContentReplies.createWriterReply(
-          file, writer, writer.getReservedKeysList(), location.toLocator());
+          entry, writer, writer.getReservedKeysList(), location.toLocator());
     }
     return null;
   }

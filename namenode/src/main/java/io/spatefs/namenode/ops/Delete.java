@@ -23,9 +23,11 @@ final class Delete extends ClientOperation {
     EntryLocation location = resolveLocation(transaction);
     Attributes entry = location.getEntry(transaction);
     requireExpectedId(entry);
-    if (request.hasExpectDirectory()) {
+    if (request.getDelete().hasExpectDirectory()) {
       PutEntry.requireReplaceable(
-          request.getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE, entry, true);
+          request.getDelete().getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE,
+          entry,
+          true);
     }
     if (HardLinks.isLink(entry)) {
       Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
@@ -35,7 +37,7 @@ final class Delete extends ClientOperation {
               transaction, entry, Inodes.createConditions(principal, location.directory())));
     }
     Permissions.requireRemovable(principal, location.directory(), entry);
-    if (entry.getType() == EntryType.DIRECTORY && !request.getRecursive()) {
+    if (entry.getType() == EntryType.DIRECTORY && !request.getDelete().getRecursive()) {
       DirectoryChecks.requireEmpty(transaction, location, entry);
     } else if (!new RemovalRules(principal).isProvenRemovable(entry)) {
       transaction.requireRemovableSubtree(principal, path, location.directory(), entry);

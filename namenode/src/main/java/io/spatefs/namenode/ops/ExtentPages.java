@@ -39,7 +39,7 @@ final class ExtentPages {
     if (values.isEmpty()) {
       throw new OperationException(Status.NOT_FOUND, "the page of extents has been collected");
     }
-    return PartitionReply.newBuilder().setRow(values.getFirst());
+    return PartitionReply.newBuilder().setStatus(Status.OK).setRow(values.getFirst());
   }
 
   private static List<ExtentPage> readPages(

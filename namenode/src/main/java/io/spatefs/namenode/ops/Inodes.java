@@ -10,6 +10,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.List;
 
@@ -84,7 +85,7 @@ final class Inodes {
             .toList();
     transaction.forEachInParallel(locations, location -> location.findEntry(transaction));
     WriteSet writes = transaction.getWrites();
-    PartitionReply.Builder reply = PartitionReply.newBuilder();
+    PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     for (EntryLocation location : locations) {
       Attributes inode = location.getEntry(transaction);
       Permissions.requireOwner(step.getRequiredOwner(), inode);

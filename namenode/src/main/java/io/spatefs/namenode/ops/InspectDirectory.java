@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
 import java.util.List;
 
 /**
@@ -74,7 +75,10 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
   private static PartitionReply.Builder summarizeEntries(
       List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
     PartitionReply.Builder summary =
-        PartitionReply.newBuilder().setEndName(end.encode()).setEntryCount(entries.size());
+        PartitionReply.newBuilder()
+            .setStatus(Status.OK)
+            .setEndName(end.encode())
+            .setEntryCount(entries.size());
     ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
     for (int index = 0; index < entries.size(); index++) {
       Attributes attributes = Messages.parse(Attributes.parser(), entries.get(index));

@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
 
 /** Lists a partition's pins and the entries that are due for maintenance. Deletes expired pins. */
 final class ListContentRecords extends ClientOperation {
@@ -26,7 +27,7 @@ final class ListContentRecords extends ClientOperation {
   ListContentRecords(ClientRequest request, Principal principal) {
     super(request, principal);
     Permissions.require(principal.superuser());
-    ByteString startKey = request.getContent().getStartKey();
+    ByteString startKey = request.getListContentRecords().getStartKey();
     Arguments.require(
         startKey.isEmpty()
             || startKey.byteAt(0) == RecordKeys.PIN_SET_TAG
@@ -36,14 +37,15 @@ final class ListContentRecords extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    ByteString startKey = request.getContent().getStartKey();
+    ByteString startKey = request.getListContentRecords().getStartKey();
     ReadResult rows =
         transaction.readRows(
             Read.newBuilder()
                 .setKey(startKey.isEmpty() ? START_KEY : startKey)
                 .setEndKey(END_KEY)
                 .setLimit(PAGE_SIZE));
-    long expiredMicros = transaction.getTimeMicros() - request.getContent().getMinAgeMicros();
+    long expiredMicros =
+        transaction.getTimeMicros() - request.getListContentRecords().getMinAgeMicros();
     ContentReply.Builder reply =
         ContentReply.newBuilder().setPartitionCount(transaction.getPartitionCount());
     for (int index = 0; index < rows.getKeysCount(); index++) {
@@ -66,6 +68,6 @@ final class ListContentRecords extends ClientOperation {
     if (rows.getKeysCount() == PAGE_SIZE) {
       reply.setNextKey(rows.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1])));
     }
-    return ClientReply.newBuilder().setContent(reply);
+    return ClientReply.newBuilder().setStatus(Status.OK).setContent(reply);
   }
 }

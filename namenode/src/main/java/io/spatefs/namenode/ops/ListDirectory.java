@@ -10,6 +10,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Status;
 
 /** Returns one atomic page of a directory. */
 final class ListDirectory extends ClientOperation {
@@ -18,15 +19,15 @@ final class ListDirectory extends ClientOperation {
 
   ListDirectory(ClientRequest request, Principal principal) {
     super(request, principal);
-    ByteString startAfter = request.getStartAfter();
+    ByteString startAfter = request.getList().getStartAfter();
     Arguments.require(
         startAfter.size() <= SpatePath.MAX_ESCAPED_NAME_BYTES && startAfter.isValidUtf8(),
         "start_after is not a valid name");
     start = startAfter.isEmpty() ? Name.MIN : Name.decode(startAfter).getSuccessor();
     limit =
-        request.getLimit() <= 0
+        request.getList().getLimit() <= 0
             ? Page.MAX_ENTRY_COUNT
-            : Math.min(request.getLimit(), Page.MAX_ENTRY_COUNT);
+            : Math.min(request.getList().getLimit(), Page.MAX_ENTRY_COUNT);
   }
 
   @Override
@@ -39,6 +40,7 @@ final class ListDirectory extends ClientOperation {
     Attributes directory = resolveDirectory(transaction);
     Permissions.requireAccess(principal, directory, Permissions.READ);
     return ClientReply.newBuilder()
+        .setStatus(Status.OK)
         .setPage(
             transaction.readEncodedPage(
                 directory, start, limit, page -> encodePage(transaction, page)));

@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Status;
 import java.util.List;
 
 /**
@@ -23,7 +24,7 @@ final class MaintainContent extends ClientOperation {
   MaintainContent(ClientRequest request, Principal principal) {
     super(request, principal);
     Permissions.require(principal.superuser());
-    location = EntryLocation.decode(request.getContent().getLocator(), request.getPartition());
+    location = EntryLocation.decode(request.getLocator(), request.getPartition());
   }
 
   @Override
@@ -32,10 +33,10 @@ final class MaintainContent extends ClientOperation {
     Attributes file = location.findEntry(transaction);
     if (file == null || !Contents.needsMaintenance(file.getContent())) {
       Contents.removeMarker(writes, location);
-      return ClientReply.newBuilder();
+      return ClientReply.newBuilder().setStatus(Status.OK);
     }
     long nowMicros = transaction.getTimeMicros();
-    long expiredMicros = nowMicros - request.getContent().getMinAgeMicros();
+    long expiredMicros = nowMicros - request.getMaintainContent().getMinAgeMicros();
     ContentChange change = ExtentPages.startChange(transaction, location, file);
     List<ContentWriter> expired =
         Writers.removeWriters(change, writer -> writer.getRenewalMicros() <= expiredMicros);

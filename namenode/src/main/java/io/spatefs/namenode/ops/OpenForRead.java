@@ -26,7 +26,10 @@ final class OpenForRead extends ClientOperation {
     stopAtFollowedSymlink(location.directory(), entry);
     requireExpectedId(entry);
     return createReply(entry.toByteString())
-        .addAllXattrs(request.getWithXattrs() ? Xattrs.listVisible(entry, principal) : List.of())
+        .addAllXattrs(
+            request.getOpenForRead().getWithXattrs()
+                ? Xattrs.listVisible(entry, principal)
+                : List.of())
         .setContent(
             ContentReplies.createReply(entry, principal.hasAccess(entry, Permissions.READ)));
   }

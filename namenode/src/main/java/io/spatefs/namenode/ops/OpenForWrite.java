@@ -12,10 +12,10 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
-import io.spatefs.protocol.wire.ContentRequest;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.OpenForWriteRequest;
 import io.spatefs.protocol.wire.Status;
 
 /**
@@ -23,21 +23,21 @@ import io.spatefs.protocol.wire.Status;
  * locator in place of a path, it gives the collector a file whose compaction was requested.
  */
 final class OpenForWrite extends ClientOperation {
-  private final ContentRequest content;
+  private final OpenForWriteRequest content;
   private final ContentEdit edit;
 
   OpenForWrite(ClientRequest request, Principal principal) {
     super(request, principal);
-    content = request.getContent();
+    content = request.getOpenForWrite();
     Arguments.validate(() -> ContentRequests.validateWriter(content.getWriter()));
     edit = Arguments.parse(() -> ContentRequests.completeEdit(content.getEdit()));
     Arguments.require(edit.getExtentsCount() == 0, "the edit of an open cannot have extents");
-    Permissions.require(principal.superuser() || !content.hasLocator());
+    Permissions.require(principal.superuser() || !request.hasLocator());
   }
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    boolean located = content.hasLocator();
+    boolean located = request.hasLocator();
     LocatedFile found = located ? readLocatedFile(transaction) : resolveFile(transaction);
     EntryLocation location = found.location();
     Attributes file = found.attributes();
@@ -76,7 +76,7 @@ final class OpenForWrite extends ClientOperation {
   }
 
   private LocatedFile readLocatedFile(Transaction transaction) {
-    EntryLocation location = EntryLocation.decode(content.getLocator(), request.getPartition());
+    EntryLocation location = EntryLocation.decode(request.getLocator(), request.getPartition());
     Attributes entry = location.getEntry(transaction);
     if (HardLinks.isLink(entry)) {
       throw new OperationException(Status.NOT_FOUND, "the file has moved to an inode");

@@ -22,11 +22,11 @@ public final class Operations {
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public static Operation<ClientReply.Builder> createOperation(
       ClientRequest request, Principal principal) {
-    return switch (request.getType()) {
+    return switch (request.getOperationCase()) {
       case STAT -> new Stat(request, principal);
       case LIST -> new ListDirectory(request, principal);
       case GET_CHILD_CHANGE_TIME -> new GetChildChangeTime(request, principal);
-      case CREATE -> new Create(request, principal, EntryType.FILE, 0644);
+      case CREATE -> new Create(request, principal, request.getCreate().getEntryType(), 0644);
       case MKDIR -> new Create(request, principal, EntryType.DIRECTORY, 0755);
       case CREATE_SYMLINK -> new Create(request, principal, EntryType.SYMLINK, 0777);
       case RENAME -> new Rename(request, principal);
@@ -41,9 +41,9 @@ public final class Operations {
       case PIN_FILES -> new PinFiles(request, principal);
       case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
       case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
-      default ->
+      case OPERATION_NOT_SET ->
           throw new OperationException(
-              Status.INVALID_ARGUMENT, "unknown operation type " + request.getTypeValue());
+              Status.INVALID_ARGUMENT, "the request has no operation that this namenode knows");
     };
   }
 

@@ -9,24 +9,25 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.PinSet;
+import io.spatefs.protocol.wire.Status;
 
 /** Stores or deletes the set of files that a client has open, which the collector respects. */
 final class PinFiles extends ClientOperation {
   PinFiles(ClientRequest request, Principal principal) {
     super(request, principal);
     Arguments.require(
-        ContentRequests.isKey(request.getContent().getPinSet().getToken()),
+        ContentRequests.isKey(request.getPinFiles().getToken()),
         "pin_set.token must have " + ExtentMap.KEY_BYTES + " bytes");
   }
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    PinSet pins = request.getContent().getPinSet();
+    PinSet pins = request.getPinFiles();
     ByteString value =
         pins.getPinsCount() == 0
             ? ByteString.EMPTY
             : pins.toBuilder().setRenewalMicros(transaction.getTimeMicros()).build().toByteString();
     transaction.getWrites().writeRow(RecordKeys.encodePinSetKey(pins.getToken()), value);
-    return ClientReply.newBuilder();
+    return ClientReply.newBuilder().setStatus(Status.OK);
   }
 }

@@ -26,7 +26,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     Attributes replaced = location.findEntry(transaction);
-    PartitionReply.Builder reply = PartitionReply.newBuilder();
+    PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());
       if (replaced.getId() == step.getEntry().getId()) {

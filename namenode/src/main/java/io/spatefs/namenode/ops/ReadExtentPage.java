@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.Status;
 import java.util.List;
 
 /** Returns a page of extents. Its key, which only readers of its file get, is the permission. */
@@ -17,22 +18,24 @@ final class ReadExtentPage extends ClientOperation {
 
   ReadExtentPage(ClientRequest request, Principal principal) {
     super(request, principal);
-    Arguments.require(request.getContent().getPageKeysCount() == 1, "page_keys must have one key");
-    Permissions.require(principal.superuser() || !request.getContent().getWithSecrets());
+
+    Permissions.require(principal.superuser() || !request.getReadExtentPage().getWithSecrets());
   }
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    ByteString key = RecordKeys.encodePageKey(request.getContent().getPageKeys(0));
+    ByteString key = RecordKeys.encodePageKey(request.getReadExtentPage().getKey());
     List<Extent> extents =
         Messages.parse(ExtentPage.parser(), ExtentPages.readRow(transaction, key).getRow())
             .getExtentsList();
-    ClientReply.Builder reply = ClientReply.newBuilder();
+    ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
     reply
         .getContentBuilder()
         .getPageBuilder()
         .addAllExtents(
-            request.getContent().getWithSecrets() ? extents : ContentReplies.restrictKeys(extents));
+            request.getReadExtentPage().getWithSecrets()
+                ? extents
+                : ContentReplies.restrictKeys(extents));
     return reply;
   }
 }

@@ -10,6 +10,7 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -46,6 +47,7 @@ public record ReclaimDirectory(Attributes directory, int limit)
       writes.dropDirectory(directory.getId());
     }
     return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
         .setEntryCount(removedCount)
         .setPage(ListingPage.newBuilder().setHasMore(hasMore));
   }

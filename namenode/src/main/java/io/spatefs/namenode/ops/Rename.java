@@ -22,7 +22,7 @@ final class Rename extends ClientOperation {
 
   Rename(ClientRequest request, Principal principal) {
     super(request, principal);
-    destination = Arguments.decodePath(request.getDestination());
+    destination = Arguments.decodePath(request.getRename().getDestination());
     Arguments.require(
         !path.isRoot() && !destination.isRoot(), "the root cannot be moved or replaced");
   }
@@ -32,10 +32,11 @@ final class Rename extends ClientOperation {
     EntryLocation source = resolveLocation(transaction);
     Attributes entry = source.getEntry(transaction);
     EntryLocation target =
-        resolveLocation(transaction, destination, request.getExpectedDestinationParentId());
+        resolveLocation(
+            transaction, destination, request.getRename().getExpectedDestinationParentId());
     Attributes file = Inodes.readFile(transaction, entry);
     if (path.equals(destination)) {
-      PutEntry.requireReplaceable(entry.getType(), entry, request.getReplace());
+      PutEntry.requireReplaceable(entry.getType(), entry, request.getRename().getReplace());
       return createReply(file.toByteString());
     }
     Arguments.require(!destination.startsWith(path), "a directory cannot be moved into itself");
@@ -43,7 +44,7 @@ final class Rename extends ClientOperation {
     Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
     if (path.startsWith(destination)) {
       Attributes ancestor = target.getEntry(transaction);
-      PutEntry.requireReplaceable(entry.getType(), ancestor, request.getReplace());
+      PutEntry.requireReplaceable(entry.getType(), ancestor, request.getRename().getReplace());
       Permissions.requireRemovable(principal, target.directory(), ancestor);
       throw new OperationException(Status.NOT_EMPTY);
     }
@@ -76,7 +77,7 @@ final class Rename extends ClientOperation {
     Step.PutEntry.Builder put =
         Step.PutEntry.newBuilder()
             .setEntry(moved)
-            .setReplace(request.getReplace())
+            .setReplace(request.getRename().getReplace())
             .setRequiredOwner(requiredOwner);
     ByteString replacedLink =
         Steps.runStep(transaction, Steps.createStep(target).setPutEntry(put).build())

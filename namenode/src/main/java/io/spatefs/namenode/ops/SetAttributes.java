@@ -13,20 +13,27 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 
 /** Changes the mode, owner, group, size, times or an extended attribute of an entry. */
 final class SetAttributes extends ClientOperation {
+  private final SetAttributesRequest changes;
+
   SetAttributes(ClientRequest request, Principal principal) {
     super(request, principal);
-    Arguments.validateAttributes(request);
+    changes = request.getSetAttributes();
+    Arguments.validateMode(changes.getMode());
+    Arguments.validateIdentity(changes.hasOwner(), changes.getOwner());
+    Arguments.validateIdentity(changes.hasGroup(), changes.getGroup());
+    Arguments.require(changes.getSize() >= 0, "size must not be negative");
     Arguments.require(
-        isValidExtraNanos(request.getMtimeExtraNanos())
-            && isValidExtraNanos(request.getAtimeExtraNanos()),
+        isValidExtraNanos(changes.getMtimeExtraNanos())
+            && isValidExtraNanos(changes.getAtimeExtraNanos()),
         "mtime_extra_nanos and atime_extra_nanos must be from 0 to 999");
-    if (request.hasXattrChange()) {
+    if (changes.hasXattrChange()) {
       Arguments.validate(
-          () -> ExtendedAttributes.validateName(request.getXattrChange().getXattr().getName()));
+          () -> ExtendedAttributes.validateName(changes.getXattrChange().getXattr().getName()));
     }
   }
 
@@ -41,30 +48,31 @@ final class SetAttributes extends ClientOperation {
     Attributes current = file.attributes();
     stopAtFollowedSymlink(file.parent(), current);
     requireExpectedId(current);
-    if (request.hasSize() && current.getType() == EntryType.DIRECTORY) {
+    if (changes.hasSize() && current.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);
     }
     Arguments.require(
-        !request.hasSize() || current.getType() == EntryType.FILE,
+        !changes.hasSize() || current.getType() == EntryType.FILE,
         "only a regular file has a settable size");
     requirePermissions(current);
     Arguments.require(
-        !request.hasSize() || !current.hasContent() || request.getContent().hasAdopted(),
+        !changes.hasSize() || !current.hasContent() || changes.hasAdopted(),
         "size cannot be set on a file that has contents; truncate it");
 
     Attributes.Builder updated =
-        AttributeRules.applyChanges(current, request, principal, transaction.getTimeMicros());
-    if (request.hasXattrChange()) {
-      Xattrs.applyChange(current, request.getXattrChange(), principal, updated);
+        AttributeRules.applyChanges(current, changes, principal, transaction.getTimeMicros());
+    if (changes.hasXattrChange()) {
+      Xattrs.applyChange(current, changes.getXattrChange(), principal, updated);
     }
     // To a recursive delete, a link has no owner.
     if (current.getLinkCount() == 0
-        && (request.hasMode() || request.hasOwner() || request.hasGroup())) {
+        && (changes.hasMode() || changes.hasOwner() || changes.hasGroup())) {
       updateRemovableFlag(transaction, location, current, updated);
     }
-    if (request.getContent().hasAdopted()) {
-      Arguments.require(request.hasSize(), "content.adopted needs a size");
-      ContentEdit adoption = Contents.createAdoption(request, principal);
+    if (changes.hasAdopted()) {
+      Arguments.require(changes.hasSize(), "adopted needs a size");
+      ContentEdit adoption =
+          Contents.createAdoption(changes.getAdopted(), changes.getSize(), principal);
       ContentChange change =
           ExtentPages.startChange(
               transaction, location, updated.setSize(current.getSize()).build());
@@ -98,17 +106,17 @@ final class SetAttributes extends ClientOperation {
     boolean owner = Permissions.isOwner(principal, current);
     boolean writer = principal.hasAccess(current, Permissions.WRITE);
     boolean ownerOnly =
-        request.hasMode()
-            || request.hasOwner()
-            || request.hasGroup()
-            || (request.hasMtimeMicros() && !request.getMtimeNow())
-            || (request.hasAtimeMicros() && !request.getAtimeNow());
+        changes.hasMode()
+            || changes.hasOwner()
+            || changes.hasGroup()
+            || (changes.hasMtimeMicros() && !changes.getMtimeNow())
+            || (changes.hasAtimeMicros() && !changes.getAtimeNow());
     Permissions.require(owner || (writer && !ownerOnly));
-    Permissions.require(writer || !request.hasSize());
-    Permissions.require(!request.hasOwner() || request.getOwner().equals(current.getOwner()));
+    Permissions.require(writer || !changes.hasSize());
+    Permissions.require(!changes.hasOwner() || changes.getOwner().equals(current.getOwner()));
     Permissions.require(
-        !request.hasGroup()
-            || request.getGroup().equals(current.getGroup())
-            || principal.groups().contains(request.getGroup()));
+        !changes.hasGroup()
+            || changes.getGroup().equals(current.getGroup())
+            || principal.groups().contains(changes.getGroup()));
   }
 }

@@ -8,10 +8,12 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Read;
@@ -178,13 +180,25 @@ final class DeduplicationTable {
     return rows.getLast().getValuesCount() == 0
         ? null
         : revealUnattributed(
-            Messages.parse(ClientReply.parser(), rows.getLast().getValues(0)),
-            registration.procedure.getRequest());
+            decodeFormat1(rows.getLast().getValues(0)), registration.procedure.getRequest());
+  }
+
+  /** In format 1 the default values stood for success. */
+  private static ClientReply decodeFormat1(ByteString encoded) {
+    ClientReply.Builder outcome = Messages.parse(ClientReply.parser(), encoded).toBuilder();
+    if (outcome.getStatus() == Status.STATUS_UNSPECIFIED) {
+      outcome.setStatus(Status.OK);
+    }
+    if (outcome.hasContent()
+        && outcome.getContent().getResult() == ContentReply.Result.RESULT_UNSPECIFIED) {
+      outcome.getContentBuilder().setResult(ContentReply.Result.APPLIED);
+    }
+    return outcome.build();
   }
 
   /** Keys and writers' tokens go only to a request that proves to be the original by its token. */
   private static ClientReply revealUnattributed(ClientReply outcome, ClientRequest request) {
-    ByteString token = request.getContent().getWriter().getToken();
+    ByteString token = ClientRequests.getWriter(request).getToken();
     if (!outcome.hasContent()
         || outcome.getContent().getContent().getWritersList().stream()
             .anyMatch(writer -> writer.getToken().equals(token))) {

@@ -16,7 +16,7 @@ final class PrepareStep implements PeerProcedure.Body {
   private final TransactionParticipant participant;
   private final PartitionRequest request;
   private @Nullable StoredIntent stored;
-  private PartitionReply.Builder reply = PartitionReply.newBuilder();
+  private PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
 
   PrepareStep(TransactionParticipant participant, PartitionRequest request) {
     this.participant = participant;

@@ -14,7 +14,7 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
-import io.spatefs.protocol.OperationTypes;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -78,7 +78,7 @@ public final class Procedures {
         || request.getPartition() >= environment.options().partitionCount()) {
       throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");
     }
-    return OperationTypes.isMutation(request.getType())
+    return ClientRequests.isMutation(request)
         ? new MutationProcedure(operation, request, principal, responder, outcomes, auditLog)
         : new ClientProcedure(operation, request, principal, responder);
   }
@@ -113,7 +113,7 @@ public final class Procedures {
       // Covers the intent's writes. A replaced owner lacks the intent too, and must not reply (L7).
       transaction.requireLatestEpoch();
     }
-    return PartitionReply.newBuilder();
+    return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 
   private PartitionReply.Builder answerQuery(OwnerTransaction transaction, TransactionId id) {
@@ -123,7 +123,7 @@ public final class Procedures {
           .getReadSet()
           .requireDurable(transaction.getPartition().getLog().getLastSequence());
     }
-    return PartitionReply.newBuilder().setResolution(resolution);
+    return PartitionReply.newBuilder().setStatus(Status.OK).setResolution(resolution);
   }
 
   private PartitionReply.Builder reclaimDirectory(

@@ -48,6 +48,7 @@ final class SharingRequests {
     Resolver.awaitDurable(transaction, partition, key, entry);
     registerSharer(transaction, key, request.getShareEntryWith(), request.getPinMillis());
     return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
         .setDirectoryId(directory.getId())
         .setAttributes(entry.getEncoded());
   }
@@ -71,7 +72,10 @@ final class SharingRequests {
         new EntryKey(page.directoryId(), Name.LISTING),
         request.getSharePageWith(),
         request.getPinMillis());
-    return PartitionReply.newBuilder().setPage(page.encode()).setEndName(page.end().encode());
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setPage(page.encode())
+        .setEndName(page.end().encode());
   }
 
   /**
@@ -87,7 +91,7 @@ final class SharingRequests {
     if (lock != null) {
       lock.contest(transaction.getPriority());
     }
-    return PartitionReply.newBuilder();
+    return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 
   /** Records that {@code sharer} has {@code key}, once no invalidation of it is in progress. */

@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
 
 /**
  * Writes the watch id that a directory's checks have asked for, or removes one that has no check.
@@ -23,7 +24,7 @@ record UpdateWatch(SubtreeWatches watches, PartitionRequest request) implements 
     Attributes entry = found != null && found.getType() == EntryType.DIRECTORY ? found : null;
     WatchedSubtree subtree =
         watches.find(transaction.getPartition(), new EntryKey(parent.getId(), name), entry);
-    PartitionReply.Builder reply = PartitionReply.newBuilder();
+    PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (entry == null) {
       return reply;
     }

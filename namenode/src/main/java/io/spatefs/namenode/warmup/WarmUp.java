@@ -12,11 +12,17 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CreateRequest;
+import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Holder;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.ListRequest;
+import io.spatefs.protocol.wire.MkdirRequest;
+import io.spatefs.protocol.wire.NoArguments;
+import io.spatefs.protocol.wire.RenameRequest;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.InMemoryStore;
 import java.time.Duration;
@@ -93,19 +99,18 @@ public final class WarmUp {
     SpatePath output = directory.resolve("output");
     SpatePath file = directory.resolve("file");
     List.of(
-            createRequest(OperationType.MKDIR, directory),
-            createRequest(OperationType.MKDIR, output),
-            createRequest(OperationType.MKDIR, output.resolve("empty")),
-            createRequest(OperationType.LIST, output.resolve("empty")),
-            createRequest(OperationType.CREATE, directory.resolve("temporary")),
-            createRequest(OperationType.RENAME, directory.resolve("temporary"))
-                .setDestination(file.encode()),
-            createRequest(OperationType.STAT, file),
-            createRequest(OperationType.SET_ATTRIBUTES, file).setMode(0600),
-            createRequest(OperationType.LIST, directory),
-            createRequest(OperationType.RENAME, file)
-                .setDestination(output.resolve("file").encode()),
-            createRequest(OperationType.DELETE, directory).setRecursive(true))
+            createMkdir(directory),
+            createMkdir(output),
+            createMkdir(output.resolve("empty")),
+            createList(output.resolve("empty")),
+            createRequest(directory.resolve("temporary"))
+                .setCreate(CreateRequest.getDefaultInstance()),
+            createRename(directory.resolve("temporary"), file),
+            createRequest(file).setStat(NoArguments.getDefaultInstance()),
+            createRequest(file).setSetAttributes(SetAttributesRequest.newBuilder().setMode(0600)),
+            createList(directory),
+            createRename(file, output.resolve("file")),
+            createRequest(directory).setDelete(DeleteRequest.newBuilder().setRecursive(true)))
         .forEach(request -> runOperation(request.setAttempt(1 + round % 2)));
   }
 
@@ -123,11 +128,24 @@ public final class WarmUp {
     }
   }
 
-  private static ClientRequest.Builder createRequest(OperationType type, SpatePath path) {
-    SpatePath directory = type == OperationType.LIST ? path : path.getParent();
-    return ClientRequest.newBuilder()
-        .setType(type)
-        .setPath(path.encode())
+  private static ClientRequest.Builder createMkdir(SpatePath path) {
+    return createRequest(path).setMkdir(MkdirRequest.getDefaultInstance());
+  }
+
+  private static ClientRequest.Builder createList(SpatePath directory) {
+    return createRequest(directory)
+        .setList(ListRequest.getDefaultInstance())
         .setPartition(Partitioning.hashDirectory(directory, PARTITION_COUNT));
+  }
+
+  private static ClientRequest.Builder createRename(SpatePath source, SpatePath destination) {
+    return createRequest(source)
+        .setRename(RenameRequest.newBuilder().setDestination(destination.encode()));
+  }
+
+  private static ClientRequest.Builder createRequest(SpatePath path) {
+    return ClientRequest.newBuilder()
+        .setPath(path.encode())
+        .setPartition(Partitioning.hashDirectory(path.getParent(), PARTITION_COUNT));
   }
 }

@@ -8,8 +8,9 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListRequest;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.NoArguments;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,31 +50,27 @@ class OperationRulesTest {
         ClientRequest.newBuilder().setPath(ByteString.copyFromUtf8(words[2]));
     String argument = words[words.length - 1];
     switch (words[1]) {
-      case "stat" -> request.setType(OperationType.STAT);
-      case "list" -> request.setType(OperationType.LIST);
-      case "mkdir" -> request.setType(OperationType.MKDIR).setMode(Integer.parseInt(argument, 8));
-      case "create" -> request.setType(OperationType.CREATE).setMode(Integer.parseInt(argument, 8));
-      case "overwrite" -> request.setType(OperationType.CREATE).setReplace(true);
+      case "stat" -> request.setStat(NoArguments.getDefaultInstance());
+      case "list" -> request.setList(ListRequest.getDefaultInstance());
+      case "mkdir" ->
+          request.getMkdirBuilder().getEntryBuilder().setMode(Integer.parseInt(argument, 8));
+      case "create" ->
+          request.getCreateBuilder().getEntryBuilder().setMode(Integer.parseInt(argument, 8));
+      case "overwrite" -> request.getCreateBuilder().setReplace(true);
       case "delete", "delete-tree" ->
-          request.setType(OperationType.DELETE).setRecursive(words[1].endsWith("tree"));
+          request.getDeleteBuilder().setRecursive(words[1].endsWith("tree"));
       case "rename", "replace" ->
           request
-              .setType(OperationType.RENAME)
+              .getRenameBuilder()
               .setDestination(ByteString.copyFromUtf8(argument))
               .setReplace(words[1].equals("replace"));
-      case "link" ->
-          request
-              .setType(OperationType.LINK)
-              .getLinkBuilder()
-              .setDestination(ByteString.copyFromUtf8(argument));
-      case "chmod" ->
-          request.setType(OperationType.SET_ATTRIBUTES).setMode(Integer.parseInt(argument, 8));
-      case "chown" -> request.setType(OperationType.SET_ATTRIBUTES).setOwner(argument);
-      case "chgrp" -> request.setType(OperationType.SET_ATTRIBUTES).setGroup(argument);
-      case "resize" ->
-          request.setType(OperationType.SET_ATTRIBUTES).setSize(Long.parseLong(argument));
-      case "touch" -> request.setType(OperationType.SET_ATTRIBUTES).setMtimeNow(true);
-      case "backdate" -> request.setType(OperationType.SET_ATTRIBUTES).setMtimeMicros(1);
+      case "link" -> request.getLinkBuilder().setDestination(ByteString.copyFromUtf8(argument));
+      case "chmod" -> request.getSetAttributesBuilder().setMode(Integer.parseInt(argument, 8));
+      case "chown" -> request.getSetAttributesBuilder().setOwner(argument);
+      case "chgrp" -> request.getSetAttributesBuilder().setGroup(argument);
+      case "resize" -> request.getSetAttributesBuilder().setSize(Long.parseLong(argument));
+      case "touch" -> request.getSetAttributesBuilder().setMtimeNow(true);
+      case "backdate" -> request.getSetAttributesBuilder().setMtimeMicros(1);
       default -> throw new IllegalArgumentException("unknown command in " + line);
     }
     return namespace.execute(

@@ -5,7 +5,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.OperationType;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 
 /** The users for whom a credential may send requests, as a shared mount does. */
 public enum Delegation {
@@ -29,7 +29,7 @@ public enum Delegation {
     if (this == NONE) {
       throw new AuthenticationException("only a mount token can act for another user");
     }
-    if (request.getType() == OperationType.COLLECT_GARBAGE) {
+    if (request.getOperationCase() == OperationCase.COLLECT_GARBAGE) {
       throw new AuthenticationException("acting_user is valid only for file system operations");
     }
     if (!isValidName(acting.getUser())

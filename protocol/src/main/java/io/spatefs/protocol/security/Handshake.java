@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * claims and the channel binding, so neither can be replayed or relayed to another TLS session.
  */
 public final class Handshake {
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
 
   private final ByteString nonce = ByteString.copyFrom(SigningKey.generateRandomBytes());
   private final Credentials credentials;

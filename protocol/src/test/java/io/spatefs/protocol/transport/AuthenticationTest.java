@@ -180,7 +180,7 @@ class AuthenticationTest extends TransportFixture {
     assertThat(
             readRefusal(
                 encodeFrame(HandshakeFrame.newBuilder().setVersion(99).build().toByteArray())))
-        .isEqualTo("protocol version is 99; expected 1");
+        .isEqualTo("protocol version is 99; expected 2");
     assertThat(readRefusal(encodeFrame(new byte[] {-1, -1}))).startsWith("frame is malformed");
     assertThat(readRefusal(new byte[] {-1, -1, -1, -1}))
         .isEqualTo("frame has 4294967295 bytes; the limit is 8192");

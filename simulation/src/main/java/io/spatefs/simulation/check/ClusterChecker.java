@@ -14,6 +14,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
@@ -52,7 +53,10 @@ public final class ClusterChecker {
     for (var listing : stored.listReachableDirectories().entrySet()) {
       ClientRequest request = Requests.list(listing.getKey(), Integer.MAX_VALUE).build();
       ClientReply reply =
-          ClientReply.newBuilder().setPage(listing.getValue().toByteString()).build();
+          ClientReply.newBuilder()
+              .setStatus(Status.OK)
+              .setPage(listing.getValue().toByteString())
+              .build();
       nowNanos++;
       history.add(new Operation(-1, Principal.SERVER, request, reply, nowNanos, nowNanos));
     }

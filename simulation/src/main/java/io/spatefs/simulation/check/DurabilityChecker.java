@@ -6,8 +6,8 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.OperationType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,7 +25,12 @@ public final class DurabilityChecker {
 
   /** Removes the options with which a request could remove an entry that its reply omits. */
   public static void restrictRequest(ClientRequest.Builder request) {
-    request.clearRecursive().clearReplace();
+    switch (request.getOperationCase()) {
+      case DELETE -> request.getDeleteBuilder().clearRecursive();
+      case CREATE -> request.getCreateBuilder().clearReplace();
+      case RENAME -> request.getRenameBuilder().clearReplace();
+      default -> {}
+    }
   }
 
   /** All requests of {@code history} must have passed {@link #restrictRequest}. */
@@ -37,8 +42,8 @@ public final class DurabilityChecker {
     int unknownLinkCount = 0;
     for (Operation operation : history) {
       Attributes attributes = operation.getAttributes();
-      OperationType type = operation.request().getType();
-      int difference = type == OperationType.DELETE ? -1 : type == OperationType.LINK ? 1 : 0;
+      OperationCase type = operation.request().getOperationCase();
+      int difference = type == OperationCase.DELETE ? -1 : type == OperationCase.LINK ? 1 : 0;
       if (attributes != null) {
         expectedCounts.merge(attributes.getId(), 1 + difference, (count, _) -> count + difference);
       } else if (operation.reply() == null) {

@@ -1,0 +1,62 @@
+package io.spatefs.protocol;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ClientRequestOrBuilder;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.NewEntry;
+
+/** Reads what several kinds of operation have in common. */
+public final class ClientRequests {
+  private ClientRequests() {}
+
+  public static boolean isMutation(ClientRequestOrBuilder request) {
+    return switch (request.getOperationCase()) {
+      case STAT, LIST, GET_CHILD_CHANGE_TIME, OPEN_FOR_READ, READ_EXTENT_PAGE -> false;
+      default -> true;
+    };
+  }
+
+  /** Returns the second path of a rename or a link, or no bytes. */
+  public static ByteString getDestination(ClientRequestOrBuilder request) {
+    return request.hasLink()
+        ? request.getLink().getDestination()
+        : request.getRename().getDestination();
+  }
+
+  /** Returns the options of the entry that {@code request} creates, or the defaults. */
+  public static NewEntry getNewEntry(ClientRequestOrBuilder request) {
+    return switch (request.getOperationCase()) {
+      case MKDIR -> request.getMkdir().getEntry();
+      case CREATE_SYMLINK -> request.getCreateSymlink().getEntry();
+      default -> request.getCreate().getEntry();
+    };
+  }
+
+  /** Like {@link #getNewEntry}. {@code request} must create an entry. */
+  public static NewEntry.Builder getNewEntryBuilder(ClientRequest.Builder request) {
+    return switch (request.getOperationCase()) {
+      case CREATE -> request.getCreateBuilder().getEntryBuilder();
+      case MKDIR -> request.getMkdirBuilder().getEntryBuilder();
+      case CREATE_SYMLINK -> request.getCreateSymlinkBuilder().getEntryBuilder();
+      default ->
+          throw new IllegalArgumentException(request.getOperationCase() + " creates no entry");
+    };
+  }
+
+  /** Returns the writer that {@code request} registers or commits for, or one without a token. */
+  public static ContentWriter getWriter(ClientRequestOrBuilder request) {
+    return switch (request.getOperationCase()) {
+      case CREATE -> request.getCreate().getWriter();
+      case OPEN_FOR_WRITE -> request.getOpenForWrite().getWriter();
+      default -> request.getCommitContent().getWriter();
+    };
+  }
+
+  /** Returns the writer that {@code request}, a create or an open, registers. */
+  public static ContentWriter.Builder getWriterBuilder(ClientRequest.Builder request) {
+    return request.hasCreate()
+        ? request.getCreateBuilder().getWriterBuilder()
+        : request.getOpenForWriteBuilder().getWriterBuilder();
+  }
+}
