@@ -2,7 +2,8 @@
 
 **Problem.** Pipelines need contents, but clients reach the shared directory directly, as different
 operating system users, and an entry is keyed by parent and name, so nothing can find a file by its id.
-The rejected options below were rejected on paper; only the chosen ones were built.
+The rejected options below were rejected on paper; only the chosen ones were built. This is format 1;
+[contents-format-2.md](contents-format-2.md) and [contents-reclamation.md](contents-reclamation.md) say what replaced parts of it.
 
 ## Blobs
 

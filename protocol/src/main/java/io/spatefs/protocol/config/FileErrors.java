@@ -26,6 +26,10 @@ public final class FileErrors {
   public static String getReason(Exception error) {
     String reason =
         error instanceof FileSystemException fileError ? fileError.getReason() : error.getMessage();
+    if (error instanceof AccessDeniedException && reason != null) {
+      // The JDK gives none, so this one names a remedy.
+      return reason;
+    }
     return REASONS.getOrDefault(error.getClass(), reason == null ? error.toString() : reason);
   }
 }
