@@ -8,7 +8,10 @@
 
   <modules>
     <module>protocol</module>
+    <module>virtual-time</module>
+    <module>synthetic</module>
     <module>client</module>
+    <module>store-client</module>
     <module>store</module>
     <module>platform</module>
     <module>coordinator</module>
@@ -18,6 +21,7 @@
     <module>bench</module>
     <module>chaos</module>
     <module>simulation</module>
+    <module>demo</module>
     <module>hadoop</module>
     <module>fuse</module>
     <module>gateway</module>
@@ -171,6 +175,26 @@
         <artifactId>spate-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-virtual-time</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-synthetic</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-store-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-demo</artifactId>
+        <version>${project.version}</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -256,6 +280,9 @@
           <version>3.11.0</version>
           <configuration>
             <java>
+              <includes>
+                <include>src/*/java/**/*.java</include>
+              </includes>
               <googleJavaFormat>
                 <version>1.35.0</version>
               </googleJavaFormat>
@@ -273,6 +300,33 @@
       <modules>
         <module>bench-hdfs</module>
       </modules>
+    </profile>
+    <profile>
+      <!-- Benchmarks that use a module's test fixtures compile with its tests, and run on request. -->
+      <id>benchmark-sources</id>
+      <activation>
+        <file>
+          <exists>src/benchmark/java</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compileSourceRoots>
+                    <root>${project.basedir}/src/test/java</root>
+                    <root>${project.basedir}/src/benchmark/java</root>
+                  </compileSourceRoots>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <profile>
       <!-- -Dquick only builds. Add -DskipTests=false for tests without the checkers. -->

@@ -37,5 +37,11 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <!-- bin/spate adds it to the class path of the import command. -->
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-synthetic</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -33,5 +33,13 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-synthetic</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-platform</artifactId>
+    </dependency>
   </dependencies>
 </project>

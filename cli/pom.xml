@@ -35,18 +35,6 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
-      <artifactId>spate-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.spatefs</groupId>
-      <artifactId>spate-chaos</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.spatefs</groupId>
-      <artifactId>spate-simulation</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.spatefs</groupId>
       <artifactId>spate-fuse</artifactId>
     </dependency>
     <dependency>
@@ -65,6 +53,32 @@
     <dependency>
       <groupId>io.spatefs</groupId>
       <artifactId>spate-observability</artifactId>
+    </dependency>
+    <!-- The tools go to lib/tools, which the manifest of spate.jar does not name. -->
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-bench</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-chaos</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-demo</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-simulation</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-synthetic</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 
@@ -99,6 +113,20 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
+              <silent>true</silent>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-tools</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
+              <includeScope>provided</includeScope>
+              <!-- A new version then replaces the earlier one, which lib/tools/* would also load. -->
+              <stripVersion>true</stripVersion>
               <silent>true</silent>
             </configuration>
           </execution>

@@ -17,5 +17,10 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-virtual-time</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

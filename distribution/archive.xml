@@ -15,6 +15,10 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../cli/target/lib/tools</directory>
+      <outputDirectory>lib/tools</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>systemd</directory>
     </fileSet>
     <fileSet>

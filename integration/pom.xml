@@ -18,6 +18,21 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-chaos</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-demo</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <version>4.3.0</version>

@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
-      <artifactId>spate-store</artifactId>
+      <artifactId>spate-store-client</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>
@@ -32,6 +32,10 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-virtual-time</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>
-      <artifactId>spate-store</artifactId>
+      <artifactId>spate-store-client</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.spatefs</groupId>
-      <artifactId>spate-store</artifactId>
+      <artifactId>spate-store-client</artifactId>
       <optional>true</optional>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>
-      <artifactId>spate-protocol</artifactId>
+      <artifactId>spate-store-client</artifactId>
     </dependency>
     <dependency>
       <groupId>com.alipay.sofa</groupId>
@@ -66,6 +66,11 @@
       <groupId>com.zaxxer</groupId>
       <artifactId>HikariCP</artifactId>
       <version>7.1.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-virtual-time</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

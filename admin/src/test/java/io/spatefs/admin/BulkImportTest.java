@@ -18,12 +18,13 @@ import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.synthetic.SyntheticNamespace;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -144,7 +145,7 @@ class BulkImportTest {
         var progress = new ProgressMeter("entries", new PrintWriter(new StringWriter()))) {
       var offlineStore = new OfflineStore(admin, settings, WorkShare.WHOLE);
       // The claim of a namenode that started after the import.
-      admin.openLoader(TestStore.PARTITION_COUNT / 2).close();
+      PartitionLoader.open(admin, TestStore.PARTITION_COUNT / 2).close();
       var job =
           new ImportJob(
               source, SpatePath.parse(path), new ContentDirectory(settings), copied, 1, progress);

@@ -94,7 +94,7 @@ class RepairTimeTest {
         createFile(nowMicros + 200),
         createFile(nowMicros + 100),
         createFile(nowMicros + 1_100));
-    try (PartitionLoader loader = admin.openLoader(Partitioning.ROOT_PARTITION);
+    try (PartitionLoader loader = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION);
         StoreCut cut = admin.openCut()) {
       TimeRepairPlan plan =
           RepairPlanner.createPlan(new CutRows(cut), nowMicros, 1, _ -> {}).orElseThrow();
@@ -137,7 +137,7 @@ class RepairTimeTest {
 
   /** Stores {@code /f0}, {@code /f1} and so on, and one garbage record. */
   private void storeFiles(long fleetTimeMicros, Attributes.Builder... files) {
-    try (PartitionLoader loader = admin.openLoader(Partitioning.ROOT_PARTITION)) {
+    try (PartitionLoader loader = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION)) {
       for (int index = 0; index < files.length; index++) {
         loader.addRow(
             Table.NAMESPACE,

@@ -5,10 +5,7 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.admin.time.RepairTimeCommand;
-import io.spatefs.bench.command.BenchCommand;
-import io.spatefs.chaos.ChaosCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
-import io.spatefs.cli.demo.DemoCommand;
 import io.spatefs.cli.fs.FsCommand;
 import io.spatefs.cli.security.SecretCommand;
 import io.spatefs.cli.security.TokenCommand;
@@ -20,7 +17,6 @@ import io.spatefs.gateway.GatewayCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.simulation.SimulateCommand;
 import io.spatefs.store.StoreCommand;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -45,7 +41,7 @@ public final class SpateCommand {
   private static Map<String, Class<?>> listSubcommands() {
     Map<String, Class<?>> subcommands = new LinkedHashMap<>();
     // Clusters and the namespace.
-    subcommands.put("demo", DemoCommand.class);
+    addTool(subcommands, "demo", "io.spatefs.demo.DemoCommand");
     subcommands.put("cluster", ClusterCommand.class);
     subcommands.put("status", StatusCommand.class);
     subcommands.put("top", TopCommand.class);
@@ -68,11 +64,11 @@ public final class SpateCommand {
     subcommands.put("secret", SecretCommand.class);
 
     // Load generation.
-    subcommands.put("bench", BenchCommand.class);
+    addTool(subcommands, "bench", "io.spatefs.bench.command.BenchCommand");
 
     // Fault injection.
-    subcommands.put("simulate", SimulateCommand.class);
-    subcommands.put("chaos", ChaosCommand.class);
+    addTool(subcommands, "simulate", "io.spatefs.simulation.SimulateCommand");
+    addTool(subcommands, "chaos", "io.spatefs.chaos.ChaosCommand");
 
     // Store role.
     subcommands.put("store", StoreCommand.class);
@@ -83,6 +79,15 @@ public final class SpateCommand {
     subcommands.put("namenode", NamenodeCommand.class);
 
     return subcommands;
+  }
+
+  /** Adds a command of lib/tools, which {@code bin/spate} keeps off the servers' class path. */
+  private static void addTool(Map<String, Class<?>> subcommands, String name, String className) {
+    try {
+      subcommands.put(name, Class.forName(className, false, SpateCommand.class.getClassLoader()));
+    } catch (ClassNotFoundException _) {
+      // The class path is that of another command.
+    }
   }
 
   public static void main(String[] decodedArguments) throws IOException {

@@ -1,7 +1,7 @@
 package io.spatefs.cli;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.bench.probe.FreeAddresses;
+import io.spatefs.platform.local.FreeAddresses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;

@@ -13,12 +13,13 @@ import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.synthetic.SyntheticNamespace;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -230,7 +231,7 @@ class BackupIT {
       while (store.readState(0).getEpoch() == 0 && !restore.isDone()) {
         Thread.sleep(1);
       }
-      store.openLoader(store.getPartitionCount() - 1).close();
+      PartitionLoader.open(store, store.getPartitionCount() - 1).close();
       assertThat(restore.join().errors()).contains("another process claimed partition");
     }
   }

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -13,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the demo from the archive, unpacked outside the checkout. */
 @Tag(FreshCluster.TAG)
 class DistributionIT {
+  private static final Pattern TOOL_ENTRY =
+      Pattern.compile(
+          "^io/spatefs/(bench|chaos|demo|simulation|synthetic)/|GenomicsNames|SyntheticNamespace");
   private static final String NAME = "spate-" + System.getProperty("spate.version");
 
   @TempDir static Path installDirectory;
@@ -76,6 +84,47 @@ class DistributionIT {
             trainingDirectory.toString());
     assertThat(Cli.run(training.redirectErrorStream(true)).requireOutput())
         .contains("Shard 0: leading");
+  }
+
+  @Test
+  void serverClassPathHasNoTools() throws IOException {
+    Path library = installDirectory.resolve(NAME + "/lib");
+    List<String> entries = new ArrayList<>(listEntries(library.resolve("spate.jar")));
+    try (JarFile jar = new JarFile(library.resolve("spate.jar").toFile())) {
+      for (String name : jar.getManifest().getMainAttributes().getValue("Class-Path").split(" ")) {
+        entries.addAll(listEntries(library.resolve(name)));
+      }
+    }
+    assertThat(entries)
+        .contains("io/spatefs/namenode/Namenode.class")
+        .filteredOn(TOOL_ENTRY.asPredicate())
+        .isEmpty();
+  }
+
+  /** The Hadoop jar contains the client's jar and those of its dependencies. */
+  @Test
+  void hadoopJarHasNoToolsOrServers() throws IOException {
+    assertThat(listEntries(installDirectory.resolve(NAME + "/hadoop/spate-hadoop.jar")))
+        .contains("io/spatefs/client/SpateClient.class")
+        .filteredOn(
+            TOOL_ENTRY
+                .asPredicate()
+                .or(Pattern.compile("VirtualTimeLoop|^io/spatefs/(store|namenode)/").asPredicate()))
+        .isEmpty();
+  }
+
+  @Test
+  void helpNamesTheTools() throws IOException {
+    var help =
+        new ProcessBuilder(installDirectory.resolve(NAME + "/bin/spate").toString(), "--help");
+    assertThat(Cli.run(help).requireOutput())
+        .contains("\n  demo ", "\n  bench ", "\n  simulate ", "\n  chaos ");
+  }
+
+  private static List<String> listEntries(Path jarFile) throws IOException {
+    try (JarFile jar = new JarFile(jarFile.toFile())) {
+      return jar.stream().map(JarEntry::getName).toList();
+    }
   }
 
   private ProcessBuilder createDemo() {

@@ -38,8 +38,9 @@ class ModuleBoundaryTest {
     "observability, protocol store",
     "fuse, protocol client",
     "gateway, protocol client",
-    "admin, protocol store client",
-    "bench, protocol store client"
+    "admin, protocol store client synthetic",
+    "bench, protocol client platform synthetic",
+    "cli, protocol store client namenode platform coordinator observability fuse gateway admin"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {
     String[] allowedPackages =

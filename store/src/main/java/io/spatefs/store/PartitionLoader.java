@@ -43,7 +43,17 @@ public final class PartitionLoader implements AutoCloseable {
   private boolean sorted = true;
   private int unsentBytes;
 
-  PartitionLoader(StoreAdmin admin, int partition, long expectedEpoch) {
+  /** Claims {@code partition}, which fences its current owner, and returns a loader for it. */
+  public static PartitionLoader open(StoreAdmin admin, int partition) {
+    return open(admin, partition, admin.readCurrentEpochs(partition, partition + 1)[0]);
+  }
+
+  /** Like {@link #open(StoreAdmin, int)}, but fails unless the epoch is {@code expectedEpoch}. */
+  public static PartitionLoader open(StoreAdmin admin, int partition, long expectedEpoch) {
+    return new PartitionLoader(admin, partition, expectedEpoch);
+  }
+
+  private PartitionLoader(StoreAdmin admin, int partition, long expectedEpoch) {
     this.admin = admin;
     this.partition = partition;
     Holder claimant =

@@ -135,7 +135,7 @@ class MembershipTest {
   }
 
   private void loadTableFile(int partition, byte[] value) {
-    try (PartitionLoader loader = cluster.getAdmin().openLoader(partition)) {
+    try (PartitionLoader loader = PartitionLoader.open(cluster.getAdmin(), partition)) {
       // Ingestion caches the first and the last block, so the test damages the one between them.
       for (String key : List.of("a", "b", "c")) {
         loader.addRow(Table.NAMESPACE, BlockingStore.toBytes(key), ByteString.copyFrom(value));

@@ -52,7 +52,7 @@ class PostgresStoreTest extends MetadataStoreConformance {
   void cutHasLoadedRowsAndNoLaterCommit() {
     List<ByteString> expected =
         IntStream.range(10_000, 30_000).mapToObj(row -> toBytes("key" + row)).toList();
-    try (PartitionLoader loader = cluster.getAdmin().openLoader(5000)) {
+    try (PartitionLoader loader = PartitionLoader.open(cluster.getAdmin(), 5000)) {
       expected.forEach(key -> loader.addRow(Table.NAMESPACE, key, key.concat(key)));
       loader.commitHeader(toBytes("loaded"));
     }

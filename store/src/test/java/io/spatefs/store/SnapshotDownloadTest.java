@@ -96,7 +96,7 @@ class SnapshotDownloadTest {
   }
 
   private static void loadTableFile(TestCluster cluster, int partition) {
-    try (PartitionLoader loader = cluster.getAdmin().openLoader(partition)) {
+    try (PartitionLoader loader = PartitionLoader.open(cluster.getAdmin(), partition)) {
       loader.addRow(Table.NAMESPACE, BlockingStore.toBytes("key"), createValue(partition));
       loader.commitHeader(ByteString.EMPTY);
     }

@@ -111,7 +111,7 @@ class StoreAdminTest {
   void loaderStoresSortedOverlappingAndUnsortedRuns() {
     Map<ByteString, ByteString> expected = new HashMap<>();
     SplittableRandom random = new SplittableRandom(1);
-    try (PartitionLoader loader = admin.openLoader(3)) {
+    try (PartitionLoader loader = PartitionLoader.open(admin, 3)) {
       Stream.of(
               IntStream.range(0, 70_000),
               IntStream.range(60_000, 75_000),
@@ -136,7 +136,7 @@ class StoreAdminTest {
 
   @Test
   void loaderFailsAfterAnotherClaim() {
-    try (PartitionLoader loader = admin.openLoader(4)) {
+    try (PartitionLoader loader = PartitionLoader.open(admin, 4)) {
       store.claim(4, 1, 2);
       loader.addRow(Table.NAMESPACE, toBytes("a"), toBytes("x".repeat(1 << 20)));
       assertThatThrownBy(() -> loader.commitHeader(ByteString.EMPTY))
@@ -189,7 +189,8 @@ class StoreAdminTest {
         .allMatch(partition -> otherStore.claim(partition, 0, 1).getEpoch() == 1);
     try (StoreAdmin otherAdmin =
         new StoreAdmin(cluster.getSettings().with(Setting.PARTITION_COUNT, 31))) {
-      assertThatThrownBy(() -> otherAdmin.openLoader(7)).hasMessageContaining("formatted with 30");
+      assertThatThrownBy(() -> PartitionLoader.open(otherAdmin, 7))
+          .hasMessageContaining("formatted with 30");
     }
   }
 

@@ -1,7 +1,6 @@
 package io.spatefs.admin.source;
 
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
@@ -13,6 +12,11 @@ import java.util.function.ObjLongConsumer;
  * directory has index 0. Directories have {@code owner_removable} wherever it holds. Thread-safe.
  */
 public interface SourceTree extends AutoCloseable {
+  /** Receives a child. Its attributes have neither an id nor a child partition. */
+  interface ChildVisitor {
+    void visitChild(long index, String name, Attributes.Builder attributes);
+  }
+
   /** Returns a string that two sources share only if they have the same entries and indexes. */
   String getIdentity();
 
@@ -36,7 +40,7 @@ public interface SourceTree extends AutoCloseable {
    * links of a file have the same attributes, with a link count, and as their id the index of the
    * file's first name.
    */
-  void visitChildren(long directory, SyntheticNamespace.ChildVisitor visitor);
+  void visitChildren(long directory, ChildVisitor visitor);
 
   /** Passes the name and index of each subdirectory to {@code visitor}, in any order. */
   default void visitSubdirectories(long directory, ObjLongConsumer<String> visitor) {

@@ -12,7 +12,6 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.StagedEntry;
@@ -216,7 +215,7 @@ public final class StagedTree implements SourceTree {
   }
 
   @Override
-  public void visitChildren(long directory, SyntheticNamespace.ChildVisitor visitor) {
+  public void visitChildren(long directory, ChildVisitor visitor) {
     table.scanPrefix(
         RecordKeys.encodeEntryKey(directory, new byte[0]),
         (key, value) -> {

@@ -1,11 +1,11 @@
 package io.spatefs.admin.source;
 
 import io.spatefs.protocol.RemovableSubtrees;
-import io.spatefs.protocol.SyntheticNamespace;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.synthetic.SyntheticNamespace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +42,7 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
   }
 
   @Override
-  public void visitChildren(long directory, SyntheticNamespace.ChildVisitor visitor) {
+  public void visitChildren(long directory, ChildVisitor visitor) {
     List<Child> children = new ArrayList<>();
     namespace.visitChildren(
         directory, (index, name, attributes) -> children.add(new Child(index, name, attributes)));

@@ -68,7 +68,8 @@ public final class OfflineStore {
 
   /** Claims a partition of the range, unless another process has since the construction. */
   public PartitionLoader claimPartition(int partition) {
-    PartitionLoader loader = store.openLoader(partition, epochs[partition - firstPartition]);
+    PartitionLoader loader =
+        PartitionLoader.open(store, partition, epochs[partition - firstPartition]);
     rows.requireEpoch(partition, ++epochs[partition - firstPartition]);
     return loader;
   }

@@ -9,7 +9,7 @@ import io.spatefs.bench.target.Target;
 import io.spatefs.bench.workload.BuiltInWorkload;
 import io.spatefs.bench.workload.ImportedNamespace;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.SyntheticNamespace;
+import io.spatefs.synthetic.SyntheticNamespace;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import io.spatefs.bench.report.Latencies;
 import io.spatefs.bench.report.LatencyRecorder;
 import io.spatefs.bench.report.OperationKind;
 import io.spatefs.client.Requests;
+import io.spatefs.platform.local.FreeAddresses;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;

@@ -1,7 +1,6 @@
 package io.spatefs.cli.fs;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.bench.workload.Step;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import java.io.IOException;

@@ -1,21 +1,11 @@
 package io.spatefs.cli.training;
 
-import io.spatefs.bench.load.ClientPlan;
-import io.spatefs.bench.load.LoadPlan;
-import io.spatefs.bench.load.LoadProfile;
-import io.spatefs.bench.load.LoadRun;
-import io.spatefs.bench.load.Shard;
-import io.spatefs.bench.probe.FreeAddresses;
-import io.spatefs.bench.target.SpateTarget;
-import io.spatefs.bench.target.Target;
-import io.spatefs.bench.workload.BuiltInWorkload;
-import io.spatefs.bench.workload.Layout;
-import io.spatefs.bench.workload.WorkloadType;
 import io.spatefs.coordinator.Coordinator;
 import io.spatefs.namenode.Namenode;
 import io.spatefs.namenode.NamenodeOptions;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.platform.local.FreeAddresses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
@@ -37,17 +27,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A private cluster under the pipeline workload, from which an invoker records the AOT cache. One
- * namenode is a child process, so the recording has only a namenode's classes and profiles. The
+ * A private cluster under a {@link TrainingWorkload}, from which an invoker records the AOT cache.
+ * One namenode is a child process, so the recording has only a namenode's classes and profiles. The
  * other namenodes, the coordinator, an in-memory store and the clients run in this process.
  */
 public final class TrainingRun implements FunctionPlatform {
   private static final int MAX_INSTANCE_COUNT = 3;
   private static final int PARTITION_COUNT = 1024;
-  private static final int WORKER_COUNT = 64;
-  private static final int LIGHT_SESSION_RATE = 200;
-  private static final int SCALE_OUT_SECOND = 7;
-  private static final Duration WORKLOAD_DURATION = Duration.ofSeconds(10);
+  private static final Duration PHASE_DURATION = Duration.ofSeconds(5);
 
   private final Path configFile;
   private final Settings settings;
@@ -99,35 +86,14 @@ public final class TrainingRun implements FunctionPlatform {
     return process.waitFor();
   }
 
-  private void runWorkload() {
-    var clients = new ClientPlan(2, false, Shard.WHOLE, null, ClientPlan.DEFAULT.timeout());
-    var plan =
-        new LoadPlan(
-            new BuiltInWorkload(WorkloadType.PIPELINE, Layout.createDefault()),
-            LoadProfile.createSaturating(WORKLOAD_DURATION),
-            WORKER_COUNT,
-            Duration.ZERO,
-            LIGHT_SESSION_RATE,
-            1);
+  private void runWorkload() throws IOException, InterruptedException {
     try (ControlClient control = new ControlClient(settings);
-        Target target = new SpateTarget(settings, clients.timeout())) {
-      LoadRun run = new LoadRun(target, plan, clients);
-      run.runSetup();
-      resizeFleet(control, MAX_INSTANCE_COUNT - 1);
-      run.runLoad(
-          progress -> {
-            if (progress.second() == SCALE_OUT_SECOND) {
-              resizeFleet(control, MAX_INSTANCE_COUNT);
-            }
-          });
-    }
-  }
-
-  private static void resizeFleet(ControlClient control, int instanceCount) {
-    try {
-      control.overrideLimits(instanceCount, instanceCount);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+        TrainingWorkload workload = new TrainingWorkload(settings)) {
+      workload.createInputs();
+      for (int instanceCount = 2; instanceCount <= MAX_INSTANCE_COUNT; instanceCount++) {
+        control.overrideLimits(instanceCount, instanceCount);
+        workload.runTasks(PHASE_DURATION);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.store.postgres;
 
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.store.ReadCosts;
 import io.spatefs.store.server.OperationQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ final class BatchWorker implements AutoCloseable {
   private final OperationQueue<Call> queue = new OperationQueue<>(MAX_QUEUED_CALLS);
   private final Thread thread;
 
-  /** {@code maxBatchCost} is in the unit of {@link OperationQueue#estimateCost}. */
+  /** {@code maxBatchCost} is in the unit of {@link ReadCosts#estimateCost}. */
   BatchWorker(String name, EventLoop loop, int maxBatchCost, Consumer<List<Call>> executor) {
     thread =
         Thread.ofPlatform()
@@ -41,7 +42,7 @@ final class BatchWorker implements AutoCloseable {
           call.recordStart();
           batch.add(call);
           byteCount += call.operation.getSerializedSize();
-          cost += OperationQueue.estimateCost(call.operation.getRead());
+          cost += ReadCosts.estimateCost(call.operation.getRead());
         } while (!queue.isEmpty() && cost < maxBatchCost && byteCount < MAX_BATCH_BYTES);
         executor.accept(batch);
         loop.execute(() -> batch.forEach(Call::deliverResult));

@@ -1,7 +1,7 @@
 package io.spatefs.store.server;
 
-import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.store.ReadCosts;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * that state neither value stay in order. Thread-safe.
  */
 public final class OperationQueue<T> {
-  /** A scan of this many rows costs about as much as a get. */
-  private static final int ROWS_PER_COST_UNIT = 128;
-
-  /** A larger limit means "all rows", and says nothing about their number. */
-  private static final long MAX_CHARGED_ROW_COUNT = 1 << 16;
-
   private record Entry<T>(long sequence, long submitNanos, int backlog, int cost, T item) {}
 
   private final int capacity;
@@ -41,13 +35,6 @@ public final class OperationQueue<T> {
     this.capacity = capacity;
   }
 
-  /** Returns the work of {@code read}, in gets. */
-  public static int estimateCost(Read read) {
-    long rowCount =
-        Integer.toUnsignedLong(read.getLimit()) + Integer.toUnsignedLong(read.getMaxSkippedCount());
-    return 1 + (int) Math.min(rowCount, MAX_CHARGED_ROW_COUNT) / ROWS_PER_COST_UNIT;
-  }
-
   /** Returns false if the queue is full. */
   public synchronized boolean offer(StoreOperation operation, long nowNanos, T item) {
     if (byAge.size() >= capacity) {
@@ -59,7 +46,7 @@ public final class OperationQueue<T> {
             ++lastSequence,
             submitNanos,
             operation.getBacklog(),
-            estimateCost(operation.getRead()),
+            ReadCosts.estimateCost(operation.getRead()),
             item);
     byAge.add(entry);
     byBacklog.add(entry);

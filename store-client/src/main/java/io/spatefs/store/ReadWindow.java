@@ -4,7 +4,6 @@ import com.google.common.primitives.Ints;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
-import io.spatefs.store.server.OperationQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BiConsumer;
@@ -47,7 +46,7 @@ final class ReadWindow {
   }
 
   void submitRead(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
-    backlog += OperationQueue.estimateCost(operation.getRead());
+    backlog += ReadCosts.estimateCost(operation.getRead());
     averagedCount = Math.min(AVERAGED_READ_COUNT, averagedCount + 1);
     averageBacklog += (backlog - averageBacklog) / averagedCount;
     waitingReads.add(new WaitingRead(operation, callback, loop.getMonotonicNanos()));
@@ -77,7 +76,7 @@ final class ReadWindow {
 
   private void onResult(WaitingRead read, StoreResult result) {
     inFlightCount--;
-    backlog -= OperationQueue.estimateCost(read.operation.getRead());
+    backlog -= ReadCosts.estimateCost(read.operation.getRead());
     if (result.getQueueDelayMicros() > TARGET_QUEUE_DELAY_MICROS) {
       size = Math.max(MIN_SIZE, size - 0.5);
     } else if (!waitingReads.isEmpty()) {

@@ -1,11 +1,11 @@
-package io.spatefs.bench.probe;
+package io.spatefs.platform.local;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 
-/** Addresses for the private servers of a measurement. */
+/** Addresses for the private servers of a measurement or a training run. */
 public final class FreeAddresses {
   private FreeAddresses() {}
 

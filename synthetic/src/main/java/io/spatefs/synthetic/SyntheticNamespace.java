@@ -1,4 +1,4 @@
-package io.spatefs.protocol;
+package io.spatefs.synthetic;
 
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;

@@ -214,7 +214,7 @@ final class StoreBenchmark implements Callable<Integer> {
         rowCount,
         partition -> {
           SplittableRandom random = new SplittableRandom(partition);
-          try (PartitionLoader loader = cluster.getAdmin().openLoader(partition)) {
+          try (PartitionLoader loader = PartitionLoader.open(cluster.getAdmin(), partition)) {
             for (int row = 0; row < rowsPerPartition; row++) {
               loader.addRow(
                   Table.NAMESPACE,

@@ -1,13 +1,12 @@
-package io.spatefs.cli.demo;
+package io.spatefs.demo;
 
+import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.bench.load.ClientPlan;
 import io.spatefs.bench.load.LoadPlan;
 import io.spatefs.bench.load.LoadRun;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.target.SpateTarget;
 import io.spatefs.bench.target.Target;
-import io.spatefs.cli.ErrorReporter;
-import io.spatefs.cli.SpateCommand;
 import io.spatefs.observability.CoordinatorEndpoint;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Settings;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,9 +69,11 @@ public final class DemoCommand implements Callable<Integer> {
         .ifPresent(url -> output.println("Status page: " + url));
 
     List<String> failures = runLoad(plan, settings, output);
-    String[] fsckArguments = {"fsck", "--config=" + cluster.getClientConfig()};
-    if (SpateCommand.createCommandLine(fsckArguments).setOut(output).execute(fsckArguments)
-        != ExitCode.OK) {
+    CommandLine fsck =
+        new CommandLine(new FsckCommand())
+            .setOut(output)
+            .setExecutionExceptionHandler(spec.commandLine().getExecutionExceptionHandler());
+    if (fsck.execute("--config=" + cluster.getClientConfig()) != ExitCode.OK) {
       failures.add("fsck did not pass");
     }
     if (failures.isEmpty()) {
@@ -146,7 +148,8 @@ public final class DemoCommand implements Callable<Integer> {
         LocalCluster.deleteRecursively(cluster.getDirectory());
       }
     } catch (IOException e) {
-      ErrorReporter.reportFailure(e, spec.commandLine());
+      spec.commandLine().getErr().println("spate demo: cannot remove the cluster: " + e);
+      spec.commandLine().getErr().flush();
     }
   }
 }

@@ -1,8 +1,9 @@
-package io.spatefs.protocol;
+package io.spatefs.synthetic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.protocol.SpatePath;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Set;

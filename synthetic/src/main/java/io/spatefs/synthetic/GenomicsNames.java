@@ -1,4 +1,4 @@
-package io.spatefs.protocol;
+package io.spatefs.synthetic;
 
 import java.util.HexFormat;
 import java.util.List;

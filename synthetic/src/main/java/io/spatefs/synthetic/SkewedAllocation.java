@@ -1,4 +1,4 @@
-package io.spatefs.protocol;
+package io.spatefs.synthetic;
 
 import java.util.Random;
 

@@ -115,16 +115,6 @@ public final class StoreAdmin implements AutoCloseable {
     return StoreCut.attach(this, token);
   }
 
-  /** Claims {@code partition}, which fences its current owner, and returns a loader for it. */
-  public PartitionLoader openLoader(int partition) {
-    return openLoader(partition, readCurrentEpochs(partition, partition + 1)[0]);
-  }
-
-  /** Like {@link #openLoader(int)}, but fails unless the partition has {@code expectedEpoch}. */
-  public PartitionLoader openLoader(int partition, long expectedEpoch) {
-    return new PartitionLoader(this, partition, expectedEpoch);
-  }
-
   /** Returns a committed state, which may be stale. */
   public PartitionState readState(int partition) {
     return executeOperation(StoreOperation.newBuilder().setPartition(partition).setReadState(true))

@@ -1,4 +1,4 @@
-package io.spatefs.cli.demo;
+package io.spatefs.demo;
 
 import io.spatefs.bench.load.LoadPlan;
 import io.spatefs.bench.load.LoadProfile;

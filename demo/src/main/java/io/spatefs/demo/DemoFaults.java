@@ -1,4 +1,4 @@
-package io.spatefs.cli.demo;
+package io.spatefs.demo;
 
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.InstanceSignal;

@@ -1,0 +1,135 @@
+package io.spatefs.cli.training;
+
+import io.spatefs.client.AsyncSpateClient;
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.security.Token;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Repeats a pipeline's task as an ordinary user, to give a namenode typical method profiles. */
+final class TrainingWorkload implements AutoCloseable {
+  private static final int WORKER_COUNT = 64;
+  private static final int INPUT_DIRECTORY_COUNT = 32;
+  private static final int FILES_PER_DIRECTORY = 16;
+  private static final int TASKS_PER_LIGHT_SESSION = 4;
+
+  private final Settings settings;
+  private final Token token;
+  private final NettyRuntime runtime;
+  private final SpateClient client;
+  private final AtomicInteger taskCount = new AtomicInteger();
+
+  TrainingWorkload(Settings settings) {
+    this.settings = settings;
+    token =
+        ClusterSecret.read(settings.getPath(Setting.SECRET_FILE))
+            .issueToken("training", List.of(), false, Duration.ofHours(1));
+    runtime = NettyRuntime.createClient(settings, token);
+    client = connectClient("direct");
+  }
+
+  void createInputs() throws SpateException {
+    for (int directory = 0; directory < INPUT_DIRECTORY_COUNT; directory++) {
+      client.mkdirs(getInputDirectory(directory));
+      for (int file = 0; file < FILES_PER_DIRECTORY; file++) {
+        client.create(getInputDirectory(directory) + "/part-" + file);
+      }
+    }
+  }
+
+  /** Runs tasks on all workers for {@code duration}. */
+  void runTasks(Duration duration) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Callable<Boolean> worker =
+        () -> {
+          while (System.nanoTime() - startNanos < duration.toNanos()) {
+            runTask(taskCount.incrementAndGet());
+          }
+          return true;
+        };
+    try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> result : workers.invokeAll(Collections.nCopies(WORKER_COUNT, worker))) {
+        result.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("a training task failed", e.getCause());
+    }
+  }
+
+  private void runTask(int taskId) throws SpateException {
+    String stage = "/training/runs/stage-" + taskId % INPUT_DIRECTORY_COUNT;
+    String directory = stage + "/task-" + taskId;
+    String output = directory + "/attempt/output";
+    client.mkdirs(output);
+    for (int file = 0; file < FILES_PER_DIRECTORY; file++) {
+      readInputs(client);
+      String path = directory + "/temporary-" + file;
+      client.create(path);
+      switch (file % 8) {
+        case 0, 1 -> client.rename(path, directory + "/part-" + file);
+        case 2, 3 -> client.rename(path, output + "/part-" + file);
+        case 4 -> client.setAttributes(path, new AttributeChanges().setSize(taskId));
+        case 5 -> client.delete(path);
+        case 6 -> client.listPage(directory, FILES_PER_DIRECTORY, null);
+        default -> statMissingFile(output + "/_SUCCESS");
+      }
+    }
+    client.rename(output, stage + "/output-" + taskId);
+    client.delete(directory, true);
+    if (taskId % TASKS_PER_LIGHT_SESSION == 0) {
+      try (SpateClient lightClient = connectClient("light")) {
+        readInputs(lightClient);
+      }
+    }
+  }
+
+  private static void readInputs(SpateClient reader) throws SpateException {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    String directory = getInputDirectory(random.nextInt(INPUT_DIRECTORY_COUNT));
+    reader.listPage(directory, 2 * FILES_PER_DIRECTORY, null);
+    for (int index = 0; index < 3; index++) {
+      reader.stat(directory + "/part-" + random.nextInt(FILES_PER_DIRECTORY));
+    }
+  }
+
+  private void statMissingFile(String path) throws SpateException {
+    try {
+      client.stat(path);
+    } catch (SpateException e) {
+      if (e.getStatus() != Status.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
+  private static String getInputDirectory(int index) {
+    return "/training/inputs/reference/sample-" + index;
+  }
+
+  private SpateClient connectClient(String mode) {
+    return new SpateClient(
+        AsyncSpateClient.connect(settings.with(Setting.CLIENT_MODE, mode), runtime, token));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    runtime.close();
+  }
+}
