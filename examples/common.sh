@@ -8,9 +8,11 @@ work_directory=$(mktemp -d)
 
 clean_up() {
   local exit_status=$?
-  if mountpoint -q "$work_directory/mount"; then
-    fusermount3 -uz "$work_directory/mount"
-  fi
+  for name in mount second-mount; do
+    if mountpoint -q "$work_directory/$name"; then
+      fusermount3 -uz "$work_directory/$name"
+    fi
+  done
   "$spate" cluster down --dir "$work_directory/cluster"
   if ((exit_status == 0)); then
     rm -rf "$work_directory"
@@ -19,6 +21,15 @@ clean_up() {
   fi
 }
 trap clean_up EXIT
+
+# Mounts the namespace twice, as two machines would: at mount and at second-mount.
+start_mounts() {
+  for name in mount second-mount; do
+    mkdir "$work_directory/$name"
+    # Waits for the line that the command prints once it has mounted.
+    read -r _ < <("$spate" mount "$work_directory/$name" 2>"$work_directory/$name.errors")
+  done
+}
 
 # Runs a command, and kills or freezes a namenode about every two seconds until it has exited.
 run_with_faults() {

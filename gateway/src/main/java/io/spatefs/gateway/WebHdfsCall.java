@@ -145,8 +145,7 @@ final class WebHdfsCall {
     if (options.isEmpty()) {
       response.sendJson("boolean", operations.rename(path, destination));
     } else {
-      contents.executeMutation(
-          Requests.rename(path, destination, options.equalsIgnoreCase("OVERWRITE")));
+      operations.renameExactly(path, destination, options.equalsIgnoreCase("OVERWRITE"));
       response.sendEmpty(HTTP_OK);
     }
   }

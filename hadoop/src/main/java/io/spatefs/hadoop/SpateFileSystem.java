@@ -5,7 +5,6 @@ import static io.spatefs.hadoop.HadoopErrors.callTranslated;
 import static io.spatefs.hadoop.HadoopErrors.runCreating;
 import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
-import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.BlobStore;
 import io.spatefs.client.content.DirectoryBlobStore;
@@ -406,11 +405,9 @@ public final class SpateFileSystem extends FileSystem {
     boolean overwrite =
         Arrays.asList(options).contains(Options.Rename.OVERWRITE)
             && !toSpatePath(source).equals(toSpatePath(destination));
-    callCreating(
+    runCreating(
         destination,
-        () ->
-            client.execute(
-                Requests.rename(toSpatePath(source), toSpatePath(destination), overwrite)));
+        () -> operations.renameExactly(toSpatePath(source), toSpatePath(destination), overwrite));
   }
 
   @Override

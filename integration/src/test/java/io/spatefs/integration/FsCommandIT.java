@@ -136,12 +136,13 @@ class FsCommandIT {
   }
 
   @Test
-  void lnCreatesOnlySymbolicLinks() throws IOException {
+  void lnCreatesHardAndSymbolicLinks() throws IOException {
     readOutput("touch ~/file");
-    runFs("ln ~/file ~/hard").assertError("hard links are not supported");
+    readOutput("ln ~/file ~/hard");
+    assertThat(readOutput("stat -c %h ~/file")).containsExactly("2");
     readOutput("ln -s ../elsewhere/target ~");
     assertThat(readOutput("readlink ~/target")).containsExactly("../elsewhere/target");
-    assertThat(readOutput("ls ~")).containsExactly("file", "target");
+    assertThat(readOutput("ls ~")).containsExactly("file", "hard", "target");
   }
 
   @Test

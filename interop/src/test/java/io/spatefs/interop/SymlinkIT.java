@@ -180,6 +180,25 @@ class SymlinkIT {
   }
 
   @Test
+  void showsHardLinks() throws IOException {
+    String second = root + "/data/sub/rows";
+    TestCluster.runSpate(config, "fs", "ln", root + "/data/rows", root + "/staged/directory");
+    assertThat(TestCluster.runSpate(config, "fs", "ls", "-l", second)).startsWith("-rw-r--r-- 2 ");
+    assertThat(TestCluster.runSpate(config, "fs", "du", "-sb", root + "/data")).startsWith("6\t");
+    assertThatThrownBy(() -> TestCluster.runSpate(config, "fs", "mv", root + "/data/rows", second))
+        .hasMessageContaining("are the same file");
+    assertThat(
+            gateway.sendRequest(
+                "PUT", root + "/data/rows?op=RENAME&renameoptions=OVERWRITE&destination=" + second))
+        .contains("are the same file");
+    gateway.sendRequest("POST", root + "/staged/file?op=APPEND", null, new byte[1]);
+    assertThat(hadoop.fileSystem.listStatus(new org.apache.hadoop.fs.Path(root + "/data/sub")))
+        .extracting(status -> status.getLen())
+        .containsExactly(7L);
+    assertThat(hadoop.readFile(second)).hasSize(7);
+  }
+
+  @Test
   void followsAbsoluteTargetWithinImportedTree(@TempDir Path tree) throws IOException {
     Files.createSymbolicLink(tree.resolve("link"), Files.write(tree.resolve("rows"), ROWS));
     Path operatorConfig = cluster.getOperatorConfig();

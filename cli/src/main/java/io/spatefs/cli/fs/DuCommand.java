@@ -1,10 +1,13 @@
 package io.spatefs.cli.fs;
 
 import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -46,6 +49,9 @@ final class DuCommand extends OperandCommand {
   /** The sum over all entries so far; a subtree's total is its increase. */
   private long runningTotal;
 
+  /** A file with several names counts once, under the first. */
+  private final Set<Long> linkedFileIds = new HashSet<>();
+
   @Override
   List<String> getOperands() {
     if (maxDepth < 0) {
@@ -61,6 +67,9 @@ final class DuCommand extends OperandCommand {
 
   private void sumTree(SpateClient client, String path, Attributes attributes, int depth)
       throws IOException {
+    if (HardLinks.getLinkCount(attributes) > 1 && !linkedFileIds.add(attributes.getId())) {
+      return;
+    }
     long startTotal = runningTotal;
     runningTotal += inodes ? 1 : attributes.getSize();
     boolean directory = Entries.isDirectory(attributes);

@@ -1,6 +1,7 @@
 package io.spatefs.cli.fs;
 
 import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -47,7 +48,7 @@ final class EntryFormat {
       case "a" -> Integer.toOctalString(attributes.getMode());
       case "A" -> Modes.formatMode(attributes);
       case "F" -> EntryTypes.getDescription(attributes.getType());
-      case "h" -> 1;
+      case "h" -> HardLinks.getLinkCount(attributes);
       case "i" -> Long.toUnsignedString(attributes.getId());
       case "s" -> attributes.getSize();
       case "U" -> attributes.getOwner();

@@ -7,11 +7,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "ln", description = "Creates a symbolic link.")
+@Command(name = "ln", description = "Creates a hard or symbolic link.")
 final class LnCommand extends OperandCommand {
   @Option(
       names = {"-s", "--symbolic"},
-      description = "Required: there are no hard links.")
+      description = "Creates a symbolic link.")
   boolean symbolic;
 
   @Parameters(index = "0", paramLabel = "TARGET")
@@ -22,15 +22,16 @@ final class LnCommand extends OperandCommand {
 
   @Override
   List<String> getOperands() {
-    if (!symbolic) {
-      throw new IllegalArgumentException(
-          "hard links are not supported; pass -s for a symbolic link");
-    }
     return List.of(link);
   }
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
-    client.createSymlink(Entries.resolveDestination(client, target, path), target);
+    String destination = Entries.resolveDestination(client, target, path);
+    if (symbolic) {
+      client.createSymlink(destination, target);
+    } else {
+      client.link(target, destination);
+    }
   }
 }

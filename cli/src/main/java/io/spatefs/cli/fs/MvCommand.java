@@ -3,6 +3,8 @@ package io.spatefs.cli.fs;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,19 +60,20 @@ final class MvCommand extends OperandCommand {
       throw new IllegalArgumentException(
           "cannot move " + source + ": an earlier source was moved to " + destination);
     }
-    if (isLinkTo(client, source, destination)) {
+    if (isSameFile(client, source, destination)) {
       throw new IllegalArgumentException(source + " and " + destination + " are the same file");
     }
     client.withoutDirectoryTimes().rename(source, destination, !noClobber);
     createdPaths.add(destination);
   }
 
-  /** Moving a link over its own target would destroy the file, so {@code mv} refuses that too. */
-  private static boolean isLinkTo(SpateClient client, String source, String destination)
+  /** A symbolic link would replace its own target, and a hard link would silently stay. */
+  private static boolean isSameFile(SpateClient client, String source, String destination)
       throws SpateException {
     try {
-      return client.statLink(source).getType() == EntryType.SYMLINK
-          && client.stat(source).getId() == client.statLink(destination).getId();
+      Attributes moved = client.statLink(source);
+      return (moved.getType() == EntryType.SYMLINK || HardLinks.getLinkCount(moved) > 1)
+          && client.statTargetOrLink(source).getId() == client.statLink(destination).getId();
     } catch (OperationFailedException e) {
       return false;
     }

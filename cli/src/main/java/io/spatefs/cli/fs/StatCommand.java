@@ -11,11 +11,11 @@ final class StatCommand extends PathsCommand {
       names = {"-c", "--format"},
       paramLabel = "FORMAT",
       description =
-          "Directives: %%n %%N name, %%F type, %%a %%A mode, %%U owner, %%G group, %%s size, %%i id, %%y %%Y mtime, %%z %%Z ctime.")
+          "Directives: %%n %%N name, %%F type, %%a %%A mode, %%U owner, %%G group, %%s size, %%i id, %%h link count, %%y %%Y mtime, %%z %%Z ctime.")
   String format =
       """
         File: %N
-        Size: %-15s Inode: %-20i %F
+        Size: %-15s Inode: %-20i Links: %-5h %F
       Access: (%a/%A)  Owner: %U  Group: %G
       Modify: %y
       Change: %z\

@@ -7,8 +7,11 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
@@ -109,6 +112,18 @@ public final class HdfsOperations {
     }
   }
 
+  /** Renames to exactly {@code destination}. Overwriting is atomic. */
+  public void renameExactly(SpatePath source, SpatePath destination, boolean overwrite)
+      throws SpateException {
+    ClientReply reply = contents.executeMutation(Requests.rename(source, destination, overwrite));
+    Attributes moved = Messages.parse(Attributes.parser(), reply.getAttributes());
+    // POSIX reports success, and keeps both names, if they are hard links to one file.
+    if (overwrite && HardLinks.getLinkCount(moved) > 1 && hasId(source, moved.getId())) {
+      throw new OperationFailedException(
+          Status.ALREADY_EXISTS, source + " and " + destination + " are the same file");
+    }
+  }
+
   /** Returns false if {@code path} is missing or the root. */
   public boolean delete(SpatePath path, boolean recursive) throws SpateException {
     if (path.isRoot()) {
@@ -189,6 +204,14 @@ public final class HdfsOperations {
     if (!owner.equals(client.getPrincipal().user())) {
       throw new OperationFailedException(
           Status.PERMISSION_DENIED, "the trash " + getTrashRoot() + " belongs to " + owner);
+    }
+  }
+
+  private boolean hasId(SpatePath path, long id) throws SpateException {
+    try {
+      return client.statLink(path.toString()).getId() == id;
+    } catch (OperationFailedException e) {
+      return false;
     }
   }
 
