@@ -22,7 +22,10 @@ public final class SharedCluster {
       cluster =
           FreshCluster.start(
               "shared",
-              new ClusterOptions().setInstanceCount(3).set(Setting.INSTANCE_LIFETIME, "1d"));
+              new ClusterOptions()
+                  .setInstanceCount(3)
+                  .set(Setting.INSTANCE_LIFETIME, "1d")
+                  .set(Setting.AUDIT_DIRECTORY, "audit"));
     }
     return cluster;
   }

@@ -38,14 +38,19 @@ final class AuditFile implements AuditLog {
   }
 
   @Override
-  public void record(long timeMicros, Principal principal, ClientRequest request, Status status) {
+  public void record(
+      long timeMicros,
+      Principal principal,
+      ClientRequest request,
+      boolean pathCurrent,
+      Status status) {
     ObjectNode line =
         JsonNodeFactory.instance
             .objectNode()
             .put("time", Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS).toString())
             .put("user", principal.user())
             .put("operation", request.getOperationCase().name())
-            .put("path", request.getPath().toStringUtf8())
+            .put(pathCurrent ? "path" : "former_path", request.getPath().toStringUtf8())
             .put("status", status.name())
             .put(
                 "request_id",

@@ -32,7 +32,7 @@ class AuditFileTest {
     try (NettyRuntime loop =
         NettyRuntime.createClient(Settings.DEFAULTS, ClusterSecret.generate())) {
       AuditFile log = new AuditFile(loop, directory, 1);
-      loop.runAndWait(() -> log.record(1_000_000, user, request, Status.OK));
+      loop.runAndWait(() -> log.record(1_000_000, user, request, true, Status.OK));
       // Queued behind the flush.
       loop.runAndWait(() -> {});
     }

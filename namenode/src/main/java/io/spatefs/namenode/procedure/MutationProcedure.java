@@ -1,12 +1,15 @@
 package io.spatefs.namenode.procedure;
 
+import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
@@ -49,6 +52,7 @@ final class MutationProcedure extends ClientProcedure {
       }
       return earlier.toBuilder();
     }
+    boolean pathCurrent = auditLog == AuditLog.DISABLED || isPathCurrent(transaction);
     ClientReply.Builder reply = runOperation(transaction).setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
     boolean stored = reply.getStatus() == Status.OK || request.getAttempt() != 1;
@@ -57,7 +61,7 @@ final class MutationProcedure extends ClientProcedure {
           if (stored) {
             outcomes.storeOutcome(registered, reply.build());
           }
-          audit(transaction, reply);
+          audit(transaction, pathCurrent, reply);
         });
     return reply;
   }
@@ -75,11 +79,37 @@ final class MutationProcedure extends ClientProcedure {
     }
   }
 
-  private void audit(Transaction transaction, ClientReply.Builder reply) {
+  /** A write finds its file without its path, which the rename of an ancestor makes obsolete. */
+  private boolean isPathCurrent(Transaction transaction) {
+    ClientRequest request = getRequest();
+    if (!request.hasCommitContent()) {
+      return true;
+    }
+    SpatePath path = SpatePath.decode(request.getPath());
+    try {
+      Attributes parent = transaction.resolveParent(Principal.SERVER, path);
+      Attributes entry = transaction.findEntry(parent, Name.ofEntry(path));
+      // An upload is logged under its destination while it has a temporary name beside it.
+      return (entry != null && entry.getId() == request.getExpectedId())
+          || parent.getId() == request.getLocator().getDirectoryId();
+    } catch (OperationException e) {
+      if (Statuses.isRetryable(e.getStatus())) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private void audit(Transaction transaction, boolean pathCurrent, ClientReply.Builder reply) {
     if (auditLog != AuditLog.DISABLED
         && reply.getStatus() != Status.REDIRECT
         && reply.getContent().getResult() != ContentReply.Result.MOVED) {
-      auditLog.record(transaction.getTimeMicros(), getPrincipal(), getRequest(), reply.getStatus());
+      auditLog.record(
+          transaction.getTimeMicros(),
+          getPrincipal(),
+          getRequest(),
+          pathCurrent,
+          reply.getStatus());
     }
   }
 
