@@ -85,6 +85,17 @@ class RepairTimeTest {
   }
 
   @Test
+  void fencesAStoppedOwnerAlthoughNoTimeIsInTheFutureYet() throws Exception {
+    try (PartitionLoader owner = admin.openLoader(Partitioning.ROOT_PARTITION)) {
+      assertThat(store.runCommand(new RepairTimeCommand(), "--apply")).contains("no time");
+
+      var header = PartitionHeader.newBuilder().setFleetTimeMicros(startMicros + YEAR_MICROS);
+      assertThatThrownBy(() -> owner.commitHeader(header.build().toByteString()))
+          .hasMessageContaining("another process claimed partition");
+    }
+  }
+
+  @Test
   void interruptedRepairBlocksServiceAndMapsEachRowOnce() throws Exception {
     // The lead is shorter than the span of the future times, so the source and target overlap.
     long nowMicros = startMicros - HOUR_MICROS;

@@ -73,6 +73,9 @@ final class WallClockFaults {
     scheduler.traceEvent(() -> "FAULT time is repaired");
     cluster.getNamenodes().forEach(SimulatedProcess::crash);
     cluster.getCoordinators().forEach(SimulatedProcess::crash);
+    for (int partition = 0; partition < cluster.getPartitionCount(); partition++) {
+      claimPartition(partition);
+    }
     InMemoryRows rows =
         ClusterChecker.copyRows(cluster.getStore().getContents(), cluster.getPartitionCount());
     RepairPlanner.createPlan(rows, SimulatedProcess.getTrueMicros(scheduler), 1, _ -> {})
@@ -104,13 +107,21 @@ final class WallClockFaults {
         .build();
   }
 
-  private void repairPartition(InMemoryRows rows, int partition, TimeRepairPlan plan) {
+  /** Returns the new epoch. */
+  private long claimPartition(int partition) {
     SimulatedStore store = cluster.getStore();
     long epoch = store.getContents().getState(partition).getEpoch();
     Holder claimant = Holder.newBuilder().setInstanceId(1).setGeneration(1).build();
     store.applyWrite(replica -> replica.applyClaim(partition, epoch, claimant));
+    return epoch + 1;
+  }
+
+  private void repairPartition(InMemoryRows rows, int partition, TimeRepairPlan plan) {
     Commit.Builder commit =
-        Commit.newBuilder().setPartition(partition).setEpoch(epoch + 1).setSequence(1);
+        Commit.newBuilder()
+            .setPartition(partition)
+            .setEpoch(claimPartition(partition))
+            .setSequence(1);
     PartitionHeader header =
         new PartitionRepair(plan)
             .repairRows(
@@ -124,7 +135,7 @@ final class WallClockFaults {
                             .setKey(key)
                             .setValue(value)));
     commit.setHeader(header.toByteString());
-    store.applyWrite(replica -> replica.applyCommit(commit.build()));
+    cluster.getStore().applyWrite(replica -> replica.applyCommit(commit.build()));
   }
 
   /** Checks that only a majority of clocks has moved fleet time far ahead (T1). */

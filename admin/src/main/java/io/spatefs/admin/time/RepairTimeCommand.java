@@ -55,6 +55,9 @@ public final class RepairTimeCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     try (StoreAdmin admin = new StoreAdmin(settings)) {
       OfflineStore store = apply ? new OfflineStore(admin, settings, WorkShare.WHOLE) : null;
+      if (store != null) {
+        fenceStoppedNamenodes(store);
+      }
       Optional<TimeRepairPlan> plan = findPlan(admin);
       output.println(plan.map(RepairTimeCommand::describePlan).orElse("no time is in the future"));
       output.flush();
@@ -66,6 +69,15 @@ public final class RepairTimeCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** A commit that is still in flight could otherwise store a future time after the scan. */
+  private void fenceStoppedNamenodes(OfflineStore store) {
+    TaskForker.runRange(
+        threads.getThreadCount(),
+        store.getFirstPartition(),
+        store.getEndPartition(),
+        partition -> store.claimPartition(partition).close());
   }
 
   /** Returns the plan of an interrupted run, or else a new one. */
