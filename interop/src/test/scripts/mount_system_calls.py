@@ -105,6 +105,20 @@ class SystemCallTest(MountTest):
             list(threads.map(lambda name: os.mknod((self.first, self.second)[int(name) % 2] / name), names))
         self.assertEqual(os.listdir(self.second), names + ["f"])
 
+    def test_hard_links_share_one_file(self):
+        (self.first / "d").mkdir()
+        with open(self.file, "ab", buffering=0) as writer:
+            os.link(self.file, self.first / "d/g")
+            os.link(self.second / "d/g", self.second / "h")
+            statuses = [(self.second / name).stat() for name in ("f", "d/g", "h")]
+            self.assertEqual({(status.st_ino, status.st_nlink) for status in statuses}, {(self.file.stat().st_ino, 3)})
+            self.file.unlink()
+            (self.first / "other").touch()
+            (self.first / "other").rename(self.first / "h")
+            writer.write(b"!")
+        self.assertEqual((self.second / "d/g").read_bytes(), b"old bytes!")
+        self.assertEqual((self.first / "d/g").stat().st_nlink, 1)
+
     def test_fifo_and_socket(self):
         os.mkfifo(self.first / "fifo", 0o640)
         with open(self.first / "fifo", "r+b", buffering=0) as fifo:
@@ -179,7 +193,8 @@ class SystemCallTest(MountTest):
         self.assertEqual(read_names(stream, 99), names[5:] + ["f"])
 
     def test_errors_change_nothing(self):
-        self.assert_errno(errno.EPERM, os.link, self.file, self.first / "g")
+        self.assert_errno(errno.EPERM, os.link, self.first, self.first / "g")
+        self.assert_errno(errno.EEXIST, os.link, self.file, self.file)
         self.assert_errno(errno.ENAMETOOLONG, os.mkdir, self.first / ("x" * 256))
         self.assert_errno(errno.ENOTEMPTY, self.first.rmdir)
         self.assert_errno(errno.EEXIST, open, self.second / "f", "x")

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileSnapshot;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -77,9 +79,10 @@ final class InodeTable {
     }
   }
 
-  synchronized void recordRemoval(long id) {
-    Inode inode = inodes.get(id);
-    if (inode != null) {
+  /** Records that {@code file}, as it was until now, has lost one name. */
+  synchronized void recordRemoval(Attributes file) {
+    Inode inode = inodes.get(file.getId());
+    if (inode != null && HardLinks.getLinkCount(file) == 1) {
       inode.linkVersion = ++version;
       inode.setUnlinked(true);
     }

@@ -1,6 +1,7 @@
 package io.spatefs.fuse;
 
 import com.google.common.base.Suppliers;
+import com.sun.security.auth.module.UnixSystem;
 import io.spatefs.client.MountPoints;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
@@ -12,7 +13,9 @@ import io.spatefs.fuse.libfuse.FuseSession;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.Token;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.TokenClaims;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +67,7 @@ public final class MountCommand implements Callable<Integer> {
       throw new IOException(
           mountPoint + " is not a directory; a dead mount there needs 'fusermount3 -u'");
     }
-    Settings settings = config.loadSettings();
+    Settings settings = selectToken(config.loadSettings());
     try (SpateClient client = SpateClient.connect(settings);
         FileContents contents = new FileContents(client, settings)) {
       if (settings
@@ -114,6 +117,19 @@ public final class MountCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** Keeps root's mount from running on a superuser's token if a mount token is beside that. */
+  private static Settings selectToken(Settings settings) {
+    if (new UnixSystem().getUid() != 0 || !settings.isSet(Setting.TOKEN_FILE)) {
+      return settings;
+    }
+    Path configuredFile = settings.getPath(Setting.TOKEN_FILE).toAbsolutePath();
+    Path mountFile = configuredFile.resolveSibling(Token.MOUNT_FILE_NAME);
+    TokenClaims claims = Token.read(configuredFile).getClaims();
+    return claims.getSuperuser() && !claims.getMount() && Files.exists(mountFile)
+        ? settings.with(Setting.TOKEN_FILE, mountFile)
+        : settings;
   }
 
   /** Publishes the open files and unmounts. Returns whether every accepted write is durable. */

@@ -13,6 +13,7 @@ import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.FileNames;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
@@ -36,6 +37,10 @@ final class MountState {
 
   interface InodeOperation<T> {
     T execute(SpatePath path) throws IOException;
+  }
+
+  interface EntrySource {
+    FileSnapshot fetchEntry() throws IOException;
   }
 
   MountState(FileContents contents, CacheTimeouts timeouts) throws IOException {
@@ -179,9 +184,14 @@ final class MountState {
       InodeTable.Link link,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
+    replyEntry(request, caller, link, () -> executeOnLink(caller, link, operation));
+  }
+
+  void replyEntry(Request request, Caller caller, InodeTable.Link link, EntrySource source)
+      throws IOException {
     long startVersion = inodes.getVersion();
     long requestNanos = System.nanoTime();
-    FileSnapshot snapshot = executeOnLink(caller, link, operation);
+    FileSnapshot snapshot = source.fetchEntry();
     Inode inode = inodes.addLookup(link, snapshot, startVersion);
     boolean delivered = false;
     try {
@@ -212,7 +222,7 @@ final class MountState {
         attributes.getId(),
         Stat.getTypeBits(attributes.getType()) | attributes.getMode(),
         // For a directory, 1 tells programs such as find that the subdirectory count is unknown.
-        inode.isUnlinked() ? 0 : 1,
+        inode.isUnlinked() ? 0 : HardLinks.getLinkCount(attributes),
         identities.users.getId(attributes.getOwner()),
         identities.groups.getId(attributes.getGroup()),
         attributes.getDevice(),

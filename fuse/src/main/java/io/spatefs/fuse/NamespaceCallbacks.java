@@ -1,6 +1,7 @@
 package io.spatefs.fuse;
 
 import io.spatefs.client.MountPoints;
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.Callback;
@@ -81,8 +82,19 @@ final class NamespaceCallbacks {
   }
 
   @Callback(Member.LINK)
-  void refuseHardLink(Request request, long unusedId, long unusedParentId, String unusedName) {
-    request.replyError(Errno.EPERM);
+  void createHardLink(Request request, long id, long parentId, String name) throws IOException {
+    Inode inode = mount.inodes.getInode(id);
+    InodeTable.Link link = mount.createLink(parentId, name);
+    Caller caller = mount.beginChange(request);
+    try {
+      mount.replyEntry(request, caller, link, () -> executeLink(caller, inode, link));
+    } catch (OperationFailedException e) {
+      throw switch (e.getStatus()) {
+        case IS_DIRECTORY -> new ErrnoException(Errno.EPERM);
+        case NOT_FOUND -> new ErrnoException(Errno.ESTALE);
+        default -> e;
+      };
+    }
   }
 
   @Callback(Member.UNLINK)
@@ -133,7 +145,7 @@ final class NamespaceCallbacks {
       // Another client may have moved it away after the kernel's lookup, and then its writes count.
       replaced.detectUnlink();
     } else if (replaced != null) {
-      mount.inodes.recordRemoval(replaced.getId());
+      mount.inodes.recordRemoval(replaced.getAttributes());
     }
     request.replySuccess();
   }
@@ -148,8 +160,23 @@ final class NamespaceCallbacks {
             path ->
                 Requests.delete(path, false)
                     .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
-    mount.inodes.recordRemoval(removed.attributes().getId());
+    mount.inodes.recordRemoval(removed.attributes());
     request.replySuccess();
+  }
+
+  private FileSnapshot executeLink(Caller caller, Inode inode, InodeTable.Link link)
+      throws IOException {
+    ClientReply reply =
+        mount.inodes.callWithPaths(
+            List.of(inode, link.parent()),
+            paths -> {
+              ClientRequest.Builder request =
+                  Requests.link(paths.get(0), paths.get(1).resolve(link.name()));
+              request.getLinkBuilder().setExpectedDestinationParentId(link.parent().getId());
+              return mount.executeRequest(caller.addIdentity(request).setExpectedId(inode.getId()));
+            });
+    // The reply has no extents.
+    return new FileSnapshot(FileSnapshot.decode(reply).attributes(), inode.getSnapshot().reply());
   }
 
   private void createEntry(

@@ -4,6 +4,7 @@ import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.security.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,9 +53,14 @@ public record ClusterFiles(Path directory) {
         replaceValues(
             "# Servers read this file when they start; see docs/configuration.md.\n", allValues);
     writeConfig(text);
-    ClusterSecret.read(Settings.load(getServerConfig()).getPath(Setting.SECRET_FILE))
+    ClusterSecret secret =
+        ClusterSecret.read(Settings.load(getServerConfig()).getPath(Setting.SECRET_FILE));
+    secret
         .issueToken("root", List.of(), true, TOKEN_LIFETIME)
         .write(directory.resolve(TOKEN_FILE_NAME));
+    secret
+        .issueMountToken("mount", true, TOKEN_LIFETIME)
+        .write(directory.resolve(Token.MOUNT_FILE_NAME));
   }
 
   /** Returns the files that {@link #createFiles} writes. */
@@ -63,7 +69,8 @@ public record ClusterFiles(Path directory) {
         getServerConfig(),
         getClientConfig(),
         directory.resolve(SECRET_FILE_NAME),
-        directory.resolve(TOKEN_FILE_NAME));
+        directory.resolve(TOKEN_FILE_NAME),
+        directory.resolve(Token.MOUNT_FILE_NAME));
   }
 
   /**

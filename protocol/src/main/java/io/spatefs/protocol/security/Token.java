@@ -14,6 +14,9 @@ import java.util.Map;
  * key of the handshake, which a server recomputes from the claims.
  */
 public final class Token extends Credentials {
+  /** The file of a cluster's mount token, which is beside its superuser's token. */
+  public static final String MOUNT_FILE_NAME = "mount.token";
+
   private static final String FORMAT = "spate-token-1";
 
   private final TokenClaims claims;
