@@ -8,7 +8,7 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ class BackupContentsTest {
         assertThat(target.readFile(top + "/a")).isEqualTo("first");
         assertThat(target.readFile(top + "/large")).isEqualTo(LARGE_TEXT);
         assertThat(target.readNamespace().get(top + "/links/large"))
-            .returns(2, Attributes::getLinkCount)
+            .returns(2, EntryRow::getLinkCount)
             .isEqualTo(target.readNamespace().get(top + "/large"));
       }
       assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(6);
@@ -139,7 +139,7 @@ class BackupContentsTest {
   }
 
   private static boolean isOwned(TestStore store) {
-    Attributes file = Objects.requireNonNull(store.readNamespace().get("/adopted/a"));
+    EntryRow file = Objects.requireNonNull(store.readNamespace().get("/adopted/a"));
     return file.getContent().getExtents(0).getSource().getOwned();
   }
 

@@ -21,7 +21,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.synthetic.SyntheticNamespace;
@@ -85,15 +85,14 @@ class BulkImportTest {
 
   private static void assertImported(String specification, String top) {
     var namespace = SyntheticNamespace.parse(specification);
-    Map<String, Attributes> entries = store.readNamespace();
+    Map<String, EntryRow> entries = store.readNamespace();
     assertThat(entries.keySet())
         .filteredOn(path -> path.startsWith(top))
         .hasSize((int) namespace.getEntryCount());
     for (long index = 0; index < namespace.getEntryCount(); index++) {
       String path = top + namespace.getPath(index);
-      Attributes actual = Objects.requireNonNull(entries.get(path), path);
-      Attributes.Builder expected =
-          namespace.getAttributes(index).toBuilder().setId(actual.getId());
+      EntryRow actual = Objects.requireNonNull(entries.get(path), path);
+      EntryRow.Builder expected = namespace.getAttributes(index).toBuilder().setId(actual.getId());
       if (index < namespace.getDirectoryCount()) {
         expected.setChildPartition(
             Partitioning.hashDirectory(SpatePath.parse(path), TestStore.PARTITION_COUNT));
@@ -202,11 +201,11 @@ class BulkImportTest {
       Files.createLink(Files.createDirectory(tree.resolve("d" + index)).resolve("link"), file);
     }
     runShares(index -> () -> runImport("--tree", tree, "--shard", index + "/3", "/linked"));
-    Map<String, Attributes> entries = store.readNamespace();
+    Map<String, EntryRow> entries = store.readNamespace();
     assertThat(entries.get("/linked/file"))
-        .returns(11, Attributes::getLinkCount)
+        .returns(11, EntryRow::getLinkCount)
         .isEqualTo(entries.get("/linked/d7/link"));
-    assertThat(entries.get("/linked/single")).returns(0, Attributes::getLinkCount);
+    assertThat(entries.get("/linked/single")).returns(0, EntryRow::getLinkCount);
     assertThat(store.readFile("/linked/d7/link")).isEqualTo("shared");
     store.assertClean();
   }
@@ -217,10 +216,10 @@ class BulkImportTest {
     Files.writeString(listing, "d,755,ann,g,0,1,\nd,755,ann,g,0,1,a\n".replace(',', '\t'));
     runImport("--listing", listing, "/flagged");
     runImport("--listing", listing, "/flagged/a/own");
-    assertThat(store.readNamespace().get("/flagged")).matches(Attributes::getOwnerRemovable);
+    assertThat(store.readNamespace().get("/flagged")).matches(EntryRow::getOwnerRemovable);
     runShares(
         index -> () -> runImport("--synthetic=files=0", "--shard", index + "/3", "/flagged/a/x"));
-    assertThat(store.readNamespace().get("/flagged")).doesNotMatch(Attributes::getOwnerRemovable);
+    assertThat(store.readNamespace().get("/flagged")).doesNotMatch(EntryRow::getOwnerRemovable);
     store.assertClean();
   }
 
@@ -254,17 +253,14 @@ class BulkImportTest {
     runImport("--synthetic", "files=0", "/parent");
     runImport("--tree", tree, "/parent/tree");
 
-    Map<String, Attributes> entries = store.readNamespace();
+    Map<String, EntryRow> entries = store.readNamespace();
     assertThat(entries.keySet()).filteredOn(path -> path.startsWith("/parent/")).hasSize(4);
     assertThat(entries.get("/parent/tree/a b/x\ty"))
         .extracting(
-            Attributes::getSize,
-            Attributes::getMode,
-            Attributes::getMtimeMicros,
-            Attributes::getOwner)
+            EntryRow::getSize, EntryRow::getMode, EntryRow::getMtimeMicros, EntryRow::getOwner)
         .containsExactly(5L, 02640, 1_234_567L, Files.getOwner(file).getName());
     assertThat(entries.get("/parent/tree/link"))
-        .extracting(Attributes::getSymlinkTarget)
+        .extracting(EntryRow::getSymlinkTarget)
         .isEqualTo("a b");
     assertThat(store.readFile("/parent/tree/a b/x\ty")).isEqualTo("12345");
     store.assertClean();

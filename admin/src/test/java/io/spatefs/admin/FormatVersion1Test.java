@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckReport;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -68,18 +68,18 @@ class FormatVersion1Test {
         .containsExactly(5L, 2802L);
     // Version 1 imported no contents.
     assertThat(report.toString()).endsWith("files have a size and no contents to read");
-    Map<String, Attributes> entries = store.readNamespace();
+    Map<String, EntryRow> entries = store.readNamespace();
     assertThat(entries.get("/bulk/" + "x".repeat(200) + 2499))
         .extracting(
-            Attributes::getMode,
-            Attributes::getOwner,
-            Attributes::getGroup,
-            Attributes::getSize,
-            Attributes::getMtimeMicros)
+            EntryRow::getMode,
+            EntryRow::getOwner,
+            EntryRow::getGroup,
+            EntryRow::getSize,
+            EntryRow::getMtimeMicros)
         .containsExactly(0640, "ann", "lab", 12L, 5_000_000L);
-    assertThat(entries.get("/runs/renamed/é.bam")).extracting(Attributes::getMode).isEqualTo(0600);
+    assertThat(entries.get("/runs/renamed/é.bam")).extracting(EntryRow::getMode).isEqualTo(0600);
     assertThat(entries.get("/runs/latest"))
-        .extracting(Attributes::getSymlinkTarget)
+        .extracting(EntryRow::getSymlinkTarget)
         .isEqualTo("renamed");
   }
 }

@@ -6,7 +6,7 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +30,7 @@ class FormatVersion2Test {
           .containsOnlyKeys("/runs", "/runs/later", "/runs/linked", "/runs/other", "/runs/patched");
       assertThat(store.readFile("/runs/later")).isEqualTo("later\n");
       assertThat(store.readFile("/runs/other")).isEqualTo("adopted\n");
-      assertThat(store.readNamespace().get("/runs/linked")).returns(2, Attributes::getLinkCount);
+      assertThat(store.readNamespace().get("/runs/linked")).returns(2, EntryRow::getLinkCount);
       assertThat(store.readNamespace().get("/runs/patched"))
           .matches(file -> file.getContent().getExtents(0).hasPage());
       assertThat(store.readFile("/runs/patched"))

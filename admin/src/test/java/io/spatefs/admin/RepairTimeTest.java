@@ -11,7 +11,7 @@ import io.spatefs.admin.time.RepairTimeCommand;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -62,13 +62,13 @@ class RepairTimeTest {
         createFile(lastMicros),
         createFile(startMicros - 2 * HOUR_MICROS).setMtimeMicros(lastMicros - 1),
         createFile(lastMicros + YEAR_MICROS));
-    Map<String, Attributes> before = store.readNamespace();
+    Map<String, EntryRow> before = store.readNamespace();
 
     assertThat(store.runCommand(new RepairTimeCommand())).contains("4 timestamps", "--apply");
     assertThat(store.readNamespace()).isEqualTo(before);
     store.runCommand(new RepairTimeCommand(), "--apply");
 
-    Map<String, Attributes> after = store.readNamespace();
+    Map<String, EntryRow> after = store.readNamespace();
     long endMicros = after.get("/f2").getMtimeMicros();
     assertThat(endMicros).isBetween(startMicros, 1_000 * (System.currentTimeMillis() + 1));
     assertThat(after.get("/f1").getCtimeMicros()).isEqualTo(endMicros - HOUR_MICROS);
@@ -137,8 +137,8 @@ class RepairTimeTest {
         .containsExactly(0L, 101L, 1L, 1_001L);
   }
 
-  private static Attributes.Builder createFile(long micros) {
-    return Attributes.newBuilder()
+  private static EntryRow.Builder createFile(long micros) {
+    return EntryRow.newBuilder()
         .setType(EntryType.FILE)
         .setOwner("alice")
         .setGroup("lab")
@@ -147,7 +147,7 @@ class RepairTimeTest {
   }
 
   /** Stores {@code /f0}, {@code /f1} and so on, and one garbage record. */
-  private void storeFiles(long fleetTimeMicros, Attributes.Builder... files) {
+  private void storeFiles(long fleetTimeMicros, EntryRow.Builder... files) {
     try (PartitionLoader loader = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION)) {
       for (int index = 0; index < files.length; index++) {
         loader.addRow(

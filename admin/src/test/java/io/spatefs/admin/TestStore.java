@@ -15,7 +15,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreAdmin;
@@ -125,7 +125,7 @@ final class TestStore implements AutoCloseable {
 
   /** Returns the bytes of a file that has no holes, as text. */
   String readFile(String path) throws IOException {
-    Attributes file = Objects.requireNonNull(readNamespace().get(path), path);
+    EntryRow file = Objects.requireNonNull(readNamespace().get(path), path);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     NamespaceRows rows = readRows();
     StoredContents.visitExtents(
@@ -144,7 +144,7 @@ final class TestStore implements AutoCloseable {
 
   /** Returns the path of the first blob of a file. */
   Path findBlob(String path) {
-    Attributes file = Objects.requireNonNull(readNamespace().get(path), path);
+    EntryRow file = Objects.requireNonNull(readNamespace().get(path), path);
     return getBlobStore().getBlobPath(file.getId(), file.getContent().getExtents(0).getBlobKey());
   }
 
@@ -172,8 +172,8 @@ final class TestStore implements AutoCloseable {
   }
 
   /** Returns every entry that is reachable from the root, by path. A link gives its inode. */
-  Map<String, Attributes> readNamespace() {
-    Map<String, Attributes> entries = new TreeMap<>();
+  Map<String, EntryRow> readNamespace() {
+    Map<String, EntryRow> entries = new TreeMap<>();
     collectEntries(readRows(), "", RecordKeys.DEFAULT_ROOT, entries);
     return entries;
   }
@@ -190,7 +190,7 @@ final class TestStore implements AutoCloseable {
   }
 
   private static void collectEntries(
-      NamespaceRows rows, String path, Attributes directory, Map<String, Attributes> entries) {
+      NamespaceRows rows, String path, EntryRow directory, Map<String, EntryRow> entries) {
     rows.scanRows(
         directory.getChildPartition(),
         new KeyRange(
@@ -199,18 +199,18 @@ final class TestStore implements AutoCloseable {
         (key, value) -> {
           String childPath =
               path + "/" + new String(RecordKeys.decodeName(key), StandardCharsets.UTF_8);
-          Attributes child = Messages.parse(Attributes.parser(), value);
+          EntryRow child = Messages.parse(EntryRow.parser(), value);
           entries.put(childPath, HardLinks.isLink(child) ? readInode(rows, child) : child);
           collectEntries(rows, childPath, child, entries);
         });
   }
 
-  private static Attributes readInode(NamespaceRows rows, Attributes link) {
+  private static EntryRow readInode(NamespaceRows rows, EntryRow link) {
     ByteString key =
         RecordKeys.encodeEntryKey(
             HardLinks.INODE_DIRECTORY_ID, HardLinks.getInodeName(link.getId()));
     return Messages.parse(
-        Attributes.parser(), Objects.requireNonNull(rows.readRow(link.getInodePartition(), key)));
+        EntryRow.parser(), Objects.requireNonNull(rows.readRow(link.getInodePartition(), key)));
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.AttributeRules;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
@@ -163,7 +164,10 @@ final class Inode {
   synchronized void changeLocally(SetAttributesRequest changes, Principal caller, long nowMicros) {
     snapshot =
         new FileSnapshot(
-            AttributeRules.applyChanges(getAttributes(), changes, caller, nowMicros).build(),
+            EntryRows.toAttributes(
+                AttributeRules.applyChanges(
+                        EntryRows.fromAttributes(getAttributes()), changes, caller, nowMicros)
+                    .build()),
             snapshot.reply());
     writeTimeMicros = 0;
   }

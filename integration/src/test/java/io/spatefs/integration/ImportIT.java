@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -13,12 +15,16 @@ import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.synthetic.SyntheticNamespace;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.store.StoreAdmin;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -72,7 +78,7 @@ class ImportIT {
               .toList();
       for (int index = 0; index < entries.size(); index++) {
         assertThat(listImportedValues(entries.get(index).join()))
-            .isEqualTo(listImportedValues(namespace.getAttributes(index)));
+            .isEqualTo(listImportedValues(EntryRows.toAttributes(namespace.getAttributes(index))));
       }
     }
     Cli.runInProcess(cluster, "import", "--synthetic", SPECIFICATION, top)
@@ -127,7 +133,8 @@ class ImportIT {
           assertThat(client.stat(path))
               .returns(04755, Attributes::getMode)
               .returns(Files.getLastModifiedTime(source).toInstant(), Timestamps::getMtime);
-          assertThat(client.stat(top + name)).matches(Attributes::getOwnerRemovable);
+          assertThat(readRow(client.stat(top), name.substring(1)))
+              .matches(EntryRow::getOwnerRemovable);
         }
         SpatePath adopted = SpatePath.parse(top + "/adopted/run/Icon\r");
         assertThat(client.execute(Requests.getXattrs(adopted)).getXattrsList()).hasSize(1);
@@ -234,5 +241,13 @@ class ImportIT {
         entry.getGroup(),
         entry.getSize(),
         entry.getMtimeMicros());
+  }
+
+  private static EntryRow readRow(Attributes directory, String name) throws IOException {
+    try (StoreAdmin store = new StoreAdmin(SharedCluster.get().loadSettings())) {
+      ByteString key =
+          RecordKeys.encodeEntryKey(directory.getId(), name.getBytes(StandardCharsets.UTF_8));
+      return EntryRow.parseFrom(new LiveRows(store).readRow(directory.getChildPartition(), key));
+    }
   }
 }

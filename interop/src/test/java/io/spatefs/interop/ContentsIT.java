@@ -333,7 +333,7 @@ class ContentsIT extends ContentsFixture {
                 bob.client.setAttributes(path, new AttributeChanges().setTimesToNow()),
                 bob.client.rename(path, path + "2"),
                 bob.client.delete(path + "2")))
-        .noneMatch(Attributes::hasContent);
+        .allMatch(attributes -> attributes.getUnknownFields().isEmpty());
   }
 
   @Test

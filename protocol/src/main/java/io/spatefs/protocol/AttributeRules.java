@@ -1,9 +1,9 @@
 package io.spatefs.protocol;
 
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.time.Instant;
@@ -17,11 +17,11 @@ public final class AttributeRules {
   private AttributeRules() {}
 
   /** Returns {@code current} after {@code request}. */
-  public static Attributes.Builder applyChanges(
-      Attributes current, SetAttributesRequest request, Principal caller, long clockMicros) {
+  public static EntryRow.Builder applyChanges(
+      EntryRow current, SetAttributesRequest request, Principal caller, long clockMicros) {
     long nowMicros = Math.max(clockMicros, current.getCtimeMicros());
     Instant now = Timestamps.toInstant(nowMicros, 0);
-    Attributes.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);
+    EntryRow.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);
     boolean directory = current.getType() == EntryType.DIRECTORY;
     if (!directory && (request.hasOwner() || request.hasGroup() || request.getClearSetId())) {
       updated.setMode(removeSetIdBits(current, caller));
@@ -62,15 +62,15 @@ public final class AttributeRules {
    * Applies the side effects of publishing {@code edit}. Its write time counts only between the
    * file's last change and {@code nowMicros}, so that a writer cannot backdate the file.
    */
-  public static Attributes.Builder recordWrite(
-      Attributes.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
+  public static EntryRow.Builder recordWrite(
+      EntryRow.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
     long writeMicros =
         edit.hasWriteTimeMicros() ? Math.min(edit.getWriteTimeMicros(), nowMicros) : nowMicros;
     return recordModification(file, writer, Math.max(writeMicros, file.getCtimeMicros() + 1));
   }
 
   /** Stops a caller from creating a setgid program for a group that it inherited but is not in. */
-  public static void restrictCreationMode(Attributes.Builder created, Principal caller) {
+  public static void restrictCreationMode(EntryRow.Builder created, Principal caller) {
     if (created.getType() != EntryType.DIRECTORY
         && (created.getMode() & GROUP_EXECUTE) != 0
         && !isGroupMember(created, caller)) {
@@ -79,20 +79,20 @@ public final class AttributeRules {
   }
 
   /** Returns the mode without setuid, and without setgid unless that grants nothing new. */
-  public static int removeSetIdBits(AttributesOrBuilder file, Principal caller) {
+  public static int removeSetIdBits(EntryRowOrBuilder file, Principal caller) {
     boolean keepsSetGroupId = (file.getMode() & GROUP_EXECUTE) == 0 && isGroupMember(file, caller);
     return file.getMode() & ~SET_USER_ID & (keepsSetGroupId ? ~0 : ~SET_GROUP_ID);
   }
 
-  private static Attributes.Builder recordModification(
-      Attributes.Builder file, Principal writer, long micros) {
+  private static EntryRow.Builder recordModification(
+      EntryRow.Builder file, Principal writer, long micros) {
     if (!writer.superuser()) {
       file.setMode(removeSetIdBits(file, writer));
     }
     return Timestamps.setMtime(file, Timestamps.toInstant(micros, 0)).setCtimeMicros(micros);
   }
 
-  private static boolean isGroupMember(AttributesOrBuilder entry, Principal caller) {
+  private static boolean isGroupMember(EntryRowOrBuilder entry, Principal caller) {
     return caller.superuser() || caller.groups().contains(entry.getGroup());
   }
 }

@@ -1,6 +1,6 @@
 package io.spatefs.protocol;
 
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import java.util.List;
 
@@ -11,7 +11,7 @@ public final class ExtendedAttributes {
   /** Visible to superusers only. */
   public static final String TRUSTED_PREFIX = "trusted.";
 
-  /** Below 128, because {@link StoredAttributes} relies on a count of one byte. */
+  /** Below 128, because {@link EntryRows} relies on a count of one byte. */
   public static final int MAX_COUNT = 100;
 
   /** For all names and values of an entry, as on ext4. A page of 1,000 rows then fits a frame. */
@@ -39,8 +39,7 @@ public final class ExtendedAttributes {
    *
    * @throws IllegalArgumentException if {@code xattrs} exceed a limit
    */
-  public static Attributes.Builder setAll(
-      Attributes.Builder entry, List<ExtendedAttribute> xattrs) {
+  public static EntryRow.Builder setAll(EntryRow.Builder entry, List<ExtendedAttribute> xattrs) {
     int byteCount =
         xattrs.stream()
             .mapToInt(xattr -> xattr.getNameBytes().size() + xattr.getValue().size())

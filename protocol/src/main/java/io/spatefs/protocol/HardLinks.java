@@ -1,8 +1,9 @@
 package io.spatefs.protocol;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -19,24 +20,24 @@ public final class HardLinks {
 
   private HardLinks() {}
 
-  public static Attributes createLink(AttributesOrBuilder file, int inodePartition) {
-    return Attributes.newBuilder()
+  public static EntryRow createLink(EntryRowOrBuilder file, int inodePartition) {
+    return EntryRow.newBuilder()
         .setId(file.getId())
         .setType(file.getType())
         .setInodePartition(inodePartition)
         .build();
   }
 
-  public static boolean isLink(AttributesOrBuilder entry) {
+  public static boolean isLink(EntryRowOrBuilder entry) {
     return entry.hasInodePartition();
   }
 
   public static boolean isLink(ByteString encoded) {
-    return encoded.size() <= MAX_LINK_BYTES && isLink(Messages.parse(Attributes.parser(), encoded));
+    return encoded.size() <= MAX_LINK_BYTES && isLink(Messages.parse(EntryRow.parser(), encoded));
   }
 
-  public static Attributes getInodeDirectory(int partition) {
-    return Attributes.newBuilder().setId(INODE_DIRECTORY_ID).setChildPartition(partition).build();
+  public static EntryRow getInodeDirectory(int partition) {
+    return EntryRow.newBuilder().setId(INODE_DIRECTORY_ID).setChildPartition(partition).build();
   }
 
   /** Returns the name of the inode of {@code fileId} in the hidden directory. */

@@ -1,7 +1,7 @@
 package io.spatefs.protocol;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.TransactionId;
@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  *
  * <pre>
  * NAMESPACE  'c' directory id             last child change: 8 bytes, microseconds
- *            'e' directory id, name       Attributes
+ *            'e' directory id, name       EntryRow
  *            'g' index                    Garbage
  *            'i' top directory id         ImportPlan
  *            'j' top directory id         the import has loaded this partition: 8 bytes, its row count
@@ -32,8 +32,8 @@ public final class RecordKeys {
   public static final long ROOT_ID = 1;
 
   /** The root's attributes until its entry is first written. */
-  public static final Attributes DEFAULT_ROOT =
-      Attributes.newBuilder()
+  public static final EntryRow DEFAULT_ROOT =
+      EntryRow.newBuilder()
           .setId(ROOT_ID)
           .setType(EntryType.DIRECTORY)
           .setMode(01777)

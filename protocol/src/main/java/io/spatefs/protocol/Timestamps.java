@@ -2,6 +2,8 @@ package io.spatefs.protocol;
 
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
@@ -35,20 +37,40 @@ public final class Timestamps {
 
   /** Changes the mtime, and keeps the atime. */
   public static Attributes.Builder setMtime(Attributes.Builder attributes, Instant mtime) {
-    return setTimes(attributes, getAtime(attributes), mtime);
+    if (!attributes.hasAtimeMicros()) {
+      attributes
+          .setAtimeMicros(attributes.getMtimeMicros())
+          .setAtimeExtraNanos(attributes.getMtimeExtraNanos());
+    }
+    attributes.setMtimeMicros(toMicros(mtime)).setMtimeExtraNanos(getExtraNanos(mtime));
+    return getAtime(attributes).equals(mtime)
+        ? attributes.clearAtimeMicros().clearAtimeExtraNanos()
+        : attributes;
   }
 
-  public static Attributes.Builder setAtime(Attributes.Builder attributes, Instant atime) {
-    return setTimes(attributes, atime, getMtime(attributes));
+  public static EntryRow.Builder setMtime(EntryRow.Builder row, Instant mtime) {
+    return setTimes(
+        row,
+        row.hasAtimeMicros()
+            ? toInstant(row.getAtimeMicros(), row.getAtimeExtraNanos())
+            : getMtime(row),
+        mtime);
+  }
+
+  public static EntryRow.Builder setAtime(EntryRow.Builder row, Instant atime) {
+    return setTimes(row, atime, getMtime(row));
+  }
+
+  public static Instant getMtime(EntryRowOrBuilder row) {
+    return toInstant(row.getMtimeMicros(), row.getMtimeExtraNanos());
   }
 
   /** Stores the atime only if it differs from the mtime. */
-  public static Attributes.Builder setTimes(
-      Attributes.Builder attributes, Instant atime, Instant mtime) {
-    attributes.setMtimeMicros(toMicros(mtime)).setMtimeExtraNanos(getExtraNanos(mtime));
+  public static EntryRow.Builder setTimes(EntryRow.Builder row, Instant atime, Instant mtime) {
+    row.setMtimeMicros(toMicros(mtime)).setMtimeExtraNanos(getExtraNanos(mtime));
     return atime.equals(mtime)
-        ? attributes.clearAtimeMicros().clearAtimeExtraNanos()
-        : attributes.setAtimeMicros(toMicros(atime)).setAtimeExtraNanos(getExtraNanos(atime));
+        ? row.clearAtimeMicros().clearAtimeExtraNanos()
+        : row.setAtimeMicros(toMicros(atime)).setAtimeExtraNanos(getExtraNanos(atime));
   }
 
   public static Instant toInstant(long micros, int extraNanos) {

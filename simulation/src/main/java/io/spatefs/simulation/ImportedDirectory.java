@@ -1,10 +1,11 @@
 package io.spatefs.simulation;
 
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -21,30 +22,29 @@ final class ImportedDirectory {
 
   /** Fills the root, or a new {@code /a}, with {@code fileCount} files. */
   static void storeFiles(SimulatedCluster cluster, int fileCount, boolean inRoot) {
-    Attributes directory = RecordKeys.DEFAULT_ROOT;
+    EntryRow directory = RecordKeys.DEFAULT_ROOT;
     SpatePath path = inRoot ? SpatePath.ROOT : SpatePath.parse("/a");
     if (!inRoot) {
-      Attributes.Builder created =
+      EntryRow.Builder created =
           directory.toBuilder()
               .setMode(0777)
               .setChildPartition(Partitioning.hashDirectory(path, cluster.getPartitionCount()));
       directory = storeEntry(cluster, directory, path, created);
     }
     for (int index = 0; index < fileCount; index++) {
-      Attributes.Builder file =
-          Attributes.newBuilder().setMode(0666).setOwner("alice").setGroup("lab");
+      EntryRow.Builder file = EntryRow.newBuilder().setMode(0666).setOwner("alice").setGroup("lab");
       storeEntry(cluster, directory, path.resolve("0abc".charAt(index % 4) + "" + index / 4), file);
     }
   }
 
-  private static Attributes storeEntry(
-      SimulatedCluster cluster, Attributes parent, SpatePath path, Attributes.Builder entry) {
+  private static EntryRow storeEntry(
+      SimulatedCluster cluster, EntryRow parent, SpatePath path, EntryRow.Builder entry) {
     int partition = parent.getChildPartition();
     SimulatedStore store = cluster.getStore();
     PartitionState state =
         store.applyWrite(replica -> replica.applyClaim(partition, 0, Holder.getDefaultInstance()));
     long idCount = state.getSequence() + 1;
-    Attributes attributes = entry.setId(RecordKeys.composeId(partition, idCount)).build();
+    EntryRow attributes = entry.setId(RecordKeys.composeId(partition, idCount)).build();
     Commit commit =
         Commit.newBuilder()
             .setPartition(partition)
@@ -59,7 +59,7 @@ final class ImportedDirectory {
                     .setValue(attributes.toByteString()))
             .build();
     store.applyWrite(replica -> replica.applyCommit(commit));
-    cluster.getInitialEntries().put(path.toString(), attributes);
+    cluster.getInitialEntries().put(path.toString(), EntryRows.toAttributes(attributes));
     return attributes;
   }
 }

@@ -154,7 +154,10 @@ class RecursiveDeleteScenarioTest {
                 runSuccessfully(
                     superuser, Requests.setAttributes(path, update -> update.setOwner("alice"))));
 
-    assertThat(runSuccessfully(alice, Requests.stat(TOP)).getOwnerRemovable()).isTrue();
+    AtomicInteger inspectionCount = countInspections();
+
+    assertThat(deleteTree()).isEqualTo(Status.OK);
+    assertThat(inspectionCount).hasValue(0);
   }
 
   @Test

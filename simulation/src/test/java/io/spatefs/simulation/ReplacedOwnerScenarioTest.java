@@ -4,6 +4,7 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
@@ -70,7 +71,7 @@ class ReplacedOwnerScenarioTest {
 
   @Test
   void doesNotReportADirectoryAsEmpty() {
-    request.setDirectory(directory).setInspectDirectory(true).setLimit(1);
+    request.setDirectory(EntryRows.fromAttributes(directory)).setInspectDirectory(true).setLimit(1);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }

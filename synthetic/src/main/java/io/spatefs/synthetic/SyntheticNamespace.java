@@ -1,6 +1,6 @@
 package io.spatefs.synthetic;
 
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -43,7 +43,7 @@ public final class SyntheticNamespace {
 
   /** Receives a child. Its attributes have neither an id nor a child partition. */
   public interface ChildVisitor {
-    void visitChild(long index, String name, Attributes.Builder attributes);
+    void visitChild(long index, String name, EntryRow.Builder attributes);
   }
 
   private final long seed;
@@ -119,7 +119,7 @@ public final class SyntheticNamespace {
   }
 
   /** Returns the attributes of an entry, without an id or a child partition. */
-  public Attributes getAttributes(long index) {
+  public EntryRow getAttributes(long index) {
     if (Objects.checkIndex(index, getEntryCount()) < directoryCount) {
       return createDirectoryAttributes(index).build();
     }
@@ -187,21 +187,20 @@ public final class SyntheticNamespace {
     return firstDirectories[depth] + files[depth].findParent(index - firstFiles[depth]);
   }
 
-  private Attributes.Builder createDirectoryAttributes(long index) {
+  private EntryRow.Builder createDirectoryAttributes(long index) {
     return createAttributes(hashIndex(index), 0).setType(EntryType.DIRECTORY).setMode(0755);
   }
 
-  private Attributes.Builder createFileAttributes(
-      long directoryHash, long siblingIndex, long index) {
+  private EntryRow.Builder createFileAttributes(long directoryHash, long siblingIndex, long index) {
     long fileHash = hashIndex(index);
     return createAttributes(directoryHash, (fileHash >>> 24) % HOUR_MICROS)
         .setMode(0644)
         .setSize(GenomicsNames.computeFileSize(directoryHash, siblingIndex, fileHash));
   }
 
-  private static Attributes.Builder createAttributes(long directoryHash, long delayMicros) {
+  private static EntryRow.Builder createAttributes(long directoryHash, long delayMicros) {
     long micros = FIRST_MICROS + directoryHash % TIME_SPAN_MICROS + delayMicros;
-    return Attributes.newBuilder()
+    return EntryRow.newBuilder()
         .setOwner(OWNERS[(int) ((directoryHash >>> 48) % OWNERS.length)])
         .setGroup("genomics")
         .setMtimeMicros(micros)

@@ -6,8 +6,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.FileContent;
@@ -56,7 +56,7 @@ record RowRewriter(
       throws InvalidProtocolBufferException {
     return switch (tag) {
       case RecordKeys.ENTRY_TAG -> {
-        Attributes entry = Attributes.parseFrom(value);
+        EntryRow entry = EntryRow.parseFrom(value);
         yield entry.hasContent() ? rewriteEntry(entry).toByteString() : value;
       }
       case RecordKeys.PENDING_TAG -> {
@@ -85,7 +85,7 @@ record RowRewriter(
         (key, value) -> rewriteValue(Mutation.newBuilder().setKey(key).setValue(value).build()));
   }
 
-  private Attributes rewriteEntry(Attributes entry) {
+  private EntryRow rewriteEntry(EntryRow entry) {
     if (!entry.hasContent()) {
       return entry;
     }

@@ -7,7 +7,7 @@ import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.FileErrors;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -69,9 +69,9 @@ public final class FileScanner {
     return new Scan();
   }
 
-  private void processBatch(List<Attributes> files) {
+  private void processBatch(List<EntryRow> files) {
     List<UnreadableFile> failures = new ArrayList<>();
-    for (Attributes file : files) {
+    for (EntryRow file : files) {
       Lock lock = fileLocks.get(file.getId());
       lock.lock();
       try {
@@ -85,7 +85,7 @@ public final class FileScanner {
     }
   }
 
-  private void processFile(Attributes file, List<UnreadableFile> failures) {
+  private void processFile(EntryRow file, List<UnreadableFile> failures) {
     IOException failure = null;
     Map<ByteString, List<Extent>> extentsByKey = new LinkedHashMap<>();
     try {
@@ -137,7 +137,7 @@ public final class FileScanner {
         + FileErrors.getReason(failure);
   }
 
-  private static UnreadableFile createFailure(Attributes file, ProblemKind kind, String cause) {
+  private static UnreadableFile createFailure(EntryRow file, ProblemKind kind, String cause) {
     return UnreadableFile.newBuilder()
         .setKind(kind)
         .setFileId(file.getId())
@@ -148,11 +148,11 @@ public final class FileScanner {
   /** The entries that one thread adds. Closing it waits for their tasks. */
   public final class Scan implements AutoCloseable {
     private final TaskForker.Group group = forker.openGroup();
-    private List<Attributes> batch = new ArrayList<>();
+    private List<EntryRow> batch = new ArrayList<>();
     private long batchBytes;
     private long sizeOnlyCount;
 
-    public void addEntry(Attributes entry) {
+    public void addEntry(EntryRow entry) {
       if (entry.getContent().getExtentsCount() > 0) {
         batch.add(entry);
         batchBytes += entry.getSize();
@@ -170,7 +170,7 @@ public final class FileScanner {
     }
 
     private void forkBatch() {
-      List<Attributes> files = batch;
+      List<EntryRow> files = batch;
       batch = new ArrayList<>();
       batchBytes = 0;
       group.forkTask(() -> processBatch(files));

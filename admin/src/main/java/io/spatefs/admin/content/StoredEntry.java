@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
 import java.util.List;
 
 /** An entry with its key, or an entry that an intent would write. */
-public record StoredEntry(ByteString key, Attributes attributes, boolean intent) {
+public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
   /** Returns the entries that a row of the NAMESPACE table holds: none if it is malformed. */
   public static List<StoredEntry> decodeRow(ByteString key, ByteString value) {
     try {
@@ -23,7 +23,7 @@ public record StoredEntry(ByteString key, Attributes attributes, boolean intent)
   private static List<StoredEntry> parseRow(ByteString key, ByteString value)
       throws InvalidProtocolBufferException {
     if (key.byteAt(0) == RecordKeys.ENTRY_TAG) {
-      return List.of(new StoredEntry(key, Attributes.parseFrom(value), false));
+      return List.of(new StoredEntry(key, EntryRow.parseFrom(value), false));
     }
     if (key.byteAt(0) != RecordKeys.PENDING_TAG) {
       return List.of();

@@ -5,7 +5,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.UnreadableFile;
@@ -43,7 +43,7 @@ public final class UnreadableFiles implements AutoCloseable {
     try (PathIndex paths = new PathIndex()) {
       entryScanner.accept(
           entry -> {
-            Attributes attributes = entry.attributes();
+            EntryRow attributes = entry.attributes();
             if (attributes.getType() == EntryType.DIRECTORY
                 || files.findValue(encodeKey(attributes.getId())) != null) {
               paths.addEntry(entry);

@@ -18,7 +18,7 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Garbage;
@@ -109,7 +109,7 @@ final class PartitionScanner {
     try {
       checkArgument(key.size() >= ROOT_KEY.size(), "the key is too short");
       switch (key.byteAt(0)) {
-        case RecordKeys.ENTRY_TAG -> visitEntry(key, Attributes.parseFrom(value));
+        case RecordKeys.ENTRY_TAG -> visitEntry(key, EntryRow.parseFrom(value));
         case RecordKeys.PENDING_TAG -> visitPendingRecord(key, PendingRecord.parseFrom(value));
         case RecordKeys.CHILD_CHANGE_TAG,
             RecordKeys.IMPORT_MARKER_TAG,
@@ -137,7 +137,7 @@ final class PartitionScanner {
     var _ = parser.parseFrom(value);
   }
 
-  private void visitEntry(ByteString key, Attributes attributes) {
+  private void visitEntry(ByteString key, EntryRow attributes) {
     if (partition == Partitioning.ROOT_PARTITION && key.equals(ROOT_KEY)) {
       checkArgument(
           attributes.getId() == RecordKeys.ROOT_ID
@@ -174,7 +174,7 @@ final class PartitionScanner {
     } else {
       writer.addEntry(
           Anchor.GARBAGE.getParentId(),
-          Attributes.newBuilder()
+          EntryRow.newBuilder()
               .setType(EntryType.DIRECTORY)
               .setId(record.getReclamation().getDirectoryId())
               .setChildPartition(record.getReclamation().getChildPartition())
@@ -189,7 +189,7 @@ final class PartitionScanner {
     }
   }
 
-  private void validateEntry(ByteString key, Attributes attributes) {
+  private void validateEntry(ByteString key, EntryRow attributes) {
     checkArgument(
         Anchor.fromParentId(RecordKeys.decodeDirectoryId(key)) == null,
         "the directory id is reserved");
@@ -229,7 +229,7 @@ final class PartitionScanner {
     }
   }
 
-  private void checkRemovableFlag(Attributes entry) {
+  private void checkRemovableFlag(EntryRow entry) {
     if (entry.getOwnerRemovable() && !RemovableSubtrees.isEligible(entry)) {
       problems.addProblem(
           ProblemKind.WRONG_REMOVABLE_FLAG,

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.DirectoryGraph;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -135,7 +135,7 @@ final class SummaryMerger {
         (partition, names) -> {
           SummaryWriter writer = new SummaryWriter(partition, this::addEntries);
           for (PendingName name : names) {
-            Attributes entry = name.hasStored() ? name.getStored() : null;
+            EntryRow entry = name.hasStored() ? name.getStored() : null;
             for (Intent intent : name.getIntentsList()) {
               openIntents.add(new FsckReport.OpenIntent(partition, intent));
               if (isDecided(partition, intent)) {

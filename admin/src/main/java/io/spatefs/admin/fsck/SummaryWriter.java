@@ -1,8 +1,8 @@
 package io.spatefs.admin.fsck;
 
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.DirectoryGraph;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ScanSummary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -31,7 +31,7 @@ final class SummaryWriter {
     return summary;
   }
 
-  void addEntry(long parentId, Attributes attributes) {
+  void addEntry(long parentId, EntryRow attributes) {
     long position = IdSet.toPosition(attributes.getId());
     if (parentId == HardLinks.INODE_DIRECTORY_ID) {
       addLinkBalance(attributes, summary.getPartition(), attributes.getLinkCount());
@@ -48,7 +48,7 @@ final class SummaryWriter {
     }
   }
 
-  private void addLinkBalance(Attributes file, int inodePartition, int difference) {
+  private void addLinkBalance(EntryRow file, int inodePartition, int difference) {
     summary
         .addLinkBalancesBuilder()
         .setFileId(file.getId())
@@ -56,7 +56,7 @@ final class SummaryWriter {
         .setDifference(difference);
   }
 
-  private void addChild(long parentId, long position, Attributes attributes) {
+  private void addChild(long parentId, long position, EntryRow attributes) {
     long parent = IdSet.toPosition(parentId);
     DirectoryGraph.Builder graph = summary.getGraphBuilder();
     int lastIndex = graph.getChildCountsCount() - 1;
@@ -80,7 +80,7 @@ final class SummaryWriter {
   }
 
   /** Returns 1 to 65,535, so that the merger needs two bytes for it. */
-  private static int hashOwner(Attributes directory) {
+  private static int hashOwner(EntryRow directory) {
     return 1 + Math.floorMod(directory.getOwner().hashCode(), Character.MAX_VALUE);
   }
 

@@ -6,7 +6,7 @@ import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.TaskForker;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ImportPlan;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,9 +29,9 @@ final class BulkCopy {
   }
 
   /** Replaces the source of each adopted file among {@code entries} by a durable blob. */
-  void copyFiles(Collection<Attributes.Builder> entries) {
+  void copyFiles(Collection<EntryRow.Builder> entries) {
     try (TaskForker.Group group = forker.openGroup()) {
-      for (Attributes.Builder entry : entries) {
+      for (EntryRow.Builder entry : entries) {
         if (entry.hasContent()) {
           group.forkTask(() -> copyFile(entry));
         }
@@ -52,7 +52,7 @@ final class BulkCopy {
         });
   }
 
-  private void copyFile(Attributes.Builder file) throws IOException {
+  private void copyFile(EntryRow.Builder file) throws IOException {
     try (InputStream bytes = contents.openSource(file.getContent().getExtents(0).getSource())) {
       file.setContent(blobs.writeBlob(file.getId(), encodeLabel(file.getId()), bytes));
     }

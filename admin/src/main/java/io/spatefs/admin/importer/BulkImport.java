@@ -16,7 +16,7 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -195,7 +195,7 @@ public final class BulkImport {
    * Clears, from the root down, the flags that {@code top} would contradict. They may be in other
    * shares' partitions, which are complete by now. Returns the store that has the latest claims.
    */
-  private OfflineStore clearRemovableFlags(Attributes top) {
+  private OfflineStore clearRemovableFlags(EntryRow top) {
     if (!destination.isContradictedBy(top)) {
       return store;
     }
@@ -204,7 +204,7 @@ public final class BulkImport {
       var ancestor =
           ImportDestination.resolve(wholeStore.getRows(), destination.path().getPrefix(depth));
       try (PartitionLoader loader = wholeStore.claimPartition(ancestor.getPartition())) {
-        Attributes entry = ancestor.findEntry();
+        EntryRow entry = ancestor.findEntry();
         if (entry != null && entry.getOwnerRemovable()) {
           loader.addRow(
               Table.NAMESPACE,

@@ -9,7 +9,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -18,13 +18,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The stored state of the name under which a bulk import publishes its top directory. */
-record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) {
+record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
   /** Throws {@link IllegalArgumentException} unless the parent of {@code path} is a directory. */
   static ImportDestination resolve(NamespaceRows rows, SpatePath path) {
     if (path.getDepth() == 1) {
       return new ImportDestination(rows, path, RecordKeys.DEFAULT_ROOT);
     }
-    Attributes parent = resolve(rows, path.getParent()).findEntry();
+    EntryRow parent = resolve(rows, path.getParent()).findEntry();
     if (parent == null || parent.getType() != EntryType.DIRECTORY) {
       throw new IllegalArgumentException(path.getParent() + " is not an existing directory");
     }
@@ -46,7 +46,7 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
    * @throws IllegalArgumentException if anything else has the name
    */
   @Nullable ImportPlan findPlan(String source) {
-    Attributes entry = findEntry();
+    EntryRow entry = findEntry();
     for (ImportPlan plan : readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser())) {
       if (plan.getSource().equals(source)
           && !plan.getAbandoned()
@@ -71,12 +71,12 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
   }
 
   /** Returns whether the parent has {@code owner_removable}, and must not with {@code top}. */
-  boolean isContradictedBy(Attributes top) {
+  boolean isContradictedBy(EntryRow top) {
     return parent.getOwnerRemovable()
         && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), top);
   }
 
-  @Nullable Attributes findEntry() {
+  @Nullable EntryRow findEntry() {
     for (PendingRecord record : readMessages(RecordKeys.PENDING_TAG, PendingRecord.parser())) {
       if (Intents.splitByEntry(record.getIntent()).stream()
           .anyMatch(
@@ -88,7 +88,7 @@ record ImportDestination(NamespaceRows rows, SpatePath path, Attributes parent) 
       }
     }
     ByteString value = rows.readRow(getPartition(), getEntryKey());
-    return value == null ? null : Messages.parse(Attributes.parser(), value);
+    return value == null ? null : Messages.parse(EntryRow.parser(), value);
   }
 
   private <T> List<T> readMessages(byte tag, Parser<T> parser) {

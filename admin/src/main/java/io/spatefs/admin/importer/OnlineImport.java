@@ -7,11 +7,12 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.Status;
@@ -59,7 +60,7 @@ final class OnlineImport {
     }
     String marker =
         MARKER_PREFIX + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
-    Attributes top = createOrStat(Requests.mkdir(destination, 0), destination);
+    EntryRow top = createOrStat(Requests.mkdir(destination, 0), destination);
     resumed = top.getGroup().equals(marker);
     if (!resumed) {
       if (!isUnusedDirectory(top, destination)) {
@@ -74,14 +75,14 @@ final class OnlineImport {
     completeEntry(0, destination, job.source().getTopAttributes(), top.getId());
   }
 
-  private boolean isUnusedDirectory(Attributes entry, SpatePath path) throws SpateException {
+  private boolean isUnusedDirectory(EntryRow entry, SpatePath path) throws SpateException {
     return entry.getType() == EntryType.DIRECTORY
         && (entry.getMode() & 0777) == 0
         && entry.getOwner().equals(client.getPrincipal().user())
         && client.listPage(path.toString(), 1, null).getNamesCount() == 0;
   }
 
-  private void importName(long index, SpatePath path, Attributes attributes, long parentId)
+  private void importName(long index, SpatePath path, EntryRow attributes, long parentId)
       throws IOException {
     if (attributes.getLinkCount() == 0) {
       importEntry(index, path, attributes, parentId);
@@ -92,9 +93,9 @@ final class OnlineImport {
     }
   }
 
-  private void importEntry(long index, SpatePath path, Attributes attributes, long parentId)
+  private void importEntry(long index, SpatePath path, EntryRow attributes, long parentId)
       throws IOException {
-    // A directory keeps Attributes.owner_removable only if its owner and mode never conflict.
+    // A directory keeps EntryRow.owner_removable only if its owner and mode never conflict.
     ClientRequest.Builder creation =
         switch (attributes.getType()) {
           case DIRECTORY -> Requests.mkdir(path, attributes.getMode());
@@ -110,7 +111,7 @@ final class OnlineImport {
     ClientRequests.getNewEntryBuilder(creation)
         .setOwner(attributes.getOwner())
         .setGroup(attributes.getGroup());
-    Attributes stored = createOrStat(creation.setExpectedParentId(parentId), path);
+    EntryRow stored = createOrStat(creation.setExpectedParentId(parentId), path);
     boolean complete =
         stored.getType() == EntryType.DIRECTORY
             ? stored.getMtimeSetMicros() != 0
@@ -122,7 +123,7 @@ final class OnlineImport {
     }
   }
 
-  private void completeEntry(long index, SpatePath path, Attributes attributes, long id)
+  private void completeEntry(long index, SpatePath path, EntryRow attributes, long id)
       throws IOException {
     ClientRequest.Builder change =
         Requests.setAttributes(
@@ -163,15 +164,15 @@ final class OnlineImport {
     }
   }
 
-  private Attributes createOrStat(ClientRequest.Builder creation, SpatePath path)
+  private EntryRow createOrStat(ClientRequest.Builder creation, SpatePath path)
       throws SpateException {
     try {
-      return Messages.parse(Attributes.parser(), client.execute(creation).getAttributes());
+      return Messages.parse(EntryRow.parser(), client.execute(creation).getAttributes());
     } catch (SpateException e) {
       if (e.getStatus() != Status.ALREADY_EXISTS) {
         throw e;
       }
-      return client.stat(path.toString());
+      return EntryRows.fromAttributes(client.stat(path.toString()));
     }
   }
 
@@ -180,11 +181,11 @@ final class OnlineImport {
    * that has not started, and a directory gets its mtime after its last link.
    */
   private final class LinkedFile {
-    private final Attributes file;
+    private final EntryRow file;
     private @Nullable SpatePath existingPath;
     private int nameCount;
 
-    LinkedFile(Attributes file) {
+    LinkedFile(EntryRow file) {
       this.file = file;
     }
 

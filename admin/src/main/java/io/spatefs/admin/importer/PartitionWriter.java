@@ -3,7 +3,7 @@ package io.spatefs.admin.importer;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import java.util.Map;
@@ -21,15 +21,15 @@ final class PartitionWriter {
 
   private final PartitionLoader loader;
   private final @Nullable BulkCopy copy;
-  private final Map<ByteString, Attributes.Builder> entries = createBatch();
-  private final Map<ByteString, Attributes.Builder> inodes = createBatch();
+  private final Map<ByteString, EntryRow.Builder> entries = createBatch();
+  private final Map<ByteString, EntryRow.Builder> inodes = createBatch();
 
   PartitionWriter(PartitionLoader loader, @Nullable BulkCopy copy) {
     this.loader = loader;
     this.copy = copy;
   }
 
-  void addEntry(ByteString key, Attributes.Builder attributes) {
+  void addEntry(ByteString key, EntryRow.Builder attributes) {
     if (copy == null) {
       addRow(key, attributes);
       return;
@@ -40,7 +40,7 @@ final class PartitionWriter {
     }
   }
 
-  void addInode(Attributes.Builder file) {
+  void addInode(EntryRow.Builder file) {
     inodes.put(
         RecordKeys.encodeEntryKey(
             HardLinks.INODE_DIRECTORY_ID, HardLinks.getInodeName(file.getId())),
@@ -55,7 +55,7 @@ final class PartitionWriter {
     flushBatch(inodes);
   }
 
-  private void flushBatch(Map<ByteString, Attributes.Builder> batch) {
+  private void flushBatch(Map<ByteString, EntryRow.Builder> batch) {
     if (copy != null) {
       copy.copyFiles(batch.values());
     }
@@ -63,11 +63,11 @@ final class PartitionWriter {
     batch.clear();
   }
 
-  private void addRow(ByteString key, Attributes.Builder attributes) {
+  private void addRow(ByteString key, EntryRow.Builder attributes) {
     loader.addRow(Table.NAMESPACE, key, attributes.build().toByteString());
   }
 
-  private static Map<ByteString, Attributes.Builder> createBatch() {
+  private static Map<ByteString, EntryRow.Builder> createBatch() {
     return new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   }
 }

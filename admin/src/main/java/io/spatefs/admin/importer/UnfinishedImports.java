@@ -12,7 +12,7 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
@@ -85,7 +85,7 @@ record UnfinishedImports(OfflineStore store, ContentDirectory contents, int thre
         encodeFirstKey(HardLinks.INODE_DIRECTORY_ID),
         encodeFirstKey(HardLinks.INODE_DIRECTORY_ID + 1),
         (key, inode) -> {
-          if (ImportedIds.contains(plan, Messages.parse(Attributes.parser(), inode).getId())) {
+          if (ImportedIds.contains(plan, Messages.parse(EntryRow.parser(), inode).getId())) {
             loader.deleteRow(Table.NAMESPACE, key);
           }
         });

@@ -11,7 +11,7 @@ import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import java.io.IOException;
@@ -77,7 +77,7 @@ public final class DirectoryReader implements EntryReader {
   private void readEntry(Path file, String path, EntrySink sink, TaskForker.Group siblings)
       throws IOException {
     Map<String, Object> local = Files.readAttributes(file, ATTRIBUTES, NOFOLLOW_LINKS);
-    Attributes attributes = createAttributes(file, local);
+    EntryRow attributes = createAttributes(file, local);
     boolean linked =
         attributes.getType() != EntryType.DIRECTORY
             && (Integer) requireNonNull(local.get("nlink")) > 1;
@@ -106,12 +106,12 @@ public final class DirectoryReader implements EntryReader {
     }
   }
 
-  private Attributes createAttributes(Path file, Map<String, Object> local) throws IOException {
+  private EntryRow createAttributes(Path file, Map<String, Object> local) throws IOException {
     int mode = (Integer) requireNonNull(local.get("mode"));
     EntryType type = requireNonNull(TYPES.get(mode & TYPE_MASK));
     Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();
-    Attributes.Builder attributes =
-        Attributes.newBuilder()
+    EntryRow.Builder attributes =
+        EntryRow.newBuilder()
             .setType(type)
             .setMode(mode & ~TYPE_MASK)
             .setOwner(getAccountName(file, "uid", "owner", local))
@@ -135,7 +135,7 @@ public final class DirectoryReader implements EntryReader {
     return attributes.build();
   }
 
-  private void addXattrs(Path file, Attributes.Builder attributes) throws IOException {
+  private void addXattrs(Path file, EntryRow.Builder attributes) throws IOException {
     List<ExtendedAttribute> userXattrs = new ArrayList<>();
     for (ExtendedAttribute xattr :
         LocalXattrs.readAll(

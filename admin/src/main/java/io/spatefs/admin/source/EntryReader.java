@@ -1,7 +1,7 @@
 package io.spatefs.admin.source;
 
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.io.IOException;
 
 /** Produces the entries of a source in any order, possibly on several threads. */
@@ -15,7 +15,7 @@ public interface EntryReader {
      * @param origin locates the entry in the input, for error messages
      * @param inodeKey shared by all hard links of a file, without spaces; empty if it has one name
      */
-    void addEntry(SpatePath path, Attributes attributes, String origin, String inodeKey);
+    void addEntry(SpatePath path, EntryRow attributes, String origin, String inodeKey);
   }
 
   void readEntries(EntrySink sink) throws IOException;

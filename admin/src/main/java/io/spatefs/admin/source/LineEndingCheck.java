@@ -3,7 +3,7 @@ package io.spatefs.admin.source;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class LineEndingCheck {
    * @param hasTargetField whether a tab follows the path
    * @param ending CRLF, LF, or at the end of the input CR or nothing
    */
-  void checkEntry(Attributes entry, boolean hasTargetField, String ending, String origin) {
+  void checkEntry(EntryRow entry, boolean hasTargetField, String ending, String origin) {
     boolean link = entry.getType() == EntryType.SYMLINK;
     // The size of a link is the length of its target.
     missingTargetBytes = link ? entry.getSize() - entry.getSymlinkTargetBytes().size() : 0;

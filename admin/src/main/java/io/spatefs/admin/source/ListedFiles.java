@@ -8,7 +8,7 @@ import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
@@ -41,7 +41,7 @@ public final class ListedFiles {
   }
 
   /** Returns {@code entry}, with contents if it is a file that has bytes. */
-  Attributes adoptFile(SpatePath path, Attributes entry) {
+  EntryRow adoptFile(SpatePath path, EntryRow entry) {
     if (entry.getType() != EntryType.FILE || entry.getSize() == 0) {
       return entry;
     }

@@ -7,7 +7,7 @@ import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -120,7 +120,7 @@ public final class ListingReader implements EntryReader {
     boolean hasTarget = fields.size() > PATH_COLUMN + 1;
     String target = hasTarget ? fields.getLast() : "";
     boolean link = fields.getFirst().strip().equals("l");
-    Attributes attributes = parseAttributes(fields, link ? target : target.strip());
+    EntryRow attributes = parseAttributes(fields, link ? target : target.strip());
     checkArgument(
         !isPadded(path)
             || (hasTarget
@@ -138,7 +138,7 @@ public final class ListingReader implements EntryReader {
     return !field.equals(field.strip());
   }
 
-  private static Attributes parseAttributes(List<String> fields, String target) {
+  private static EntryRow parseAttributes(List<String> fields, String target) {
     List<String> values = fields.subList(0, PATH_COLUMN).stream().map(String::strip).toList();
     for (int index = 0; index < PATH_COLUMN; index++) {
       Column column = COLUMNS.get(index);
@@ -154,8 +154,8 @@ public final class ListingReader implements EntryReader {
         Instant.ofEpochSecond(
             seconds.longValue(), seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue());
     EntryType type = TYPES.getOrDefault(values.getFirst(), EntryType.CHARACTER_DEVICE);
-    Attributes.Builder attributes =
-        Attributes.newBuilder()
+    EntryRow.Builder attributes =
+        EntryRow.newBuilder()
             .setType(type)
             .setMode(Integer.parseInt(values.get(1), 8))
             .setOwner(values.get(2))
@@ -172,7 +172,7 @@ public final class ListingReader implements EntryReader {
     return Timestamps.setTimes(attributes, mtime, mtime).build();
   }
 
-  private void addEntry(List<String> fields, Attributes attributes, String origin, EntrySink sink) {
+  private void addEntry(List<String> fields, EntryRow attributes, String origin, EntrySink sink) {
     if (EntryTypes.isDevice(attributes.getType())) {
       warnings.accept(origin + ": skipped a device, whose number only --tree can read");
       return;

@@ -1,7 +1,7 @@
 package io.spatefs.admin.source;
 
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.function.ObjLongConsumer;
 public interface SourceTree extends AutoCloseable {
   /** Receives a child. Its attributes have neither an id nor a child partition. */
   interface ChildVisitor {
-    void visitChild(long index, String name, Attributes.Builder attributes);
+    void visitChild(long index, String name, EntryRow.Builder attributes);
   }
 
   /** Returns a string that two sources share only if they have the same entries and indexes. */
@@ -22,7 +22,7 @@ public interface SourceTree extends AutoCloseable {
 
   long getEntryCount();
 
-  Attributes getTopAttributes();
+  EntryRow getTopAttributes();
 
   /**
    * Returns the path below the top directory: {@code /name} repeated, and empty for index 0. For

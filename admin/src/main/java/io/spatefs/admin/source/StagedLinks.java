@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,17 +23,17 @@ record StagedLinks(ScratchTable table) {
    * Returns the file that {@code entry}, a numbered name, belongs to: the first such entry, with
    * the number of names. A file whose other names are outside the source is an ordinary one.
    */
-  Attributes resolveFile(String inodeKey, Attributes entry) {
+  EntryRow resolveFile(String inodeKey, EntryRow entry) {
     ByteString fileKey = ByteString.copyFromUtf8("F" + inodeKey);
     ByteString stored = table.findValue(fileKey);
     if (stored != null) {
-      return Messages.parse(Attributes.parser(), stored);
+      return Messages.parse(EntryRow.parser(), stored);
     }
     int nameCount = listNames(encodeNamePrefix(inodeKey)).size();
     if (nameCount == 1) {
       return entry;
     }
-    Attributes file = entry.toBuilder().setLinkCount(nameCount).build();
+    EntryRow file = entry.toBuilder().setLinkCount(nameCount).build();
     table.putRow(fileKey, file.toByteString());
     table.putRow(encodeIndexKey(file.getId()), encodeNamePrefix(inodeKey));
     return file;

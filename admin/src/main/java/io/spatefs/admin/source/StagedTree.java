@@ -12,7 +12,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.StagedEntry;
 import java.io.IOException;
@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * order and size, and an error in it is found before the cluster is changed.
  *
  * <p>The table has each entry under its path key, and then under the entry key of its parent's
- * index. {@code Attributes.id} holds the index of the entry or of its first hard link. The index
- * key of a directory has its path. Its directory key has its attributes, which lose {@code
+ * index. {@code EntryRow.id} holds the index of the entry or of its first hard link. The index key
+ * of a directory has its path. Its directory key has its attributes, which lose {@code
  * owner_removable} when a descendant contradicts that flag.
  */
 public final class StagedTree implements SourceTree {
@@ -39,7 +39,7 @@ public final class StagedTree implements SourceTree {
   /** Sorts before every name. A name has NUL only at the start of an escape, and never two. */
   private static final String NAME_SEPARATOR = "\0\0";
 
-  private static final Attributes DEFAULT_TOP =
+  private static final EntryRow DEFAULT_TOP =
       RecordKeys.DEFAULT_ROOT.toBuilder().clearId().setMode(0755).build();
 
   private final ScratchTable table;
@@ -47,10 +47,10 @@ public final class StagedTree implements SourceTree {
   private final SpatePath destination;
   private final Hasher hasher = Hashing.sha256().newHasher();
   private String identity = "";
-  private @Nullable Attributes top;
+  private @Nullable EntryRow top;
   private long entryCount = 1;
   private @Nullable SpatePath currentParentPath;
-  private Attributes currentParent = Attributes.getDefaultInstance();
+  private EntryRow currentParent = EntryRow.getDefaultInstance();
 
   private StagedTree(ScratchTable table, SpatePath destination) {
     this.table = table;
@@ -80,7 +80,7 @@ public final class StagedTree implements SourceTree {
     }
   }
 
-  private void addEntry(SpatePath path, Attributes attributes, String origin, String inodeKey) {
+  private void addEntry(SpatePath path, EntryRow attributes, String origin, String inodeKey) {
     if (path.isRoot()) {
       checkArgument(
           attributes.getType() == EntryType.DIRECTORY, "the top entry is not a directory");
@@ -127,7 +127,7 @@ public final class StagedTree implements SourceTree {
           currentParentPath);
     }
     long index = entryCount++;
-    Attributes attributes = entry.getAttributes().toBuilder().setId(index).build();
+    EntryRow attributes = entry.getAttributes().toBuilder().setId(index).build();
     if (!entry.getInodeKey().isEmpty()) {
       attributes = links.resolveFile(entry.getInodeKey(), attributes);
       if (attributes.getId() == index) {
@@ -137,7 +137,7 @@ public final class StagedTree implements SourceTree {
       }
     } else if (attributes.getType() == EntryType.DIRECTORY) {
       table.putRow(encodeIndexKey(attributes.getId()), path.encode());
-      Attributes flagged = putDirectory(path, attributes.toBuilder());
+      EntryRow flagged = putDirectory(path, attributes.toBuilder());
       if (!RemovableSubtrees.isCompatibleChild(currentParent.getOwner(), flagged)) {
         clearRemovableFlags(path.getParent());
       }
@@ -148,8 +148,8 @@ public final class StagedTree implements SourceTree {
     hasher.putInt(key.size()).putBytes(key.toByteArray()).putBytes(attributes.toByteArray());
   }
 
-  private Attributes putDirectory(SpatePath path, Attributes.Builder attributes) {
-    Attributes flagged =
+  private EntryRow putDirectory(SpatePath path, EntryRow.Builder attributes) {
+    EntryRow flagged =
         attributes.setOwnerRemovable(RemovableSubtrees.isEligible(attributes)).build();
     table.putRow(encodeDirectoryKey(path), flagged.toByteString());
     return flagged;
@@ -158,7 +158,7 @@ public final class StagedTree implements SourceTree {
   /** Ends at the first directory without the flag, whose ancestors have none either. */
   private void clearRemovableFlags(SpatePath directory) {
     for (SpatePath path = directory; ; path = path.getParent()) {
-      Attributes attributes = findDirectory(path);
+      EntryRow attributes = findDirectory(path);
       if (!attributes.getOwnerRemovable()) {
         return;
       }
@@ -169,9 +169,9 @@ public final class StagedTree implements SourceTree {
   }
 
   /** Returns the default instance if {@code path} is not a numbered directory. */
-  private Attributes findDirectory(SpatePath path) {
+  private EntryRow findDirectory(SpatePath path) {
     return Messages.parse(
-        Attributes.parser(),
+        EntryRow.parser(),
         Objects.requireNonNullElse(table.findValue(encodeDirectoryKey(path)), ByteString.EMPTY));
   }
 
@@ -198,7 +198,7 @@ public final class StagedTree implements SourceTree {
   }
 
   @Override
-  public Attributes getTopAttributes() {
+  public EntryRow getTopAttributes() {
     return findDirectory(SpatePath.ROOT);
   }
 
@@ -220,7 +220,7 @@ public final class StagedTree implements SourceTree {
         RecordKeys.encodeEntryKey(directory, new byte[0]),
         (key, value) -> {
           StagedEntry entry = Messages.parse(StagedEntry.parser(), value);
-          Attributes.Builder child = entry.getAttributes().toBuilder();
+          EntryRow.Builder child = entry.getAttributes().toBuilder();
           long index = entry.getIndex();
           if (child.getType() == EntryType.DIRECTORY) {
             child.setOwnerRemovable(

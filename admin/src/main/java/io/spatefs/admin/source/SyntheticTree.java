@@ -1,8 +1,8 @@
 package io.spatefs.admin.source;
 
 import io.spatefs.protocol.RemovableSubtrees;
-import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.synthetic.SyntheticNamespace;
@@ -19,7 +19,7 @@ import java.util.function.ObjLongConsumer;
 public record SyntheticTree(SyntheticNamespace namespace, boolean readable) implements SourceTree {
   private static final FileContent HOLE = FileContent.newBuilder().setVersion(1).build();
 
-  private record Child(long index, String name, Attributes.Builder attributes) {}
+  private record Child(long index, String name, EntryRow.Builder attributes) {}
 
   @Override
   public String getIdentity() {
@@ -32,7 +32,7 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
   }
 
   @Override
-  public Attributes getTopAttributes() {
+  public EntryRow getTopAttributes() {
     return completeAttributes(0, namespace.getAttributes(0).toBuilder()).build();
   }
 
@@ -62,7 +62,7 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
     }
   }
 
-  private Attributes.Builder completeAttributes(long index, Attributes.Builder attributes) {
+  private EntryRow.Builder completeAttributes(long index, EntryRow.Builder attributes) {
     if (attributes.getType() == EntryType.DIRECTORY) {
       return attributes.setOwnerRemovable(isRemovable(index, attributes));
     }
@@ -70,10 +70,10 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
   }
 
   /** Owners are random, so the search nearly always ends at the first subdirectory. */
-  private boolean isRemovable(long directory, AttributesOrBuilder attributes) {
+  private boolean isRemovable(long directory, EntryRowOrBuilder attributes) {
     SyntheticNamespace.IndexRange range = namespace.getSubdirectories(directory);
     for (long index = range.start(); index < range.end(); index++) {
-      Attributes child = namespace.getAttributes(index);
+      EntryRow child = namespace.getAttributes(index);
       if (!child.getOwner().equals(attributes.getOwner()) || !isRemovable(index, child)) {
         return false;
       }

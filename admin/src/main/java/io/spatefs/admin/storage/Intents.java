@@ -3,7 +3,7 @@ package io.spatefs.admin.storage;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.Mutation;
@@ -35,7 +35,7 @@ public final class Intents {
                       .setName(entry.getName());
               return (entry.getValue().isEmpty()
                       ? single
-                      : single.setAttributes(Messages.parse(Attributes.parser(), entry.getValue())))
+                      : single.setAttributes(Messages.parse(EntryRow.parser(), entry.getValue())))
                   .build();
             })
         .toList();
@@ -47,8 +47,8 @@ public final class Intents {
     if (!intent.hasWrites()) {
       ByteString key =
           RecordKeys.encodeEntryKey(intent.getDirectoryId(), intent.getName().toByteArray());
-      UnaryOperator<Attributes> entryMapper =
-          entry -> Messages.parse(Attributes.parser(), mapper.apply(key, entry.toByteString()));
+      UnaryOperator<EntryRow> entryMapper =
+          entry -> Messages.parse(EntryRow.parser(), mapper.apply(key, entry.toByteString()));
       mapped.setAttributes(entryMapper.apply(intent.getAttributes()));
       return (intent.hasReplaced()
               ? mapped.setReplaced(entryMapper.apply(intent.getReplaced()))

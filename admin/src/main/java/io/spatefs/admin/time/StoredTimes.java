@@ -5,8 +5,8 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
@@ -30,8 +30,8 @@ final class StoredTimes {
       LongUnaryOperator delayStartMapper) {
     return switch (key.byteAt(0)) {
       case RecordKeys.ENTRY_TAG -> {
-        Attributes entry = Messages.parse(Attributes.parser(), value);
-        Attributes mapped = mapAttributes(entry, timestampMapper, delayStartMapper);
+        EntryRow entry = Messages.parse(EntryRow.parser(), value);
+        EntryRow mapped = mapAttributes(entry, timestampMapper, delayStartMapper);
         yield mapped.equals(entry) ? value : mapped.toByteString();
       }
       case RecordKeys.CHILD_CHANGE_TAG -> mapLong(value, timestampMapper);
@@ -69,9 +69,9 @@ final class StoredTimes {
         Longs.toByteArray(mapper.applyAsLong(Longs.fromByteArray(value.toByteArray()))));
   }
 
-  private static Attributes mapAttributes(
-      Attributes entry, LongUnaryOperator mapper, LongUnaryOperator delayStartMapper) {
-    Attributes.Builder mapped =
+  private static EntryRow mapAttributes(
+      EntryRow entry, LongUnaryOperator mapper, LongUnaryOperator delayStartMapper) {
+    EntryRow.Builder mapped =
         entry.toBuilder()
             .setCtimeMicros(mapper.applyAsLong(entry.getCtimeMicros()))
             .setBirthMicros(mapper.applyAsLong(entry.getBirthMicros()))

@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
@@ -29,8 +29,8 @@ class RowRewriterTest {
   void writersCanNeitherPublishNorHaveTheirBlobsReclaimed() throws InvalidProtocolBufferException {
     ContentWriter writer =
         ContentWriter.newBuilder().setToken(KEY).addReservedKeys(KEY).setTemporaryName(KEY).build();
-    Attributes file =
-        Attributes.newBuilder().setContent(FileContent.newBuilder().addWriters(writer)).build();
+    EntryRow file =
+        EntryRow.newBuilder().setContent(FileContent.newBuilder().addWriters(writer)).build();
     PendingRecord record =
         PendingRecord.newBuilder()
             .setIntent(Intent.newBuilder().setAttributes(file).setReplaced(file))
@@ -38,9 +38,9 @@ class RowRewriterTest {
     Intent intent =
         PendingRecord.parseFrom(rewriteRow(RecordKeys.encodePendingKey(record), record))
             .getIntent();
-    Attributes entry =
-        Attributes.parseFrom(rewriteRow(RecordKeys.encodeEntryKey(1, new byte[] {'f'}), file));
-    for (Attributes restored : List.of(entry, intent.getAttributes(), intent.getReplaced())) {
+    EntryRow entry =
+        EntryRow.parseFrom(rewriteRow(RecordKeys.encodeEntryKey(1, new byte[] {'f'}), file));
+    for (EntryRow restored : List.of(entry, intent.getAttributes(), intent.getReplaced())) {
       ContentWriter revoked = restored.getContent().getWriters(0);
       assertThat(revoked.getToken()).isNotEqualTo(KEY).hasSize(KEY.size());
       assertThat(revoked.getReservedKeysList()).isEmpty();

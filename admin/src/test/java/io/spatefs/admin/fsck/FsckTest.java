@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Decision;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -27,12 +27,12 @@ class FsckTest {
   private static final long ID_COUNT = 300_000;
   private static final TransactionId TRANSACTION_ID =
       TransactionId.newBuilder().setSourcePartition(1).setSequence(7).build();
-  private static final Attributes ROOT = RecordKeys.DEFAULT_ROOT;
+  private static final EntryRow ROOT = RecordKeys.DEFAULT_ROOT;
 
   private final InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
-  private final Attributes outer = createDirectory(1, 1);
-  private final Attributes inner = createDirectory(2, 2);
-  private final Attributes file = createFile(3);
+  private final EntryRow outer = createDirectory(1, 1);
+  private final EntryRow inner = createDirectory(2, 2);
+  private final EntryRow file = createFile(3);
 
   @BeforeEach
   void createNamespace() {
@@ -102,7 +102,7 @@ class FsckTest {
   @Test
   void detectsMalformedRows() {
     putEntry(inner, "a/b", createFile(4));
-    putEntry(inner, "no id", Attributes.newBuilder().setMode(1).build());
+    putEntry(inner, "no id", EntryRow.newBuilder().setMode(1).build());
     putEntry(inner, "no partition", createDirectory(5, PARTITION_COUNT));
     rows.getRows(2).put(encodeKey(inner, "value"), ByteString.copyFromUtf8("\u007f"));
     rows.getRows(2).put(ByteString.copyFromUtf8("e"), file.toByteString());
@@ -114,7 +114,7 @@ class FsckTest {
 
   @Test
   void detectsWrongRemovableFlag() {
-    Attributes.Builder flagged = inner.toBuilder().setOwnerRemovable(true).setOwner("ann");
+    EntryRow.Builder flagged = inner.toBuilder().setOwnerRemovable(true).setOwner("ann");
     putEntry(outer, "inner", flagged.setMode(0600).build());
     assertProblems(ProblemKind.WRONG_REMOVABLE_FLAG);
     putEntry(outer, "inner", flagged.setMode(0700).build());
@@ -129,7 +129,7 @@ class FsckTest {
 
   @Test
   void comparesLinkCountsWithLinks() {
-    Attributes link = HardLinks.createLink(file, 3);
+    EntryRow link = HardLinks.createLink(file, 3);
     putEntry(inner, "file", link);
     putEntry(outer, "second", link);
     // Dangling links, an inode in another partition, a wrong count and the right one.
@@ -268,23 +268,23 @@ class FsckTest {
             .toByteString());
   }
 
-  private void putEntry(Attributes parent, String name, Attributes entry) {
+  private void putEntry(EntryRow parent, String name, EntryRow entry) {
     rows.getRows(parent.getChildPartition()).put(encodeKey(parent, name), entry.toByteString());
   }
 
-  private void removeEntry(Attributes parent, String name) {
+  private void removeEntry(EntryRow parent, String name) {
     rows.getRows(parent.getChildPartition()).remove(encodeKey(parent, name));
   }
 
-  private static ByteString encodeKey(Attributes parent, String name) {
+  private static ByteString encodeKey(EntryRow parent, String name) {
     return RecordKeys.encodeEntryKey(parent.getId(), name.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static Attributes createFile(long idCount) {
-    return Attributes.newBuilder().setId(RecordKeys.composeId(3, idCount)).build();
+  private static EntryRow createFile(long idCount) {
+    return EntryRow.newBuilder().setId(RecordKeys.composeId(3, idCount)).build();
   }
 
-  private static Attributes createDirectory(long idCount, int childPartition) {
+  private static EntryRow createDirectory(long idCount, int childPartition) {
     return createFile(idCount).toBuilder()
         .setType(EntryType.DIRECTORY)
         .setChildPartition(childPartition)

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Timestamps;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,17 +28,17 @@ class DirectoryReaderTest {
     assertThat(new ProcessBuilder("sh", "-ec", script).directory(tree.toFile()).start().waitFor())
         .isZero();
     Files.setAttribute(tree.resolve("file"), "user:sample", new byte[] {7});
-    Map<String, Attributes> entries = new ConcurrentHashMap<>();
+    Map<String, EntryRow> entries = new ConcurrentHashMap<>();
     new DirectoryReader(tree, Adoption.READ_ONLY, 2, _ -> {})
         .readEntries((path, entry, _, _) -> entries.put(path.toString(), entry));
 
     String name = "caf\0E9+\r";
     assertThat(entries)
         .containsOnlyKeys("/", "/" + name, "/link", "/" + name + "/up", "/pipe", "/file");
-    assertThat(entries.get("/link")).returns(name, Attributes::getSymlinkTarget);
+    assertThat(entries.get("/link")).returns(name, EntryRow::getSymlinkTarget);
     assertThat(entries.get("/" + name + "/up"))
-        .returns("..//" + name + "/", Attributes::getSymlinkTarget);
-    assertThat(entries.get("/pipe")).returns(EntryType.FIFO, Attributes::getType);
+        .returns("..//" + name + "/", EntryRow::getSymlinkTarget);
+    assertThat(entries.get("/pipe")).returns(EntryType.FIFO, EntryRow::getType);
     assertThat(entries.get("/file"))
         .returns(Instant.ofEpochSecond(1, 123_456_789), Timestamps::getMtime)
         .returns("user.sample", file -> file.getXattrs(0).getName())

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
@@ -31,8 +31,8 @@ class StoredTimesTest {
   }
 
   private static Map<Byte, ByteString> createRows(long timestampMicros, long delayStartMicros) {
-    Attributes entry =
-        Attributes.newBuilder()
+    EntryRow entry =
+        EntryRow.newBuilder()
             .setMtimeMicros(timestampMicros)
             .setCtimeMicros(timestampMicros)
             .setAtimeMicros(timestampMicros)

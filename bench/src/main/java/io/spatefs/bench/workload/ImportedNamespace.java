@@ -4,7 +4,7 @@ import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.target.Listing;
 import io.spatefs.bench.target.Operation;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.synthetic.SyntheticNamespace;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -15,7 +15,7 @@ public record ImportedNamespace(SyntheticNamespace namespace, SpatePath top) imp
   @Override
   public Step statFile(RandomGenerator random) {
     long index = random.nextLong(1, namespace.getEntryCount());
-    Attributes expected = namespace.getAttributes(index);
+    EntryRow expected = namespace.getAttributes(index);
     return new Step(
         Operation.of(OperationKind.STAT, getPath(index)),
         Check.expectAttributes(

@@ -1,10 +1,13 @@
 package io.spatefs.chaos.history;
 
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
@@ -38,9 +41,11 @@ public final class HistoryChecker {
    */
   public static Verdict checkHistory(
       Map<String, Attributes> initialEntries, List<Operation> history) {
+    NavigableMap<String, EntryRow> rows = new TreeMap<>();
+    initialEntries.forEach((path, entry) -> rows.put(path, EntryRows.fromAttributes(entry)));
     ModelNode root =
         ModelNode.fromEntries(
-            initialEntries.getOrDefault("/", EMPTY_ROOT), "", new TreeMap<>(initialEntries));
+            EntryRows.fromAttributes(initialEntries.getOrDefault("/", EMPTY_ROOT)), "", rows);
     Map<Long, Object> creators = new HashMap<>(Map.of(EMPTY_ROOT.getId(), "/"));
     initialEntries.forEach((path, attributes) -> creators.put(attributes.getId(), path));
     for (Operation operation : history) {

@@ -2,7 +2,7 @@ package io.spatefs.chaos.history;
 
 import static io.spatefs.chaos.history.ModelNode.UNKNOWN;
 
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.SetAttributesRequest;
@@ -15,9 +15,9 @@ final class ModelChanges {
 
   private ModelChanges() {}
 
-  static Attributes applyChanges(
-      Attributes entry, SetAttributesRequest request, ModelPermissions permissions) {
-    Attributes.Builder changed = entry.toBuilder().setCtimeMicros(UNKNOWN);
+  static EntryRow applyChanges(
+      EntryRow entry, SetAttributesRequest request, ModelPermissions permissions) {
+    EntryRow.Builder changed = entry.toBuilder().setCtimeMicros(UNKNOWN);
     if (entry.getType() != EntryType.DIRECTORY
         && (request.hasOwner() || request.hasGroup() || request.getClearSetId())) {
       changed.setMode(permissions.clearSetIdBits(entry));
@@ -49,12 +49,12 @@ final class ModelChanges {
     return changed.build();
   }
 
-  static boolean hasXattr(Attributes entry, String name) {
+  static boolean hasXattr(EntryRow entry, String name) {
     return entry.getXattrsList().stream().anyMatch(xattr -> xattr.getName().equals(name));
   }
 
   /** Removes the attribute if {@code changed} has no value. */
-  static Attributes putXattr(Attributes entry, ExtendedAttribute changed) {
+  static EntryRow putXattr(EntryRow entry, ExtendedAttribute changed) {
     List<ExtendedAttribute> xattrs =
         Stream.concat(
                 entry.getXattrsList().stream()

@@ -1,7 +1,7 @@
 package io.spatefs.chaos.history;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.List;
 import java.util.Locale;
@@ -18,20 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint a 64-bit hash of the whole subtree
  */
 record ModelNode(
-    Attributes attributes, NavigableMap<ByteString, ModelNode> children, long fingerprint) {
+    EntryRow attributes, NavigableMap<ByteString, ModelNode> children, long fingerprint) {
   static final long UNKNOWN = Long.MIN_VALUE;
 
   private static final NavigableMap<ByteString, ModelNode> NO_CHILDREN =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
 
   /** Returns a node with an explicit atime, and without children or what a stat does not show. */
-  static ModelNode fromAttributes(Attributes attributes) {
-    Attributes.Builder visible =
+  static ModelNode fromAttributes(EntryRow attributes) {
+    EntryRow.Builder visible =
         attributes.toBuilder()
             .clearChildPartition()
             .clearBirthMicros()
-            .clearOwnerRemovable()
-            .clearWatchId()
             .clearMtimeSetMicros()
             .clearXattrs()
             .setLinkCount(Math.max(1, attributes.getLinkCount()));
@@ -40,13 +38,13 @@ record ModelNode(
           .setAtimeMicros(visible.getMtimeMicros())
           .setAtimeExtraNanos(visible.getMtimeExtraNanos());
     }
-    Attributes built = visible.build();
+    EntryRow built = visible.build();
     return new ModelNode(built, NO_CHILDREN, hashBytes(0, built.toByteString()));
   }
 
   /** Returns the subtree of {@code entries} at {@code path}, which is empty for the root. */
   static ModelNode fromEntries(
-      Attributes attributes, String path, NavigableMap<String, Attributes> entries) {
+      EntryRow attributes, String path, NavigableMap<String, EntryRow> entries) {
     ModelNode node = fromAttributes(attributes);
     NavigableMap<ByteString, ModelNode> children = new TreeMap<>(NO_CHILDREN);
     long fingerprint = node.fingerprint;
@@ -104,7 +102,7 @@ record ModelNode(
     return attributes.getId() == id ? this : null;
   }
 
-  ModelNode withAttributes(Attributes replacement) {
+  ModelNode withAttributes(EntryRow replacement) {
     long change =
         hashBytes(0, replacement.toByteString()) - hashBytes(0, attributes.toByteString());
     return new ModelNode(replacement, children, fingerprint + change);

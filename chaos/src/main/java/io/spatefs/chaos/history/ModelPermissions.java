@@ -1,7 +1,7 @@
 package io.spatefs.chaos.history;
 
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.SetAttributesRequest;
 import java.util.List;
@@ -16,7 +16,7 @@ record ModelPermissions(Principal caller) {
   private static final int STICKY = 01000;
 
   boolean mayAccess(ModelNode node, int access) {
-    Attributes attributes = node.attributes();
+    EntryRow attributes = node.attributes();
     int shift = isOwner(node) ? 6 : caller.groups().contains(attributes.getGroup()) ? 3 : 0;
     return caller.superuser() || ((attributes.getMode() >> shift) & access) == access;
   }
@@ -49,7 +49,7 @@ record ModelPermissions(Principal caller) {
   private boolean mayRemoveDescendant(ModelNode parent, ModelNode child) {
     return mayChangeChild(
         parent,
-        child.getLinkKey() == 0 ? child : child.withAttributes(Attributes.getDefaultInstance()));
+        child.getLinkKey() == 0 ? child : child.withAttributes(EntryRow.getDefaultInstance()));
   }
 
   boolean mayLink(ModelNode file) {
@@ -62,7 +62,7 @@ record ModelPermissions(Principal caller) {
   }
 
   boolean maySetAttributes(ModelNode node, SetAttributesRequest request) {
-    Attributes attributes = node.attributes();
+    EntryRow attributes = node.attributes();
     boolean changesOwner = request.hasOwner() && !request.getOwner().equals(attributes.getOwner());
     boolean changesGroup = request.hasGroup() && !request.getGroup().equals(attributes.getGroup());
     return caller.superuser()
@@ -91,12 +91,12 @@ record ModelPermissions(Principal caller) {
   }
 
   /** Returns the mode of {@code file} after a change of its owner or an unprivileged write. */
-  int clearSetIdBits(Attributes file) {
+  int clearSetIdBits(EntryRow file) {
     boolean groupExecutable = (file.getMode() & 010) != 0;
     return file.getMode() & (groupExecutable || !isInGroup(file.getGroup()) ? 01777 : 03777);
   }
 
-  int getModeAfterWrite(Attributes file) {
+  int getModeAfterWrite(EntryRow file) {
     return caller.superuser() ? file.getMode() : clearSetIdBits(file);
   }
 

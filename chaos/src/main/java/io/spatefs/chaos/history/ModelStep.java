@@ -8,11 +8,11 @@ import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.NewEntry;
@@ -139,12 +139,12 @@ final class ModelStep {
       requireMatch(remaining.hasNext());
       Map.Entry<ByteString, ModelNode> child = remaining.next();
       requireMatch(child.getKey().equals(page.getNames(index)));
-      Attributes observed = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      EntryRow observed = Messages.parse(EntryRow.parser(), page.getAttributes(index));
       List<ByteString> childPath = Stream.concat(path.stream(), Stream.of(child.getKey())).toList();
       putNode(childPath, matchAttributes(getNode(childPath), observed));
     }
     requireMatch(page.getHasMore() ? nameCount > 0 : !remaining.hasNext());
-    Attributes observed = directory.attributes().toBuilder().setId(page.getDirectoryId()).build();
+    EntryRow observed = directory.attributes().toBuilder().setId(page.getDirectoryId()).build();
     putNode(path, matchAttributes(getNode(path), observed));
   }
 
@@ -175,8 +175,8 @@ final class ModelStep {
         options.getInheritGroup()
             || (parent.attributes().getMode() & SETGID) != 0
             || caller.groups().isEmpty();
-    Attributes.Builder created =
-        Attributes.newBuilder()
+    EntryRow.Builder created =
+        EntryRow.newBuilder()
             .setId(UNKNOWN)
             .setType(type)
             .setMode(options.hasMode() ? options.getMode() : defaultMode)
@@ -197,7 +197,7 @@ final class ModelStep {
       created.setMode(created.getMode() & ~SETGID);
     }
     if (request.getMkdir().getHomeRoot()) {
-      Attributes inherited = parent.attributes();
+      EntryRow inherited = parent.attributes();
       created
           .setOwner(inherited.getOwner())
           .setGroup(inherited.getGroup())
@@ -245,7 +245,7 @@ final class ModelStep {
   }
 
   private static ModelNode changeLinkCount(ModelNode file, int difference) {
-    Attributes attributes = file.attributes();
+    EntryRow attributes = file.attributes();
     return file.withAttributes(
         attributes.toBuilder()
             .setLinkCount(attributes.getLinkCount() + difference)
@@ -277,7 +277,7 @@ final class ModelStep {
       requirePermission(permissions.mayChangeChild(resolveParent(destination), replaced));
       require(replaced.children().isEmpty(), Status.NOT_EMPTY);
     }
-    Attributes.Builder moved = node.attributes().toBuilder();
+    EntryRow.Builder moved = node.attributes().toBuilder();
     ModelNode matched =
         matchReply(
             node.withAttributes(
@@ -296,7 +296,7 @@ final class ModelStep {
         !request.getSetAttributes().hasSize() || node.attributes().getType() == EntryType.FILE,
         Status.INVALID_ARGUMENT);
     requirePermission(permissions.maySetAttributes(node, request.getSetAttributes()));
-    Attributes changed =
+    EntryRow changed =
         ModelChanges.applyChanges(node.attributes(), request.getSetAttributes(), permissions);
     if (request.getSetAttributes().hasXattrChange()) {
       requirePermission(permissions.mayChangeXattr(node));
@@ -419,13 +419,13 @@ final class ModelStep {
     ClientReply reply = operation.reply();
     return reply == null
         ? node
-        : matchAttributes(node, Messages.parse(Attributes.parser(), reply.getAttributes()));
+        : matchAttributes(node, Messages.parse(EntryRow.parser(), reply.getAttributes()));
   }
 
   /** Returns {@code node} with its unknown fields taken from {@code reported}. */
-  private ModelNode matchAttributes(ModelNode node, Attributes reported) throws StepFailure {
+  private ModelNode matchAttributes(ModelNode node, EntryRow reported) throws StepFailure {
     // A stat has only the count of the extended attributes.
-    Attributes observed =
+    EntryRow observed =
         ModelNode.fromAttributes(reported).attributes().toBuilder()
             .addAllXattrs(node.attributes().getXattrsList())
             .setBirthMicros(node.getLinkKey())
@@ -433,7 +433,7 @@ final class ModelStep {
     if (observed.equals(node.attributes())) {
       return node;
     }
-    Attributes.Builder expected = node.attributes().toBuilder();
+    EntryRow.Builder expected = node.attributes().toBuilder();
     if (expected.getId() == UNKNOWN) {
       boolean ownReply = operation.isCreation();
       requireMatch(ownReply || !acknowledgedIds.contains(observed.getId()));

@@ -1,12 +1,14 @@
 package io.spatefs.chaos.history;
 
 import com.google.protobuf.TextFormat;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 import java.util.Locale;
@@ -66,13 +68,13 @@ public record Operation(
     StringBuilder result = new StringBuilder(reply == null ? "unknown" : reply.getStatus().name());
     Attributes attributes = getAttributes();
     if (attributes != null) {
-      result.append(' ').append(ModelNode.fromAttributes(attributes));
+      result.append(' ').append(ModelNode.fromAttributes(EntryRows.fromAttributes(attributes)));
     }
     if (reply != null && !reply.getPage().isEmpty()) {
       ListingPage page = Messages.parse(ListingPage.parser(), reply.getPage());
       result.append(" directory=").append(page.getDirectoryId());
       for (int index = 0; index < page.getNamesCount(); index++) {
-        Attributes child = Messages.parse(Attributes.parser(), page.getAttributes(index));
+        EntryRow child = Messages.parse(EntryRow.parser(), page.getAttributes(index));
         result.append(' ').append(page.getNames(index).toStringUtf8());
         result.append(ModelNode.fromAttributes(child));
       }

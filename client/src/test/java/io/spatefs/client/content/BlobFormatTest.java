@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import java.io.ByteArrayInputStream;
@@ -150,7 +150,7 @@ class BlobFormatTest {
     try (FileSystem fixture =
             FileSystems.newFileSystem(Path.of("src/test/resources/contents-format-2.zip"));
         Stream<Path> blobs = Files.list(fixture.getPath("blobs"))) {
-      Attributes file = Attributes.parseFrom(Files.readAllBytes(fixture.getPath("entry")));
+      EntryRow file = EntryRow.parseFrom(Files.readAllBytes(fixture.getPath("entry")));
       for (Path blob : blobs.toList()) {
         ByteString key = ByteString.fromHex(String.valueOf(blob.getFileName()));
         Files.copy(blob, store.getBlobPath(file.getId(), key));

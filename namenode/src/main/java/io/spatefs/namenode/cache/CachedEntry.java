@@ -3,7 +3,7 @@ package io.spatefs.namenode.cache;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ public final class CachedEntry implements NameOrderedList.Named {
   /** The commit that stores this version; negated if readers need not wait for it. */
   private final long sequence;
 
-  private @Nullable Attributes directoryAttributes;
+  private @Nullable EntryRow directoryAttributes;
   private boolean searchableByAll;
   private boolean traversable;
 
@@ -64,11 +64,11 @@ public final class CachedEntry implements NameOrderedList.Named {
     return UnsafeByteOperations.unsafeWrap(bytes, nameLength, bytes.length - nameLength);
   }
 
-  public Attributes getAttributes() {
+  public EntryRow getAttributes() {
     if (directoryAttributes != null) {
       return directoryAttributes;
     }
-    Attributes attributes = Messages.parse(Attributes.parser(), getEncoded());
+    EntryRow attributes = Messages.parse(EntryRow.parser(), getEncoded());
     if (attributes.getType() == EntryType.DIRECTORY) {
       directoryAttributes = attributes;
       searchableByAll = (attributes.getMode() & 0111) == 0111;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteSet {
   private final List<EntryWrite> entries = new ArrayList<>();
-  private final List<Attributes> changedDirectories = new ArrayList<>();
+  private final List<EntryRow> changedDirectories = new ArrayList<>();
   private final List<Mutation> rows = new ArrayList<>();
   private final List<Garbage> garbage = new ArrayList<>();
   private final List<PendingRecord> records = new ArrayList<>();
@@ -32,30 +32,30 @@ public final class WriteSet {
    *
    * @param reachable false if no path leads to the entry, so that its copies need no invalidation
    */
-  public record EntryWrite(Attributes directory, Name name, ByteString value, boolean reachable) {
+  public record EntryWrite(EntryRow directory, Name name, ByteString value, boolean reachable) {
     public EntryKey getKey() {
       return new EntryKey(directory.getId(), name);
     }
   }
 
   /** Returns the encoded {@code entry}. */
-  public ByteString putEntry(Attributes directory, Name name, Attributes entry) {
+  public ByteString putEntry(EntryRow directory, Name name, EntryRow entry) {
     ByteString encoded = entry.toByteString();
     entries.add(new EntryWrite(directory, name, encoded, true));
     return encoded;
   }
 
-  public void removeEntry(Attributes directory, Name name) {
+  public void removeEntry(EntryRow directory, Name name) {
     entries.add(new EntryWrite(directory, name, ByteString.EMPTY, true));
   }
 
   /** Removes a child of a deleted directory. Ids are never reused, so its copies are harmless. */
-  public void removeUnreachableEntry(Attributes directory, Name name) {
+  public void removeUnreachableEntry(EntryRow directory, Name name) {
     entries.add(new EntryWrite(directory, name, ByteString.EMPTY, false));
   }
 
   /** Sets the child change time of {@code directory} to the time of the commit. */
-  public void recordChildChange(Attributes directory) {
+  public void recordChildChange(EntryRow directory) {
     changedDirectories.add(directory);
   }
 
@@ -104,7 +104,7 @@ public final class WriteSet {
     return entries;
   }
 
-  public List<Attributes> getChangedDirectories() {
+  public List<EntryRow> getChangedDirectories() {
     return changedDirectories;
   }
 
@@ -163,7 +163,7 @@ public final class WriteSet {
     return writes;
   }
 
-  private static Attributes identifyDirectory(long id) {
-    return Attributes.newBuilder().setId(id).build();
+  private static EntryRow identifyDirectory(long id) {
+    return EntryRow.newBuilder().setId(id).build();
   }
 }

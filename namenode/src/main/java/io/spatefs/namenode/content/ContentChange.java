@@ -2,8 +2,8 @@ package io.spatefs.namenode.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
@@ -24,18 +24,18 @@ public final class ContentChange {
 
   private static final int RELEASE_ROUND_PAGE_COUNT = 8;
 
-  private final Attributes.Builder file;
+  private final EntryRow.Builder file;
   private final PageBuffer pages;
   private final Garbage.Builder garbage = Garbage.newBuilder();
   private final ReferenceCounts references = new ReferenceCounts();
 
-  public ContentChange(Attributes file, PageBuffer pages) {
+  public ContentChange(EntryRow file, PageBuffer pages) {
     this.file = file.toBuilder();
     this.pages = pages;
   }
 
   /** Returns the garbage that unlinking {@code file} for good leaves. */
-  public static Garbage.Builder collectAll(Attributes file) {
+  public static Garbage.Builder collectAll(EntryRow file) {
     FileContent content = file.getContent();
     Garbage.Builder garbage =
         Garbage.newBuilder().setFileId(file.getId()).setVersion(content.getVersion() + 1);
@@ -59,7 +59,7 @@ public final class ContentChange {
     return garbage.clearBlobKeys().addAllBlobKeys(keys);
   }
 
-  public Attributes.Builder getFile() {
+  public EntryRow.Builder getFile() {
     return file;
   }
 

@@ -3,10 +3,10 @@ package io.spatefs.namenode.content;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.BlobCipher;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.List;
 public final class ContentReplies {
   private ContentReplies() {}
 
-  public static ContentReply.Builder createReply(AttributesOrBuilder file, boolean readable) {
+  public static ContentReply.Builder createReply(EntryRowOrBuilder file, boolean readable) {
     ContentReply.Builder reply =
         ContentReply.newBuilder().setResult(ContentReply.Result.APPLIED).setReadable(readable);
     if (file.hasContent()) {
@@ -32,7 +32,7 @@ public final class ContentReplies {
 
   /** Returns the reply to {@code writer}, whose request has reserved {@code addedKeys}. */
   public static ContentReply.Builder createWriterReply(
-      AttributesOrBuilder file,
+      EntryRowOrBuilder file,
       ContentWriter writer,
       List<ByteString> addedKeys,
       EntryLocator locator) {

@@ -1,8 +1,8 @@
 package io.spatefs.namenode.error;
 
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 
@@ -27,7 +27,7 @@ public final class OperationException extends RuntimeException {
   }
 
   /** Returns the error for {@code entry}, which is at {@code path} and should be a directory. */
-  public static OperationException createNotDirectory(SpatePath path, Attributes entry) {
+  public static OperationException createNotDirectory(SpatePath path, EntryRow entry) {
     ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.NOT_DIRECTORY);
     if (entry.getType() == EntryType.SYMLINK) {
       reply

@@ -6,7 +6,7 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
 
@@ -14,13 +14,13 @@ import io.spatefs.protocol.wire.Status;
 record ClearRemovableFlag(SpatePath path) implements Operation<PartitionReply.Builder> {
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
-    Attributes parent = transaction.resolveParent(Principal.SERVER, path);
+    EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
     if (parent.getChildPartition() != transaction.getPartitionIndex()
         || parent.getOwnerRemovable()) {
       throw new OperationException(Status.UNAVAILABLE);
     }
     EntryLocation location = new EntryLocation(parent, Name.ofEntry(path));
-    Attributes entry = location.getEntry(transaction);
+    EntryRow entry = location.getEntry(transaction);
     if (entry.getOwnerRemovable()) {
       location.putEntry(transaction.getWrites(), entry.toBuilder().clearOwnerRemovable().build());
     }

@@ -6,13 +6,13 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 
@@ -35,7 +35,7 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   static ClientReply.Builder createReply(ByteString entry) {
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
-        .setAttributes(StoredAttributes.removeContent(entry));
+        .setAttributes(EntryRows.toAttributes(entry));
   }
 
   /**
@@ -53,7 +53,7 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   final LocatedFile resolveFile(Transaction transaction) {
     EntryLocation name = resolveLocation(transaction, path, request.getExpectedParentId());
     // Which partition that is depends on the entry, so another partition has to fetch it too.
-    Attributes entry = name.getEntry(transaction);
+    EntryRow entry = name.getEntry(transaction);
     EntryLocation location = Inodes.locateFile(name, entry);
     requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
     return new LocatedFile(name.directory(), location, Inodes.readFile(transaction, entry));
@@ -63,7 +63,7 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   final EntryLocation resolveLocation(
       Transaction transaction, SpatePath child, long expectedParentId) {
     try {
-      Attributes parent = transaction.resolveParent(principal, child);
+      EntryRow parent = transaction.resolveParent(principal, child);
       requireId(expectedParentId, parent);
       return new EntryLocation(parent, Name.ofEntry(child));
     } catch (OperationException e) {
@@ -75,15 +75,15 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   /**
    * Resolves the directory at {@link #path}, whose children must be in the transaction's partition.
    */
-  final Attributes resolveDirectory(Transaction transaction) {
-    Attributes directory = transaction.resolveDirectory(principal, path);
+  final EntryRow resolveDirectory(Transaction transaction) {
+    EntryRow directory = transaction.resolveDirectory(principal, path);
     requirePartition(transaction, directory, path.getDepth());
     requireExpectedId(directory);
     return directory;
   }
 
   /** Applies {@code follow_symlink} to {@code entry}, which is at {@link #path}. */
-  final void stopAtFollowedSymlink(Attributes parent, Attributes entry) {
+  final void stopAtFollowedSymlink(EntryRow parent, EntryRow entry) {
     if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
       if (ClientRequests.isMutation(request)) {
         Permissions.requireTrustedLink(principal, parent, entry);
@@ -92,17 +92,17 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     }
   }
 
-  final void requireExpectedId(Attributes attributes) {
+  final void requireExpectedId(EntryRow attributes) {
     requireId(request.getExpectedId(), attributes);
   }
 
-  private static void requireId(long expectedId, Attributes attributes) {
+  private static void requireId(long expectedId, EntryRow attributes) {
     if (expectedId != 0 && expectedId != attributes.getId()) {
       throw new OperationException(Status.ID_MISMATCH);
     }
   }
 
-  private void requirePartition(Transaction transaction, Attributes directory, int depth) {
+  private void requirePartition(Transaction transaction, EntryRow directory, int depth) {
     if (directory.getChildPartition() != transaction.getPartitionIndex()) {
       throw new OperationException(
           ClientReply.newBuilder()

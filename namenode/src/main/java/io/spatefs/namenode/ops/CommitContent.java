@@ -9,13 +9,13 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Read;
@@ -46,9 +46,8 @@ final class CommitContent extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    Attributes file =
-        Objects.requireNonNullElse(
-            location.findEntry(transaction), Attributes.getDefaultInstance());
+    EntryRow file =
+        Objects.requireNonNullElse(location.findEntry(transaction), EntryRow.getDefaultInstance());
     List<ContentWriter> writers = file.getContent().getWritersList();
     byte[] token = content.getWriter().getToken().toByteArray();
     for (int index = 0; index < writers.size(); index++) {
@@ -62,8 +61,7 @@ final class CommitContent extends ClientOperation {
         .setContent(consumeForwardingRecord(transaction));
   }
 
-  private ClientReply.Builder publishEdit(
-      Transaction transaction, Attributes file, int writerIndex) {
+  private ClientReply.Builder publishEdit(Transaction transaction, EntryRow file, int writerIndex) {
     // Waiting first saves computing a change that the next run would compute again.
     transaction.lockEntry(location.directory(), location.name());
     ContentWriter.Builder writer = file.getContent().getWriters(writerIndex).toBuilder();
@@ -108,7 +106,7 @@ final class CommitContent extends ClientOperation {
 
   /** A writer that cannot read cannot rewrite a blob of format 1, so the collector is asked to. */
   private ClientReply.Builder reportConflict(
-      Transaction transaction, Attributes file, boolean readable) {
+      Transaction transaction, EntryRow file, boolean readable) {
     if (!readable) {
       ContentChange marking = ExtentPages.startChange(transaction, location, file);
       marking.getFile().getContentBuilder().setCompactionRequested(true);

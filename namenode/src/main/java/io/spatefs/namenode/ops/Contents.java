@@ -11,14 +11,14 @@ import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 
-/** Stores changes of {@link Attributes#getContent} with their pages, garbage and markers. */
+/** Stores changes of {@link EntryRow#getContent} with their pages, garbage and markers. */
 final class Contents {
   private Contents() {}
 
@@ -31,7 +31,7 @@ final class Contents {
   /** Applies {@code edit} with its effect on times and mode. Returns false if it conflicts. */
   static boolean applyEdit(
       ContentChange change, ContentEdit edit, Principal writer, long nowMicros) {
-    Attributes.Builder file = change.getFile();
+    EntryRow.Builder file = change.getFile();
     if (!change.applyEdit(edit)) {
       return false;
     }
@@ -49,7 +49,7 @@ final class Contents {
 
   /** Buffers {@code change} of {@code previous}. Returns the encoded attributes. */
   static ByteString putChange(
-      Transaction transaction, EntryLocation location, Attributes previous, ContentChange change) {
+      Transaction transaction, EntryLocation location, EntryRow previous, ContentChange change) {
     WriteSet writes = transaction.getWrites();
     change
         .getPages()
@@ -58,7 +58,7 @@ final class Contents {
             (key, page) ->
                 transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
     addGarbage(writes, change.buildGarbage());
-    Attributes.Builder file = change.getFile();
+    EntryRow.Builder file = change.getFile();
     if (file.getContent().equals(FileContent.getDefaultInstance())) {
       file.clearContent();
     }
@@ -107,7 +107,7 @@ final class Contents {
   /** Tells each writer of a renamed file where it went. */
   static void forwardWriters(
       WriteSet writes,
-      Attributes file,
+      EntryRow file,
       EntryLocation source,
       EntryLocation destination,
       SpatePath destinationPath) {

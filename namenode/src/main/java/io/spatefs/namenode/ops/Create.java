@@ -13,7 +13,6 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
@@ -21,6 +20,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.CreateSymlinkRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
@@ -98,8 +98,8 @@ final class Create extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryLocation location = resolveLocation(transaction);
-    Attributes parent = location.directory();
-    Attributes replaced = location.findEntry(transaction);
+    EntryRow parent = location.directory();
+    EntryRow replaced = location.findEntry(transaction);
     boolean temporary = file.hasWriter() && !file.getTemporaryName().isEmpty();
     boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
     requireCreatable(
@@ -113,7 +113,7 @@ final class Create extends ClientOperation {
       Disposal.disposeEntry(transaction.getWrites(), replaced);
     }
 
-    Attributes.Builder entry = createAttributes(transaction, parent);
+    EntryRow.Builder entry = createAttributes(transaction, parent);
     SubtreeGuard.prepareCreation(transaction, path, parent, entry);
     ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     if (type == EntryType.DIRECTORY) {
@@ -128,13 +128,13 @@ final class Create extends ClientOperation {
   }
 
   /** Returns whether {@code existing} is a link whose inode decides if it may be replaced. */
-  private boolean replacesLink(Attributes existing) {
+  private boolean replacesLink(EntryRow existing) {
     return HardLinks.isLink(existing)
         && file.getReplace()
         && !(request.getFollowSymlink() && existing.getType() == EntryType.SYMLINK);
   }
 
-  private void unlinkReplaced(Transaction transaction, Attributes parent, Attributes link) {
+  private void unlinkReplaced(Transaction transaction, EntryRow parent, EntryRow link) {
     Step.Unlink.Builder conditions = Inodes.createConditions(principal, parent);
     if (file.getRequireWritable() && !principal.superuser()) {
       conditions.setRequiredWriter(principal.user()).addAllWriterGroups(principal.groups());
@@ -142,7 +142,7 @@ final class Create extends ClientOperation {
     Inodes.unlink(transaction, link, conditions);
   }
 
-  private void requireCreatable(Attributes parent, @Nullable Attributes replaced) {
+  private void requireCreatable(EntryRow parent, @Nullable EntryRow replaced) {
     if (replaced == null) {
       Permissions.requireAccess(principal, parent, Permissions.WRITE);
     } else if (type == EntryType.DIRECTORY) {
@@ -161,9 +161,9 @@ final class Create extends ClientOperation {
             || !(EntryTypes.isDevice(type) || options.hasOwner() || options.hasGroup()));
   }
 
-  private Attributes.Builder createAttributes(Transaction transaction, Attributes parent) {
+  private EntryRow.Builder createAttributes(Transaction transaction, EntryRow parent) {
     long nowMicros = transaction.getTimeMicros();
-    Attributes.Builder entry =
+    EntryRow.Builder entry =
         createIdentity(parent)
             .setId(transaction.allocateId())
             .setMtimeMicros(nowMicros)
@@ -184,12 +184,12 @@ final class Create extends ClientOperation {
   }
 
   /** Returns the type, mode, owner and group. */
-  private Attributes.Builder createIdentity(Attributes parent) {
+  private EntryRow.Builder createIdentity(EntryRow parent) {
     int inheritedBits = parent.getMode() & Permissions.SET_GROUP_ID;
     boolean inheritsGroup =
         options.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty();
-    Attributes.Builder entry =
-        Attributes.newBuilder()
+    EntryRow.Builder entry =
+        EntryRow.newBuilder()
             .setType(type)
             .setMode(type == EntryType.DIRECTORY ? mode | inheritedBits : mode)
             .setOwner(options.hasOwner() ? options.getOwner() : principal.user())
@@ -206,7 +206,7 @@ final class Create extends ClientOperation {
 
   /** Adds the adopted source or the writer of the request. Returns the reply to a writer. */
   private ContentReply.@Nullable Builder addContent(
-      Attributes.Builder entry, EntryLocation location, long nowMicros) {
+      EntryRow.Builder entry, EntryLocation location, long nowMicros) {
     if (adoption != null) {
       entry.getContentBuilder().setVersion(1).addAllExtents(adoption.getExtentsList());
     } else if (file.hasWriter()) {

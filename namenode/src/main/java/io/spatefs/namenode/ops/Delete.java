@@ -4,9 +4,9 @@ import io.spatefs.namenode.removal.RemovalRules;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 
 /**
@@ -21,7 +21,7 @@ final class Delete extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryLocation location = resolveLocation(transaction);
-    Attributes entry = location.getEntry(transaction);
+    EntryRow entry = location.getEntry(transaction);
     requireExpectedId(entry);
     if (request.getDelete().hasExpectDirectory()) {
       PutEntry.requireReplaceable(

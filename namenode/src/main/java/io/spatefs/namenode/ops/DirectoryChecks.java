@@ -7,7 +7,7 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RemovableSubtrees;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -16,7 +16,7 @@ import io.spatefs.protocol.wire.Status;
 final class DirectoryChecks {
   private DirectoryChecks() {}
 
-  static void requireEmpty(Transaction transaction, EntryLocation location, Attributes directory) {
+  static void requireEmpty(Transaction transaction, EntryLocation location, EntryRow directory) {
     if (inspect(transaction, location, directory, 1).getEntryCount() > 0) {
       throw new OperationException(Status.NOT_EMPTY);
     }
@@ -24,7 +24,7 @@ final class DirectoryChecks {
 
   /** Returns whether one page proves that {@code directory} may have {@code owner_removable}. */
   static boolean hasOnlyRemovableChildren(
-      Transaction transaction, EntryLocation location, Attributes directory) {
+      Transaction transaction, EntryLocation location, EntryRow directory) {
     ListingPage subdirectories =
         inspect(transaction, location, directory, Page.MAX_ENTRY_COUNT).getPage();
     return !subdirectories.getHasMore()
@@ -32,11 +32,11 @@ final class DirectoryChecks {
             .allMatch(
                 child ->
                     RemovableSubtrees.isRemovableBy(
-                        directory.getOwner(), Messages.parse(Attributes.parser(), child)));
+                        directory.getOwner(), Messages.parse(EntryRow.parser(), child)));
   }
 
   private static PartitionReply inspect(
-      Transaction transaction, EntryLocation location, Attributes directory, int limit) {
+      Transaction transaction, EntryLocation location, EntryRow directory, int limit) {
     transaction.lockSubtree(location.directory(), location.name());
     return transaction.call(
         PeerClient.createRequest(directory, Name.MIN)

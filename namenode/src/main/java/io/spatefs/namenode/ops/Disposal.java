@@ -2,7 +2,7 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Reclamation;
@@ -12,7 +12,7 @@ final class Disposal {
   private Disposal() {}
 
   /** Schedules the reclamation of the contents or the descendants of {@code unlinked}. */
-  static void disposeEntry(WriteSet writes, Attributes unlinked) {
+  static void disposeEntry(WriteSet writes, EntryRow unlinked) {
     if (unlinked.hasContent()) {
       Contents.addGarbage(writes, ContentChange.collectAll(unlinked));
     } else if (unlinked.getType() == EntryType.DIRECTORY) {

@@ -4,19 +4,16 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.EntryRow;
 import org.jspecify.annotations.Nullable;
 
 /** A name in a directory, and the reads and writes of its entry. */
-record EntryLocation(Attributes directory, Name name) {
+record EntryLocation(EntryRow directory, Name name) {
   /** Returns the location that a client's {@code locator} names in {@code partition}. */
   static EntryLocation decode(EntryLocator locator, int partition) {
     return new EntryLocation(
-        Attributes.newBuilder()
-            .setId(locator.getDirectoryId())
-            .setChildPartition(partition)
-            .build(),
+        EntryRow.newBuilder().setId(locator.getDirectoryId()).setChildPartition(partition).build(),
         Arguments.decodeName(locator.getName()));
   }
 
@@ -28,22 +25,22 @@ record EntryLocation(Attributes directory, Name name) {
         .build();
   }
 
-  @Nullable Attributes findEntry(Transaction transaction) {
+  @Nullable EntryRow findEntry(Transaction transaction) {
     return transaction.findEntry(directory, name);
   }
 
-  Attributes getEntry(Transaction transaction) {
+  EntryRow getEntry(Transaction transaction) {
     return transaction.getEntry(directory, name);
   }
 
   /** Buffers a new version of the entry, and returns its encoding. */
-  ByteString putEntry(WriteSet writes, Attributes entry) {
+  ByteString putEntry(WriteSet writes, EntryRow entry) {
     Contents.putMarker(writes, this, entry.getContent());
     return writes.putEntry(directory, name, entry);
   }
 
   /** Like {@link #putEntry}, for an entry that is new at this name. */
-  ByteString addEntry(WriteSet writes, Attributes entry) {
+  ByteString addEntry(WriteSet writes, EntryRow entry) {
     writes.recordChildChange(directory);
     return putEntry(writes, entry);
   }

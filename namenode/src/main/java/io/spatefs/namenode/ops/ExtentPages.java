@@ -7,7 +7,7 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -25,8 +25,7 @@ final class ExtentPages {
   private ExtentPages() {}
 
   /** Starts a change of {@code file}, whose methods may suspend the transaction. */
-  static ContentChange startChange(
-      Transaction transaction, EntryLocation location, Attributes file) {
+  static ContentChange startChange(Transaction transaction, EntryLocation location, EntryRow file) {
     return new ContentChange(
         file,
         new PageBuffer(

@@ -2,9 +2,9 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 
 /** Returns when a child was last added to or removed from a directory. */
 final class GetChildChangeTime extends ClientOperation {
@@ -14,7 +14,7 @@ final class GetChildChangeTime extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    Attributes directory = resolveDirectory(transaction);
+    EntryRow directory = resolveDirectory(transaction);
     long micros = transaction.readChildChangeMicros(directory);
     long creationMicros =
         directory.getBirthMicros() != 0 ? directory.getBirthMicros() : directory.getMtimeMicros();

@@ -8,7 +8,7 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
@@ -27,19 +27,19 @@ final class Inodes {
   }
 
   /** Returns where the attributes of {@code entry}, which is at {@code location}, are. */
-  static EntryLocation locateFile(EntryLocation location, Attributes entry) {
+  static EntryLocation locateFile(EntryLocation location, EntryRow entry) {
     return HardLinks.isLink(entry) ? locateInode(entry) : location;
   }
 
   /** Returns {@code entry}, or its inode if it is a link. */
-  static Attributes readFile(Transaction transaction, Attributes entry) {
+  static EntryRow readFile(Transaction transaction, EntryRow entry) {
     return HardLinks.isLink(entry) ? locateInode(entry).getEntry(transaction) : entry;
   }
 
-  /** Like {@link #readFile(Transaction, Attributes)}, without parsing what is not a link. */
+  /** Like {@link #readFile(Transaction, EntryRow)}, without parsing what is not a link. */
   static ByteString readFile(Transaction transaction, ByteString entry) {
     return HardLinks.isLink(entry)
-        ? readFile(transaction, Messages.parse(Attributes.parser(), entry)).toByteString()
+        ? readFile(transaction, Messages.parse(EntryRow.parser(), entry)).toByteString()
         : entry;
   }
 
@@ -53,14 +53,13 @@ final class Inodes {
   /**
    * Returns the conditions under which {@code remover} may remove a link from {@code directory}.
    */
-  static Step.Unlink.Builder createConditions(Principal remover, Attributes directory) {
+  static Step.Unlink.Builder createConditions(Principal remover, EntryRow directory) {
     return Step.Unlink.newBuilder()
         .setRequiredOwner(Permissions.getRequiredOwner(remover, directory));
   }
 
   /** Counts one name less of the file of {@code link}, and returns the file as it was before. */
-  static ByteString unlink(
-      Transaction transaction, Attributes link, Step.Unlink.Builder conditions) {
+  static ByteString unlink(Transaction transaction, EntryRow link, Step.Unlink.Builder conditions) {
     conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
     return Steps.runStep(
             transaction, Steps.createStep(locateInode(link)).setUnlink(conditions).build())
@@ -70,9 +69,9 @@ final class Inodes {
   /**
    * Counts the {@code links} of a deleted directory, whose inodes are in one partition, as removed.
    */
-  static void unlinkUnreachable(Transaction transaction, List<Attributes> links) {
+  static void unlinkUnreachable(Transaction transaction, List<EntryRow> links) {
     Step.Unlink.Builder unlink = Step.Unlink.newBuilder();
-    links.stream().mapToLong(Attributes::getId).sorted().forEach(unlink::addFileIds);
+    links.stream().mapToLong(EntryRow::getId).sorted().forEach(unlink::addFileIds);
     Steps.runStep(
         transaction, Steps.createStep(locateInode(links.getFirst())).setUnlink(unlink).build());
   }
@@ -87,7 +86,7 @@ final class Inodes {
     WriteSet writes = transaction.getWrites();
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     for (EntryLocation location : locations) {
-      Attributes inode = location.getEntry(transaction);
+      EntryRow inode = location.getEntry(transaction);
       Permissions.requireOwner(step.getRequiredOwner(), inode);
       if (!step.getRequiredWriter().isEmpty()) {
         Permissions.requireAccess(
@@ -100,7 +99,7 @@ final class Inodes {
         writes.removeEntry(location.directory(), location.name());
         Disposal.disposeEntry(writes, inode);
       } else {
-        Attributes.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
+        EntryRow.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
         if (step.hasChangeMicros()) {
           updated.setCtimeMicros(Math.max(step.getChangeMicros(), inode.getCtimeMicros() + 1));
         }
@@ -110,7 +109,7 @@ final class Inodes {
     return reply;
   }
 
-  private static EntryLocation locateInode(Attributes link) {
+  private static EntryLocation locateInode(EntryRow link) {
     return locateInode(link.getInodePartition(), link.getId());
   }
 }

@@ -9,7 +9,7 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -27,7 +27,7 @@ import java.util.List;
 record InspectDirectory(PartitionRequest request) implements Operation<PartitionReply.Builder> {
   /** Part of the encoded attributes of every directory, and by chance of a few files. */
   private static final ByteString DIRECTORY_PATTERN =
-      Attributes.newBuilder().setType(EntryType.DIRECTORY).build().toByteString();
+      EntryRow.newBuilder().setType(EntryType.DIRECTORY).build().toByteString();
 
   /** Occupies one of the store's read threads for about 20 ms. */
   private static final int MAX_SKIPPED_COUNT = 64_000;
@@ -81,7 +81,7 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
             .setEntryCount(entries.size());
     ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
     for (int index = 0; index < entries.size(); index++) {
-      Attributes attributes = Messages.parse(Attributes.parser(), entries.get(index));
+      EntryRow attributes = Messages.parse(EntryRow.parser(), entries.get(index));
       if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {
         summary.setHasForeignEntry(true);
       }

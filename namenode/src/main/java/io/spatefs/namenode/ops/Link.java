@@ -7,9 +7,9 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
@@ -29,7 +29,7 @@ final class Link extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     LocatedFile source = resolveFile(transaction);
-    Attributes file = source.attributes();
+    EntryRow file = source.attributes();
     requireExpectedId(file);
     if (file.getType() == EntryType.DIRECTORY) {
       throw new OperationException(Status.IS_DIRECTORY);
@@ -46,7 +46,7 @@ final class Link extends ClientOperation {
     }
 
     WriteSet writes = transaction.getWrites();
-    Attributes link = HardLinks.createLink(file, transaction.getPartitionIndex());
+    EntryRow link = HardLinks.createLink(file, transaction.getPartitionIndex());
     EntryLocation inode = Inodes.locateInode(transaction.getPartitionIndex(), file.getId());
     SubtreeGuard.prepareCreation(transaction, destination, target.directory(), link);
     if (file.getLinkCount() == 0) {
@@ -58,7 +58,7 @@ final class Link extends ClientOperation {
         inode.putEntry(
             writes,
             file.toBuilder()
-                .setLinkCount(HardLinks.getLinkCount(file) + 1)
+                .setLinkCount(Math.max(1, file.getLinkCount()) + 1)
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), file.getCtimeMicros() + 1))
                 .build());
     Steps.runStep(
@@ -68,7 +68,7 @@ final class Link extends ClientOperation {
   }
 
   /** As {@code fs.protected_hardlinks} of Linux: nobody pins a file that they could not change. */
-  private boolean mayLink(Attributes file) {
+  private boolean mayLink(EntryRow file) {
     return Permissions.isOwner(principal, file)
         || (file.getType() == EntryType.FILE
             && (file.getMode() & SET_USER_ID) == 0

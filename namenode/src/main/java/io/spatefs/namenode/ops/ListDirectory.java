@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.StoredAttributes;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 
 /** Returns one atomic page of a directory. */
@@ -37,7 +37,7 @@ final class ListDirectory extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    Attributes directory = resolveDirectory(transaction);
+    EntryRow directory = resolveDirectory(transaction);
     Permissions.requireAccess(principal, directory, Permissions.READ);
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
@@ -48,7 +48,7 @@ final class ListDirectory extends ClientOperation {
 
   private static ByteString encodePage(Transaction transaction, Page page) {
     Inodes.loadInodes(transaction, page);
-    return page.encode(entry -> StoredAttributes.removeContent(Inodes.readFile(transaction, entry)))
+    return page.encode(entry -> EntryRows.toAttributes(Inodes.readFile(transaction, entry)))
         .toByteString();
   }
 }

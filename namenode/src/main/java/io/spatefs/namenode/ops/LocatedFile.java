@@ -1,6 +1,6 @@
 package io.spatefs.namenode.ops;
 
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 
 /**
  * An entry that a path names.
@@ -8,4 +8,4 @@ import io.spatefs.protocol.wire.Attributes;
  * @param parent the directory that has the name
  * @param location where {@code attributes} are stored: at the name, or in an inode
  */
-record LocatedFile(Attributes parent, EntryLocation location, Attributes attributes) {}
+record LocatedFile(EntryRow parent, EntryLocation location, EntryRow attributes) {}

@@ -4,11 +4,11 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
@@ -30,7 +30,7 @@ final class MaintainContent extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     WriteSet writes = transaction.getWrites();
-    Attributes file = location.findEntry(transaction);
+    EntryRow file = location.findEntry(transaction);
     if (file == null || !Contents.needsMaintenance(file.getContent())) {
       Contents.removeMarker(writes, location);
       return ClientReply.newBuilder().setStatus(Status.OK);

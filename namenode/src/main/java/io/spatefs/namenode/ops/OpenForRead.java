@@ -3,9 +3,9 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import java.util.List;
 
 /** Returns the attributes of an entry and, if the caller may read it, its extents. */
@@ -22,7 +22,7 @@ final class OpenForRead extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryLocation location = resolveLocation(transaction);
-    Attributes entry = Inodes.readFile(transaction, location.getEntry(transaction));
+    EntryRow entry = Inodes.readFile(transaction, location.getEntry(transaction));
     stopAtFollowedSymlink(location.directory(), entry);
     requireExpectedId(entry);
     return createReply(entry.toByteString())

@@ -8,11 +8,11 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.OpenForWriteRequest;
@@ -40,7 +40,7 @@ final class OpenForWrite extends ClientOperation {
     boolean located = request.hasLocator();
     LocatedFile found = located ? readLocatedFile(transaction) : resolveFile(transaction);
     EntryLocation location = found.location();
-    Attributes file = found.attributes();
+    EntryRow file = found.attributes();
     stopAtFollowedSymlink(found.parent(), file);
     requireExpectedId(file);
     if (file.getType() == EntryType.DIRECTORY) {
@@ -77,7 +77,7 @@ final class OpenForWrite extends ClientOperation {
 
   private LocatedFile readLocatedFile(Transaction transaction) {
     EntryLocation location = EntryLocation.decode(request.getLocator(), request.getPartition());
-    Attributes entry = location.getEntry(transaction);
+    EntryRow entry = location.getEntry(transaction);
     if (HardLinks.isLink(entry)) {
       throw new OperationException(Status.NOT_FOUND, "the file has moved to an inode");
     }

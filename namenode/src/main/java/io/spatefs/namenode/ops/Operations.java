@@ -6,9 +6,9 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -68,7 +68,7 @@ public final class Operations {
     // Release 0.1 stored only the destination of a rename.
     WriteSet writes = new WriteSet();
     new EntryLocation(
-            Attributes.newBuilder().setId(intent.getDirectoryId()).build(),
+            EntryRow.newBuilder().setId(intent.getDirectoryId()).build(),
             Name.decode(intent.getName()))
         .addEntry(writes, intent.getAttributes());
     Disposal.disposeEntry(writes, intent.getReplaced());

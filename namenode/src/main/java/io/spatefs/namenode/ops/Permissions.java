@@ -2,7 +2,7 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 
 /** POSIX permission checks. */
@@ -15,11 +15,11 @@ final class Permissions {
 
   private Permissions() {}
 
-  static void requireAccess(Principal principal, Attributes attributes, int access) {
+  static void requireAccess(Principal principal, EntryRow attributes, int access) {
     require(principal.hasAccess(attributes, access));
   }
 
-  static boolean isOwner(Principal principal, Attributes attributes) {
+  static boolean isOwner(Principal principal, EntryRow attributes) {
     return principal.superuser() || principal.user().equals(attributes.getOwner());
   }
 
@@ -27,17 +27,17 @@ final class Permissions {
    * Returns the owner that an entry of {@code directory} must have for {@code principal} to remove
    * it, under the sticky bit, or the empty string if any will do.
    */
-  static String getRequiredOwner(Principal principal, Attributes directory) {
+  static String getRequiredOwner(Principal principal, EntryRow directory) {
     return (directory.getMode() & STICKY) == 0 || isOwner(principal, directory)
         ? ""
         : principal.user();
   }
 
-  static void requireOwner(String requiredOwner, Attributes entry) {
+  static void requireOwner(String requiredOwner, EntryRow entry) {
     require(requiredOwner.isEmpty() || requiredOwner.equals(entry.getOwner()));
   }
 
-  static void requireRemovable(Principal principal, Attributes directory, Attributes entry) {
+  static void requireRemovable(Principal principal, EntryRow directory, EntryRow entry) {
     requireAccess(principal, directory, WRITE);
     requireOwner(getRequiredOwner(principal, directory), entry);
   }
@@ -45,7 +45,7 @@ final class Permissions {
   /**
    * As {@code fs.protected_symlinks} of Linux: a link that anyone could plant redirects no write.
    */
-  static void requireTrustedLink(Principal principal, Attributes directory, Attributes link) {
+  static void requireTrustedLink(Principal principal, EntryRow directory, EntryRow link) {
     if ((directory.getMode() & (STICKY | WRITE)) == (STICKY | WRITE)
         && !link.getOwner().equals(principal.user())
         && !link.getOwner().equals(directory.getOwner())) {

@@ -8,7 +8,7 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ObstacleProof;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -23,7 +23,7 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     ObstacleProof proof = request.getProveObstacle();
-    Attributes directory = resolveTop(transaction, proof);
+    EntryRow directory = resolveTop(transaction, proof);
     for (ByteString name : proof.getNamesList()) {
       directory = transaction.getEntry(directory, Name.decode(name));
       if (directory.getType() != EntryType.DIRECTORY) {
@@ -41,11 +41,11 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
   }
 
   /** If the top has moved, the proof says nothing about the obstacle. */
-  private static Attributes resolveTop(Transaction transaction, ObstacleProof proof) {
+  private static EntryRow resolveTop(Transaction transaction, ObstacleProof proof) {
     SpatePath path = SpatePath.decode(proof.getTopPath());
     try {
-      Attributes parent = transaction.resolveParent(Principal.SERVER, path);
-      Attributes top = transaction.getEntry(parent, Name.ofEntry(path));
+      EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
+      EntryRow top = transaction.getEntry(parent, Name.ofEntry(path));
       if (parent.getId() == proof.getTopParentId() && top.getId() == proof.getTopId()) {
         return top;
       }

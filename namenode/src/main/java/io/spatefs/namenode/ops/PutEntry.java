@@ -4,7 +4,7 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -13,7 +13,7 @@ import io.spatefs.protocol.wire.Step;
 /** Puts an entry at a name that may be taken, by the rules of POSIX rename. */
 record PutEntry(EntryLocation location, Step.PutEntry step)
     implements Operation<PartitionReply.Builder> {
-  static void requireReplaceable(EntryType type, Attributes existing, boolean replace) {
+  static void requireReplaceable(EntryType type, EntryRow existing, boolean replace) {
     if (!replace) {
       throw new OperationException(Status.ALREADY_EXISTS);
     }
@@ -25,7 +25,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
 
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
-    Attributes replaced = location.findEntry(transaction);
+    EntryRow replaced = location.findEntry(transaction);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());

@@ -7,7 +7,7 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -18,16 +18,16 @@ import java.util.List;
  * Removes up to {@code limit} children of an unreachable directory, and after the last one its
  * rest.
  */
-public record ReclaimDirectory(Attributes directory, int limit)
+public record ReclaimDirectory(EntryRow directory, int limit)
     implements Operation<PartitionReply.Builder> {
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     Page page = transaction.readPage(directory, Name.MIN, limit);
     WriteSet writes = transaction.getWrites();
-    List<Attributes> links = new ArrayList<>();
+    List<EntryRow> links = new ArrayList<>();
     int removedCount = 0;
     for (CachedEntry cached : page.entries()) {
-      Attributes entry = cached.getAttributes();
+      EntryRow entry = cached.getAttributes();
       if (HardLinks.isLink(entry)) {
         // One step is prepared at a time, so links to other partitions wait for the next call.
         if (!links.isEmpty() && links.getFirst().getInodePartition() != entry.getInodePartition()) {

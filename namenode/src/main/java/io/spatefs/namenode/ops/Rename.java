@@ -7,9 +7,9 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 
@@ -30,11 +30,11 @@ final class Rename extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryLocation source = resolveLocation(transaction);
-    Attributes entry = source.getEntry(transaction);
+    EntryRow entry = source.getEntry(transaction);
     EntryLocation target =
         resolveLocation(
             transaction, destination, request.getRename().getExpectedDestinationParentId());
-    Attributes file = Inodes.readFile(transaction, entry);
+    EntryRow file = Inodes.readFile(transaction, entry);
     if (path.equals(destination)) {
       PutEntry.requireReplaceable(entry.getType(), entry, request.getRename().getReplace());
       return createReply(file.toByteString());
@@ -43,14 +43,14 @@ final class Rename extends ClientOperation {
     Permissions.requireRemovable(principal, source.directory(), file);
     Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
     if (path.startsWith(destination)) {
-      Attributes ancestor = target.getEntry(transaction);
+      EntryRow ancestor = target.getEntry(transaction);
       PutEntry.requireReplaceable(entry.getType(), ancestor, request.getRename().getReplace());
       Permissions.requireRemovable(principal, target.directory(), ancestor);
       throw new OperationException(Status.NOT_EMPTY);
     }
 
     // The ctime of an inode stays, as POSIX allows: changing it would take another step.
-    Attributes moved =
+    EntryRow moved =
         HardLinks.isLink(entry)
             ? entry
             : entry.toBuilder()
@@ -72,7 +72,7 @@ final class Rename extends ClientOperation {
     return createReply((HardLinks.isLink(entry) ? file : moved).toByteString());
   }
 
-  private void putDestination(Transaction transaction, EntryLocation target, Attributes moved) {
+  private void putDestination(Transaction transaction, EntryLocation target, EntryRow moved) {
     String requiredOwner = Permissions.getRequiredOwner(principal, target.directory());
     Step.PutEntry.Builder put =
         Step.PutEntry.newBuilder()
@@ -85,7 +85,7 @@ final class Rename extends ClientOperation {
     if (!replacedLink.isEmpty()) {
       Inodes.unlink(
           transaction,
-          Messages.parse(Attributes.parser(), replacedLink),
+          Messages.parse(EntryRow.parser(), replacedLink),
           Inodes.createConditions(principal, target.directory()));
     }
   }

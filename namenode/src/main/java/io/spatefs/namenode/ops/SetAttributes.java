@@ -8,10 +8,10 @@ import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
@@ -45,7 +45,7 @@ final class SetAttributes extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     LocatedFile file = resolveFile(transaction);
     EntryLocation location = file.location();
-    Attributes current = file.attributes();
+    EntryRow current = file.attributes();
     stopAtFollowedSymlink(file.parent(), current);
     requireExpectedId(current);
     if (changes.hasSize() && current.getType() == EntryType.DIRECTORY) {
@@ -59,7 +59,7 @@ final class SetAttributes extends ClientOperation {
         !changes.hasSize() || !current.hasContent() || changes.hasAdopted(),
         "size cannot be set on a file that has contents; truncate it");
 
-    Attributes.Builder updated =
+    EntryRow.Builder updated =
         AttributeRules.applyChanges(current, changes, principal, transaction.getTimeMicros());
     if (changes.hasXattrChange()) {
       Xattrs.applyChange(current, changes.getXattrChange(), principal, updated);
@@ -83,10 +83,7 @@ final class SetAttributes extends ClientOperation {
   }
 
   private void updateRemovableFlag(
-      Transaction transaction,
-      EntryLocation location,
-      Attributes current,
-      Attributes.Builder updated) {
+      Transaction transaction, EntryLocation location, EntryRow current, EntryRow.Builder updated) {
     boolean eligible = RemovableSubtrees.isEligible(updated) && !path.isRoot();
     boolean wasEligible =
         RemovableSubtrees.isEligible(current) && current.getOwner().equals(updated.getOwner());
@@ -99,7 +96,7 @@ final class SetAttributes extends ClientOperation {
     }
   }
 
-  private void requirePermissions(Attributes current) {
+  private void requirePermissions(EntryRow current) {
     if (principal.superuser()) {
       return;
     }

@@ -6,8 +6,8 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.AttributesOrBuilder;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.SubtreeChange;
 import java.util.List;
@@ -22,13 +22,13 @@ final class SubtreeGuard {
 
   /** Returns once a new {@code entry} may be put at {@code path}, in {@code parent}. */
   static void prepareCreation(
-      Transaction transaction, SpatePath path, Attributes parent, AttributesOrBuilder entry) {
+      Transaction transaction, SpatePath path, EntryRow parent, EntryRowOrBuilder entry) {
     prepare(transaction, path, parent, entry, _ -> SubtreeChange.Kind.CREATE);
   }
 
   /** Returns once the entry at {@code path} may get the mode, owner and group of {@code entry}. */
   static void prepareUpdate(
-      Transaction transaction, SpatePath path, Attributes parent, AttributesOrBuilder entry) {
+      Transaction transaction, SpatePath path, EntryRow parent, EntryRowOrBuilder entry) {
     prepare(transaction, path, parent, entry, _ -> SubtreeChange.Kind.SET_ATTRIBUTES);
   }
 
@@ -37,8 +37,8 @@ final class SubtreeGuard {
       Transaction transaction,
       SpatePath source,
       SpatePath path,
-      Attributes parent,
-      AttributesOrBuilder entry) {
+      EntryRow parent,
+      EntryRowOrBuilder entry) {
     prepare(
         transaction,
         path,
@@ -53,8 +53,8 @@ final class SubtreeGuard {
   private static void prepare(
       Transaction transaction,
       SpatePath path,
-      Attributes parent,
-      AttributesOrBuilder entry,
+      EntryRow parent,
+      EntryRowOrBuilder entry,
       IntFunction<SubtreeChange.Kind> kindByTopDepth) {
     boolean breaksFlag =
         parent.getOwnerRemovable()
@@ -62,7 +62,7 @@ final class SubtreeGuard {
     if (path.isRoot() || !(breaksFlag || entry.getWatchId() != 0 || transaction.hasPassedWatch())) {
       return;
     }
-    List<Attributes> entries = transaction.resolveAncestors(path);
+    List<EntryRow> entries = transaction.resolveAncestors(path);
     entries.add(selectCheckedFields(entry).setWatchId(entry.getWatchId()).build());
     if (breaksFlag) {
       throw clearHighestFlag(transaction, path, entries);
@@ -75,7 +75,7 @@ final class SubtreeGuard {
   }
 
   private static RuntimeException clearHighestFlag(
-      Transaction transaction, SpatePath path, List<Attributes> entries) {
+      Transaction transaction, SpatePath path, List<EntryRow> entries) {
     int depth = 1;
     while (!entries.get(depth).getOwnerRemovable()) {
       depth++;
@@ -93,7 +93,7 @@ final class SubtreeGuard {
   private static void announce(
       Transaction transaction,
       SpatePath path,
-      List<Attributes> entries,
+      List<EntryRow> entries,
       int topDepth,
       SubtreeChange.Kind kind) {
     SubtreeChange.Builder change = SubtreeChange.newBuilder().setKind(kind);
@@ -117,8 +117,8 @@ final class SubtreeGuard {
     }
   }
 
-  private static Attributes.Builder selectCheckedFields(AttributesOrBuilder entry) {
-    return Attributes.newBuilder()
+  private static EntryRow.Builder selectCheckedFields(EntryRowOrBuilder entry) {
+    return EntryRow.newBuilder()
         .setId(entry.getId())
         .setType(entry.getType())
         .setMode(entry.getMode())

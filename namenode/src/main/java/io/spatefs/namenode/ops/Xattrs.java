@@ -3,7 +3,7 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.Status;
@@ -16,7 +16,7 @@ final class Xattrs {
   private Xattrs() {}
 
   /** Anyone who can stat {@code entry} sees the names, and whoever can read it the values. */
-  static List<ExtendedAttribute> listVisible(Attributes entry, Principal caller) {
+  static List<ExtendedAttribute> listVisible(EntryRow entry, Principal caller) {
     boolean readable = caller.hasAccess(entry, Permissions.READ);
     return entry.getXattrsList().stream()
         .filter(xattr -> caller.superuser() || !isTrusted(xattr))
@@ -26,7 +26,7 @@ final class Xattrs {
 
   /** Checks {@code change} against {@code current}, and applies it to {@code updated}. */
   static void applyChange(
-      Attributes current, XattrChange change, Principal caller, Attributes.Builder updated) {
+      EntryRow current, XattrChange change, Principal caller, EntryRow.Builder updated) {
     ExtendedAttribute xattr = change.getXattr();
     Permissions.require(isTrusted(xattr) ? caller.superuser() : mayChange(current, caller));
     List<ExtendedAttribute> xattrs = new ArrayList<>(current.getXattrsList());
@@ -49,7 +49,7 @@ final class Xattrs {
     }
   }
 
-  private static boolean mayChange(Attributes entry, Principal caller) {
+  private static boolean mayChange(EntryRow entry, Principal caller) {
     return caller.hasAccess(entry, Permissions.WRITE)
         && (entry.getType() == EntryType.FILE
             || (entry.getType() == EntryType.DIRECTORY

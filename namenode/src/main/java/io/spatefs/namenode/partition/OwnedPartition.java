@@ -12,7 +12,7 @@ import io.spatefs.namenode.coherence.SharerTable;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -75,7 +75,7 @@ public final class OwnedPartition {
   }
 
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
-  public CachedDirectory openDirectory(Attributes directory) {
+  public CachedDirectory openDirectory(EntryRow directory) {
     long birthMicros = directory.getBirthMicros();
     long watermarkMicros =
         Math.min(cache.getUncachedBirthMicros(), log.getHeader().getBirthWatermarkMicros());
@@ -83,7 +83,7 @@ public final class OwnedPartition {
   }
 
   /** Records that {@code directory} can no longer be assumed empty on a cache miss. */
-  public void markWritten(Attributes directory) {
+  public void markWritten(EntryRow directory) {
     PartitionHeader.Builder header = log.getHeader();
     header.setBirthWatermarkMicros(
         Math.max(header.getBirthWatermarkMicros(), directory.getBirthMicros()));
@@ -100,7 +100,7 @@ public final class OwnedPartition {
     for (WriteSet.EntryWrite write : writes.getEntries()) {
       applyEntry(write, recoverable);
     }
-    for (Attributes directory : writes.getChangedDirectories()) {
+    for (EntryRow directory : writes.getChangedDirectories()) {
       openDirectory(directory).setChildChangeMicros(nowMicros);
       log.appendChildChange(directory.getId(), nowMicros);
     }

@@ -1,7 +1,7 @@
 package io.spatefs.namenode.peer;
 
 import io.spatefs.namenode.cache.Name;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import java.time.Duration;
@@ -19,7 +19,7 @@ public interface PeerClient {
   void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback);
 
   /** Starts a request about {@code name} in {@code directory}, for the owner of its children. */
-  static PartitionRequest.Builder createRequest(Attributes directory, Name name) {
+  static PartitionRequest.Builder createRequest(EntryRow directory, Name name) {
     return PartitionRequest.newBuilder()
         .setPartition(directory.getChildPartition())
         .setName(name.encode())
@@ -27,8 +27,8 @@ public interface PeerClient {
   }
 
   /** Returns the fields of {@code directory} that the owner of its children needs. */
-  static Attributes.Builder identifyDirectory(Attributes directory) {
-    return Attributes.newBuilder()
+  static EntryRow.Builder identifyDirectory(EntryRow directory) {
+    return EntryRow.newBuilder()
         .setId(directory.getId())
         .setChildPartition(directory.getChildPartition())
         .setBirthMicros(directory.getBirthMicros());

@@ -9,10 +9,10 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +87,8 @@ final class MutationProcedure extends ClientProcedure {
     }
     SpatePath path = SpatePath.decode(request.getPath());
     try {
-      Attributes parent = transaction.resolveParent(Principal.SERVER, path);
-      Attributes entry = transaction.findEntry(parent, Name.ofEntry(path));
+      EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
+      EntryRow entry = transaction.findEntry(parent, Name.ofEntry(path));
       // An upload is logged under its destination while it has a temporary name beside it.
       return (entry != null && entry.getId() == request.getExpectedId())
           || parent.getId() == request.getLocator().getDirectoryId();

@@ -16,9 +16,9 @@ import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Resolution;
@@ -127,7 +127,7 @@ public final class Procedures {
   }
 
   private PartitionReply.Builder reclaimDirectory(
-      OwnerTransaction transaction, Attributes directory) {
+      OwnerTransaction transaction, EntryRow directory) {
     PartitionReply.Builder reply =
         new ReclaimDirectory(directory, reclaimer.getPageLimit()).run(transaction);
     transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));

@@ -12,7 +12,7 @@ import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.txn.OwnerTransaction;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -32,7 +32,7 @@ final class SharingRequests {
   /** Gives a copy of one entry, or of its absence, and records the sharer. */
   PartitionReply.Builder shareEntry(OwnerTransaction transaction, PartitionRequest request) {
     OwnedPartition partition = transaction.getPartition();
-    Attributes directory =
+    EntryRow directory =
         request.hasDirectory()
             ? request.getDirectory()
             : findByPathHash(partition, request.getDirectoryPathHash());
@@ -106,12 +106,12 @@ final class SharingRequests {
     }
   }
 
-  private static Attributes findByPathHash(OwnedPartition partition, int pathHash) {
+  private static EntryRow findByPathHash(OwnedPartition partition, int pathHash) {
     CachedDirectory cached = partition.getCache().findByPathHash(pathHash);
     if (cached == null) {
       throw new OperationException(Status.NOT_FOUND);
     }
-    return Attributes.newBuilder()
+    return EntryRow.newBuilder()
         .setId(cached.getId())
         .setChildPartition(partition.getIndex())
         .build();

@@ -5,7 +5,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.removal.WatchedSubtree;
 import io.spatefs.namenode.txn.OwnerTransaction;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -18,10 +18,10 @@ import io.spatefs.protocol.wire.Status;
 record UpdateWatch(SubtreeWatches watches, PartitionRequest request) implements PeerProcedure.Body {
   @Override
   public PartitionReply.Builder run(OwnerTransaction transaction) {
-    Attributes parent = request.getDirectory();
+    EntryRow parent = request.getDirectory();
     Name name = Name.decode(request.getName());
-    Attributes found = transaction.findEntry(parent, name);
-    Attributes entry = found != null && found.getType() == EntryType.DIRECTORY ? found : null;
+    EntryRow found = transaction.findEntry(parent, name);
+    EntryRow entry = found != null && found.getType() == EntryType.DIRECTORY ? found : null;
     WatchedSubtree subtree =
         watches.find(transaction.getPartition(), new EntryKey(parent.getId(), name), entry);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
@@ -36,7 +36,7 @@ record UpdateWatch(SubtreeWatches watches, PartitionRequest request) implements 
       transaction.awaitIfPresent(subtree.announce(request.getAnnounceChange()));
       reply.setWatchId(entry.getWatchId());
     } else if (subtree.isRoundRequested()) {
-      Attributes watched = entry.toBuilder().setWatchId(transaction.allocateId()).build();
+      EntryRow watched = entry.toBuilder().setWatchId(transaction.allocateId()).build();
       transaction.getWrites().putEntry(parent, name, watched);
       transaction.runAfterCommit(() -> subtree.beginRound(watched));
     }

@@ -6,7 +6,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Reclamation;
@@ -74,8 +74,8 @@ public final class Reclaimer {
       Item item = backlog.removeFirst();
       if (item.partition.isServing()) {
         Reclamation reclamation = item.record.getReclamation();
-        Attributes directory =
-            Attributes.newBuilder()
+        EntryRow directory =
+            EntryRow.newBuilder()
                 .setId(reclamation.getDirectoryId())
                 .setChildPartition(reclamation.getChildPartition())
                 .build();

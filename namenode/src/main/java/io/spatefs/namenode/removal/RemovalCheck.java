@@ -3,7 +3,7 @@ package io.spatefs.namenode.removal;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ObstacleProof;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.SubtreeChange;
@@ -32,7 +32,7 @@ public final class RemovalCheck {
   private final Runnable onProgress;
 
   /** Announced under the current watch id, and so perhaps not changed yet. */
-  private final Map<Attributes, SubtreeNode> suspects = new LinkedHashMap<>();
+  private final Map<EntryRow, SubtreeNode> suspects = new LinkedHashMap<>();
 
   /** By id, the latest destination of each directory that was announced to move. */
   private final Map<Long, SubtreeNode> moves = new HashMap<>();
@@ -76,7 +76,7 @@ public final class RemovalCheck {
    *
    * @param current the attributes of the obstacle's directory, or null if the path led elsewhere
    */
-  public void refuteObstacle(Obstacle obstacle, @Nullable Attributes current) {
+  public void refuteObstacle(Obstacle obstacle, @Nullable EntryRow current) {
     if (findObstacle() != obstacle) {
       return;
     }
@@ -98,7 +98,7 @@ public final class RemovalCheck {
   }
 
   /** Called when the watch id has changed, after which no earlier announcement can take effect. */
-  void beginRound(Attributes top) {
+  void beginRound(EntryRow top) {
     if (awaitsFirstRound) {
       awaitsFirstRound = false;
       suspects.put(top, new SubtreeNode(top, ByteString.EMPTY, null));
@@ -122,7 +122,7 @@ public final class RemovalCheck {
 
   void recordChange(AnnouncedChange change) {
     findSuspects(change).forEach(node -> suspects.put(node.directory, node));
-    Attributes entry = change.entry().directory;
+    EntryRow entry = change.entry().directory;
     if (!change.isMove() || rules.isProvenRemovable(entry)) {
       return;
     }
@@ -143,7 +143,7 @@ public final class RemovalCheck {
     visit.cancel();
   }
 
-  private boolean needsVisit(SubtreeChange.Kind kind, Attributes directory) {
+  private boolean needsVisit(SubtreeChange.Kind kind, EntryRow directory) {
     return switch (kind) {
       case CREATE -> false;
       case SET_ATTRIBUTES -> rules.isRestricted(directory);

@@ -2,7 +2,7 @@ package io.spatefs.namenode.removal;
 
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
 
 /**
@@ -14,7 +14,7 @@ public record RemovalRules(Principal remover) {
   private static final int STICKY = 01000;
 
   /** Returns the owner that every entry of {@code directory} must have, or the empty string. */
-  public String getRequiredOwner(Attributes directory) {
+  public String getRequiredOwner(EntryRow directory) {
     return (directory.getMode() & STICKY) == 0
             || remover.superuser()
             || remover.user().equals(directory.getOwner())
@@ -23,26 +23,26 @@ public record RemovalRules(Principal remover) {
   }
 
   /** Returns whether nothing below {@code entry} has to be checked. */
-  public boolean isProvenRemovable(Attributes entry) {
+  public boolean isProvenRemovable(EntryRow entry) {
     return remover.superuser() || RemovableSubtrees.isCompatibleChild(remover.user(), entry);
   }
 
   /** Returns whether some content would make {@code directory} an obstacle. */
-  boolean isRestricted(Attributes directory) {
+  boolean isRestricted(EntryRow directory) {
     return !remover.hasAccess(directory, FULL_ACCESS) || !getRequiredOwner(directory).isEmpty();
   }
 
   /** Returns whether {@code entry} makes {@code directory}, which holds it, an obstacle. */
-  boolean isObstacle(Attributes directory, Attributes entry) {
+  boolean isObstacle(EntryRow directory, EntryRow entry) {
     return isObstacle(directory, true, !entry.getOwner().equals(remover.user()));
   }
 
   /** Returns whether the entries in {@code summary} make {@code directory} an obstacle. */
-  public boolean isObstacle(Attributes directory, PartitionReplyOrBuilder summary) {
+  public boolean isObstacle(EntryRow directory, PartitionReplyOrBuilder summary) {
     return isObstacle(directory, summary.getEntryCount() > 0, summary.getHasForeignEntry());
   }
 
-  private boolean isObstacle(Attributes directory, boolean populated, boolean hasForeignEntry) {
+  private boolean isObstacle(EntryRow directory, boolean populated, boolean hasForeignEntry) {
     return (populated && !remover.hasAccess(directory, FULL_ACCESS))
         || (hasForeignEntry && !getRequiredOwner(directory).isEmpty());
   }

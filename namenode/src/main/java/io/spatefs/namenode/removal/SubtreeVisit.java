@@ -5,7 +5,7 @@ import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -92,7 +92,7 @@ final class SubtreeVisit {
   }
 
   private void sendCall(Range range) {
-    Attributes directory = range.node.directory;
+    EntryRow directory = range.node.directory;
     Int2LongMap epochs = fencedEpochs;
     peers.call(
         PeerClient.createRequest(directory, range.start)
@@ -123,7 +123,7 @@ final class SubtreeVisit {
         unvisited.push(new Range(range.node, Name.decode(summary.getEndName())));
       }
       for (int index = 0; index < page.getNamesCount(); index++) {
-        Attributes child = Messages.parse(Attributes.parser(), page.getAttributes(index));
+        EntryRow child = Messages.parse(EntryRow.parser(), page.getAttributes(index));
         if (!rules.isProvenRemovable(child)) {
           unvisited.push(
               new Range(new SubtreeNode(child, page.getNames(index), range.node), Name.MIN));

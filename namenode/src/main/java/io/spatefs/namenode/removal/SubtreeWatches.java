@@ -6,7 +6,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ public final class SubtreeWatches {
 
   /** Returns the subtree of {@code entry}, the current value of {@code key} if it has one. */
   public @Nullable WatchedSubtree find(
-      OwnedPartition partition, EntryKey key, @Nullable Attributes entry) {
+      OwnedPartition partition, EntryKey key, @Nullable EntryRow entry) {
     WatchedSubtree subtree = subtrees.get(new Key(partition, key));
     if (subtree != null && (entry == null || !subtree.isWatching(entry))) {
       subtree.close();
@@ -38,8 +38,7 @@ public final class SubtreeWatches {
     return subtree;
   }
 
-  public WatchedSubtree open(
-      OwnedPartition partition, Attributes parent, Name name, Attributes entry) {
+  public WatchedSubtree open(OwnedPartition partition, EntryRow parent, Name name, EntryRow entry) {
     Key key = new Key(partition, new EntryKey(parent.getId(), name));
     WatchedSubtree subtree = find(partition, key.entry, entry);
     if (subtree == null) {

@@ -4,7 +4,7 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.SubtreeChange;
 import java.time.Duration;
@@ -72,7 +72,7 @@ public final class WatchedSubtree {
    * Returns whether {@code entry} has been watched from here without a gap. A rename removes the
    * watch id, so writers may have been silent if the entry has left its name and returned.
    */
-  public boolean isWatching(Attributes entry) {
+  public boolean isWatching(EntryRow entry) {
     return watchId == 0 || entry.getWatchId() == watchId;
   }
 
@@ -122,7 +122,7 @@ public final class WatchedSubtree {
   /**
    * Called when the entry has been written with a new watch id, so that all its copies are gone.
    */
-  public void beginRound(Attributes entry) {
+  public void beginRound(EntryRow entry) {
     roundRequested = false;
     watchId = entry.getWatchId();
     checks.values().forEach(check -> check.beginRound(entry));

@@ -17,7 +17,7 @@ import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -61,12 +61,12 @@ public final class CacheLoader {
   }
 
   /** Suspends {@code reader} until the fetch of {@code key} ends, with or without a result. */
-  Suspension load(Reader reader, Attributes directory, CachedDirectory cached, Fetch.Key key) {
+  Suspension load(Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key) {
     return load(reader, directory, cached, key, 0);
   }
 
   private Suspension load(
-      Reader reader, Attributes directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
+      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     if (reader.getRequestClass() != RequestClass.PEER && reader.getReadSet().recordMiss()) {
       environment.meter().recordCacheMiss();
     }
@@ -86,7 +86,7 @@ public final class CacheLoader {
 
   /** Like {@link #load}, for the name {@code index} of {@code path}. Prefetches the later names. */
   Suspension loadAncestor(
-      Reader reader, Attributes directory, CachedDirectory cached, SpatePath path, int index) {
+      Reader reader, EntryRow directory, CachedDirectory cached, SpatePath path, int index) {
     // A reader with locks must wound whoever delays its fetch, which takes the directory's id.
     WaitList prefetch =
         reader.getWaitPriority() == LockHolder.NO_PRIORITY
@@ -103,7 +103,7 @@ public final class CacheLoader {
   }
 
   /** An imported directory's first miss is often its only one, and a get is cheaper than a scan. */
-  private Fetch.Key widen(Fetch.Key key, Attributes directory, CachedDirectory cached) {
+  private Fetch.Key widen(Fetch.Key key, EntryRow directory, CachedDirectory cached) {
     boolean scan =
         key.limit() == 0
             && !key.equals(CHILD_CHANGE_TIME)
@@ -168,7 +168,7 @@ public final class CacheLoader {
   }
 
   private void loadFromOwner(
-      Reader reader, Attributes directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
+      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     Waiter waiter = reader.createWaiter();
     Fetch fetch = cached.joinFetch(key, waiter);
     if (fetch != null) {

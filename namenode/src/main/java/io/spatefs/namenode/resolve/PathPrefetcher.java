@@ -12,7 +12,7 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.Objects;
@@ -52,7 +52,7 @@ public final class PathPrefetcher {
    * the waiters of that entry's prefetch, or null if the caller has to fetch it.
    */
   @Nullable WaitList handleMiss(
-      ReadSet reads, SpatePath path, int index, Attributes directory, CachedDirectory cached) {
+      ReadSet reads, SpatePath path, int index, EntryRow directory, CachedDirectory cached) {
     Prefetches.Key key = createKey(path, index);
     WaitList waiters =
         metadata.getPartition(directory.getChildPartition()).getPrefetches().find(key);

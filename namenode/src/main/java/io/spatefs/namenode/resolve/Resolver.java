@@ -23,8 +23,8 @@ import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Resolver {
   private static final int SEARCH_ACCESS = 1;
 
-  private static final Attributes ROOT_PARENT =
-      Attributes.newBuilder()
+  private static final EntryRow ROOT_PARENT =
+      EntryRow.newBuilder()
           .setId(RecordKeys.ROOT_PARENT_ID)
           .setChildPartition(Partitioning.ROOT_PARTITION)
           .build();
@@ -69,16 +69,16 @@ public final class Resolver {
   }
 
   /** Returns the directory that holds the entry at {@code path}, which the user may search. */
-  public Attributes resolveParent(Reader reader, Principal principal, SpatePath path) {
+  public EntryRow resolveParent(Reader reader, Principal principal, SpatePath path) {
     if (path.isRoot()) {
       return ROOT_PARENT;
     }
-    Attributes parent = resolveDirectory(reader, principal, path.getParent());
+    EntryRow parent = resolveDirectory(reader, principal, path.getParent());
     requireSearchable(principal, parent);
     return parent;
   }
 
-  public Attributes resolveDirectory(Reader reader, Principal principal, SpatePath path) {
+  public EntryRow resolveDirectory(Reader reader, Principal principal, SpatePath path) {
     // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
     CachedEntry[] entries = reader.getReadSet().hasMissedCache() ? null : memo.find(path);
     if (entries == null) {
@@ -98,7 +98,7 @@ public final class Resolver {
   }
 
   /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
-  public List<Attributes> resolveAncestors(Reader reader, SpatePath path) {
+  public List<EntryRow> resolveAncestors(Reader reader, SpatePath path) {
     List<CachedEntry> entries = reader.getReadSet().getEntries();
     int firstIndex = entries.size();
     walk(reader, Principal.SERVER, path.getParent());
@@ -106,10 +106,10 @@ public final class Resolver {
         Lists.transform(entries.subList(firstIndex, entries.size()), CachedEntry::getAttributes));
   }
 
-  private Attributes walk(Reader reader, Principal principal, SpatePath path) {
+  private EntryRow walk(Reader reader, Principal principal, SpatePath path) {
     ReadSet reads = reader.getReadSet();
     int firstIndex = reads.getEntries().size();
-    Attributes directory = lookUp(reader, ROOT_PARENT, Name.MIN).getAttributes();
+    EntryRow directory = lookUp(reader, ROOT_PARENT, Name.MIN).getAttributes();
     for (int index = 0; index < path.getDepth(); index++) {
       requireSearchable(principal, directory);
       CachedEntry entry = findCached(reader, directory, new Name(path.getNameBytes(index)));
@@ -142,7 +142,7 @@ public final class Resolver {
   }
 
   /** A symbolic link with several names has its target in its inode. */
-  private Attributes readSymlink(Reader reader, Attributes entry) {
+  private EntryRow readSymlink(Reader reader, EntryRow entry) {
     return HardLinks.isLink(entry) && entry.getType() == EntryType.SYMLINK
         ? lookUp(
                 reader,
@@ -152,14 +152,14 @@ public final class Resolver {
         : entry;
   }
 
-  private static void requireSearchable(Principal principal, Attributes directory) {
+  private static void requireSearchable(Principal principal, EntryRow directory) {
     if (!principal.hasAccess(directory, SEARCH_ACCESS)) {
       throw new OperationException(Status.PERMISSION_DENIED);
     }
   }
 
   /** Returns the entry, which may be an absent one. */
-  public CachedEntry lookUp(Reader reader, Attributes directory, Name name) {
+  public CachedEntry lookUp(Reader reader, EntryRow directory, Name name) {
     CachedEntry entry = findCached(reader, directory, name);
     if (entry == null) {
       throw loader.load(
@@ -169,7 +169,7 @@ public final class Resolver {
   }
 
   /** Returns null on a cache miss. */
-  private @Nullable CachedEntry findCached(Reader reader, Attributes directory, Name name) {
+  private @Nullable CachedEntry findCached(Reader reader, EntryRow directory, Name name) {
     OwnedPartition owner = partitions.getOwned(directory.getChildPartition());
     CachedDirectory cached = open(reader, directory, owner);
     Lock lock = owner == null ? null : owner.getLocks().find(directory.getId(), name);
@@ -215,7 +215,7 @@ public final class Resolver {
   }
 
   /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
-  public Page readPage(Reader reader, Attributes directory, Name start, int limit) {
+  public Page readPage(Reader reader, EntryRow directory, Name start, int limit) {
     CachedDirectory cached = open(reader, directory);
     Page page = cached.readPage(start, limit);
     if (page.hasMore() && page.entries().size() < limit) {
@@ -230,7 +230,7 @@ public final class Resolver {
   /** Like {@link #readPage}. Keeps the encoding of a whole directory until that changes. */
   public ByteString readEncodedPage(
       Reader reader,
-      Attributes directory,
+      EntryRow directory,
       Name start,
       int limit,
       Function<Page, ByteString> encoder) {
@@ -253,7 +253,7 @@ public final class Resolver {
   }
 
   /** Returns when a child of the owned {@code directory} last changed, or 0 if none has. */
-  public long readChildChangeMicros(Reader reader, Attributes directory) {
+  public long readChildChangeMicros(Reader reader, EntryRow directory) {
     CachedDirectory cached = open(reader, directory);
     long micros = cached.getChildChangeMicros();
     if (micros == CachedDirectory.UNKNOWN_TIME) {
@@ -264,7 +264,7 @@ public final class Resolver {
   }
 
   /** Suspends while an entry of {@code directory} from {@code start} on is in doubt. */
-  public void requireListable(Reader reader, Attributes directory, Name start) {
+  public void requireListable(Reader reader, EntryRow directory, Name start) {
     requireListable(reader, open(reader, directory), start, Name.MAX);
   }
 
@@ -283,12 +283,11 @@ public final class Resolver {
     reader.getReadSet().requireDurable(cached.getRequiredSequence());
   }
 
-  private CachedDirectory open(Reader reader, Attributes directory) {
+  private CachedDirectory open(Reader reader, EntryRow directory) {
     return open(reader, directory, partitions.getOwned(directory.getChildPartition()));
   }
 
-  private CachedDirectory open(
-      Reader reader, Attributes directory, @Nullable OwnedPartition owner) {
+  private CachedDirectory open(Reader reader, EntryRow directory, @Nullable OwnedPartition owner) {
     CachedDirectory cached =
         owner != null
             ? owner.openDirectory(directory)

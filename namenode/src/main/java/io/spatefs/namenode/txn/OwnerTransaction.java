@@ -19,7 +19,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -315,17 +315,17 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public Attributes resolveParent(Principal principal, SpatePath path) {
+  public EntryRow resolveParent(Principal principal, SpatePath path) {
     return services.resolver().resolveParent(this, principal, path);
   }
 
   @Override
-  public Attributes resolveDirectory(Principal principal, SpatePath path) {
+  public EntryRow resolveDirectory(Principal principal, SpatePath path) {
     return services.resolver().resolveDirectory(this, principal, path);
   }
 
   @Override
-  public List<Attributes> resolveAncestors(SpatePath path) {
+  public List<EntryRow> resolveAncestors(SpatePath path) {
     return services.resolver().resolveAncestors(this, path);
   }
 
@@ -335,7 +335,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public CachedEntry lookUp(Attributes directory, Name name) {
+  public CachedEntry lookUp(EntryRow directory, Name name) {
     WriteSet.EntryWrite buffered =
         writes == null || directory.getChildPartition() != getPartitionIndex()
             ? null
@@ -346,18 +346,18 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public Page readPage(Attributes directory, Name start, int limit) {
+  public Page readPage(EntryRow directory, Name start, int limit) {
     return services.resolver().readPage(this, directory, start, limit);
   }
 
   @Override
   public ByteString readEncodedPage(
-      Attributes directory, Name start, int limit, Function<Page, ByteString> encoder) {
+      EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
   }
 
   @Override
-  public long readChildChangeMicros(Attributes directory) {
+  public long readChildChangeMicros(EntryRow directory) {
     return services.resolver().readChildChangeMicros(this, directory);
   }
 
@@ -367,7 +367,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter) {
+  public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
     services.resolver().requireListable(this, directory, start);
     return readRows(
         filter
@@ -387,12 +387,12 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public void lockEntry(Attributes directory, Name name) {
+  public void lockEntry(EntryRow directory, Name name) {
     getLocks().lock(new EntryKey(directory.getId(), name), Lock.Mode.WRITE);
   }
 
   @Override
-  public void lockSubtree(Attributes directory, Name name) {
+  public void lockSubtree(EntryRow directory, Name name) {
     getLocks().lock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
   }
 
@@ -429,7 +429,7 @@ public final class OwnerTransaction implements Transaction, Reader {
 
   @Override
   public void requireRemovableSubtree(
-      Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+      Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
     if (subtreePermission == null) {
       subtreePermission = new SubtreePermission(services.watches(), this);
     }
@@ -454,7 +454,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public void recordPath(Attributes directory, SpatePath path) {
+  public void recordPath(EntryRow directory, SpatePath path) {
     getPartition().openDirectory(directory).setPathHash(path.hashCode());
   }
 }

@@ -10,7 +10,7 @@ import io.spatefs.namenode.removal.WatchedSubtree;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
@@ -24,7 +24,7 @@ final class SubtreePermission {
 
   private record Proof(
       WatchedSubtree subtree, RemovalCheck check, Obstacle obstacle, PartitionRequest request) {
-    boolean isAbout(Attributes parent, Attributes top) {
+    boolean isAbout(EntryRow parent, EntryRow top) {
       return request.getProveObstacle().getTopParentId() == parent.getId()
           && request.getProveObstacle().getTopId() == top.getId();
     }
@@ -35,7 +35,7 @@ final class SubtreePermission {
     this.transaction = transaction;
   }
 
-  void requireRemovable(Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+  void requireRemovable(Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
     while (true) {
       if (proof != null && proof.isAbout(parent, entry)) {
         requireRefuted(proof, new RemovalRules(remover));
@@ -66,9 +66,9 @@ final class SubtreePermission {
     PartitionReply reply = transaction.call(awaited.request);
     transaction.getResults().discardCall(awaited.request);
     proof = null;
-    Attributes directory =
+    EntryRow directory =
         reply.getStatus() == Status.OK
-            ? Messages.parse(Attributes.parser(), reply.getAttributes())
+            ? Messages.parse(EntryRow.parser(), reply.getAttributes())
             : null;
     if (directory != null && rules.isObstacle(directory, reply)) {
       awaited.subtree.endCheck(awaited.check);

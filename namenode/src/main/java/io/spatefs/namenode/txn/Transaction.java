@@ -8,7 +8,7 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -53,12 +53,12 @@ public interface Transaction {
   <T> void forEachInParallel(List<T> items, Consumer<T> reader);
 
   /** Returns the directory that holds the entry at {@code path}, which the user may search. */
-  Attributes resolveParent(Principal principal, SpatePath path);
+  EntryRow resolveParent(Principal principal, SpatePath path);
 
-  Attributes resolveDirectory(Principal principal, SpatePath path);
+  EntryRow resolveDirectory(Principal principal, SpatePath path);
 
   /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
-  List<Attributes> resolveAncestors(SpatePath path);
+  List<EntryRow> resolveAncestors(SpatePath path);
 
   /** Returns whether a path of this run led through a directory with a watch id (D2). */
   boolean hasPassedWatch();
@@ -66,15 +66,15 @@ public interface Transaction {
   /**
    * Returns the entry, which may be an absent one. It is the only read that sees buffered writes.
    */
-  CachedEntry lookUp(Attributes directory, Name name);
+  CachedEntry lookUp(EntryRow directory, Name name);
 
-  default @Nullable Attributes findEntry(Attributes directory, Name name) {
+  default @Nullable EntryRow findEntry(EntryRow directory, Name name) {
     CachedEntry entry = lookUp(directory, name);
     return entry.exists() ? entry.getAttributes() : null;
   }
 
-  default Attributes getEntry(Attributes directory, Name name) {
-    Attributes entry = findEntry(directory, name);
+  default EntryRow getEntry(EntryRow directory, Name name) {
+    EntryRow entry = findEntry(directory, name);
     if (entry == null) {
       throw new OperationException(Status.NOT_FOUND);
     }
@@ -82,17 +82,17 @@ public interface Transaction {
   }
 
   /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
-  Page readPage(Attributes directory, Name start, int limit);
+  Page readPage(EntryRow directory, Name start, int limit);
 
   /**
    * Like {@link #readPage}. {@code encoder} must be the same for every caller: its result is
    * cached.
    */
   ByteString readEncodedPage(
-      Attributes directory, Name start, int limit, Function<Page, ByteString> encoder);
+      EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder);
 
   /** Returns when a child of {@code directory} last changed, or 0 if none has. */
-  long readChildChangeMicros(Attributes directory);
+  long readChildChangeMicros(EntryRow directory);
 
   /**
    * Reads rows of the transaction's partition from the store. The result has every write that was
@@ -102,7 +102,7 @@ public interface Transaction {
   ReadResult readRows(Read.Builder read);
 
   /** Like {@link #readRows}, for the entries of {@code directory} from {@code start} on. */
-  ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter);
+  ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter);
 
   /** Returns the value of a row that never changes, if this instance has written it recently. */
   @Nullable ByteString findImmutableRow(ByteString key);
@@ -114,10 +114,10 @@ public interface Transaction {
    * Locks an entry of the transaction's partition until the transaction ends or loses a conflict.
    * Writes need no such call. It serves to keep the result of a call or of a store read valid.
    */
-  void lockEntry(Attributes directory, Name name);
+  void lockEntry(EntryRow directory, Name name);
 
   /** Like {@link #lockEntry}. No other operation resolves a path through the entry meanwhile. */
-  void lockSubtree(Attributes directory, Name name);
+  void lockSubtree(EntryRow directory, Name name);
 
   /** Returns the replies of partitions' owners, none of which is a retryable refusal. */
   List<PartitionReply> callAll(List<PartitionRequest> requests);
@@ -146,8 +146,7 @@ public interface Transaction {
    * Returns if {@code remover} may remove all that is below {@code entry}, which is at {@code
    * path}.
    */
-  void requireRemovableSubtree(
-      Principal remover, SpatePath path, Attributes parent, Attributes entry);
+  void requireRemovableSubtree(Principal remover, SpatePath path, EntryRow parent, EntryRow entry);
 
   /** Delays the reply until the store has confirmed that this owner has not been replaced (L7). */
   void requireLatestEpoch();
@@ -160,5 +159,5 @@ public interface Transaction {
   void recordLoad(SpatePath path, int depth);
 
   /** Lets other instances prefetch the entries of {@code directory} by its path. */
-  void recordPath(Attributes directory, SpatePath path);
+  void recordPath(EntryRow directory, SpatePath path);
 }

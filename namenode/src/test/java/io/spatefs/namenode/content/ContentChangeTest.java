@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.ExternalSource;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ContentChangeTest {
   private final Map<ByteString, ExtentPage> storedPages = new HashMap<>();
   private final Map<ByteString, Long> storedBlobLengths = new HashMap<>();
-  private Attributes file = Attributes.getDefaultInstance();
+  private EntryRow file = EntryRow.getDefaultInstance();
   private int blobCount;
   private int readPageCount;
 
@@ -106,7 +106,7 @@ class ContentChangeTest {
   void refusesToLeaveRemovedBytesInPlaintextBlob() {
     Extent plaintext = createBlob(10).toBuilder().clearSeal().build();
     file =
-        Attributes.newBuilder()
+        EntryRow.newBuilder()
             .setSize(10)
             .setContent(FileContent.newBuilder().addExtents(plaintext))
             .build();
@@ -126,7 +126,7 @@ class ContentChangeTest {
     Extent first = createBlob(10).toBuilder().clearSeal().setLength(4).build();
     Extent second = first.toBuilder().setFileOffset(6).setBlobOffset(6).build();
     file =
-        Attributes.newBuilder()
+        EntryRow.newBuilder()
             .setSize(10)
             .setContent(FileContent.newBuilder().addExtents(first).addExtents(second))
             .build();

@@ -11,9 +11,9 @@ import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
 
 /** One partition in a sorted map, on which operations run one at a time and never wait. */
 final class InMemoryNamespace {
-  private static final Attributes ROOT_PARENT = Attributes.getDefaultInstance();
+  private static final EntryRow ROOT_PARENT = EntryRow.getDefaultInstance();
 
   private final Map<Long, NavigableMap<Name, ByteString>> directories = new HashMap<>();
   private final Transaction transaction = new InMemoryTransaction();
@@ -62,6 +62,11 @@ final class InMemoryNamespace {
     }
   }
 
+  EntryRow getRow(SpatePath path) {
+    return transaction.getEntry(
+        transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
+  }
+
   /** Returns what the last operation buffered. */
   WriteSet getLastWrites() {
     return writes;
@@ -74,7 +79,7 @@ final class InMemoryNamespace {
     }
   }
 
-  private NavigableMap<Name, ByteString> getChildren(Attributes directory) {
+  private NavigableMap<Name, ByteString> getChildren(EntryRow directory) {
     return directories.computeIfAbsent(directory.getId(), _ -> new TreeMap<>());
   }
 
@@ -120,18 +125,18 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public Attributes resolveParent(Principal principal, SpatePath path) {
+    public EntryRow resolveParent(Principal principal, SpatePath path) {
       if (path.isRoot()) {
         return ROOT_PARENT;
       }
-      Attributes parent = resolveDirectory(principal, path.getParent());
+      EntryRow parent = resolveDirectory(principal, path.getParent());
       Permissions.requireAccess(principal, parent, Permissions.EXECUTE);
       return parent;
     }
 
     @Override
-    public Attributes resolveDirectory(Principal principal, SpatePath path) {
-      Attributes directory = getEntry(resolveParent(principal, path), Name.ofEntry(path));
+    public EntryRow resolveDirectory(Principal principal, SpatePath path) {
+      EntryRow directory = getEntry(resolveParent(principal, path), Name.ofEntry(path));
       if (directory.getType() != EntryType.DIRECTORY) {
         throw OperationException.createNotDirectory(path, directory);
       }
@@ -139,7 +144,7 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public List<Attributes> resolveAncestors(SpatePath path) {
+    public List<EntryRow> resolveAncestors(SpatePath path) {
       return IntStream.range(0, path.getDepth())
           .mapToObj(depth -> resolveDirectory(Principal.SERVER, path.getPrefix(depth)))
           .collect(Collectors.toCollection(ArrayList::new));
@@ -151,7 +156,7 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public CachedEntry lookUp(Attributes directory, Name name) {
+    public CachedEntry lookUp(EntryRow directory, Name name) {
       WriteSet.EntryWrite buffered = writes.findEntry(directory.getId(), name);
       return CachedEntry.createDurable(
           name,
@@ -161,7 +166,7 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public Page readPage(Attributes directory, Name start, int limit) {
+    public Page readPage(EntryRow directory, Name start, int limit) {
       List<Name> names = List.copyOf(getChildren(directory).tailMap(start).keySet());
       return new Page(
           directory.getId(),
@@ -171,12 +176,12 @@ final class InMemoryNamespace {
 
     @Override
     public ByteString readEncodedPage(
-        Attributes directory, Name start, int limit, Function<Page, ByteString> encoder) {
+        EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
       return encoder.apply(readPage(directory, start, limit));
     }
 
     @Override
-    public long readChildChangeMicros(Attributes directory) {
+    public long readChildChangeMicros(EntryRow directory) {
       return 0;
     }
 
@@ -186,7 +191,7 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public ReadResult scanEntries(Attributes directory, Name start, Read.Builder filter) {
+    public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
       throw new UnsupportedOperationException("no directory has a second page");
     }
 
@@ -201,10 +206,10 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public void lockEntry(Attributes directory, Name name) {}
+    public void lockEntry(EntryRow directory, Name name) {}
 
     @Override
-    public void lockSubtree(Attributes directory, Name name) {}
+    public void lockSubtree(EntryRow directory, Name name) {}
 
     @Override
     public List<PartitionReply> callAll(List<PartitionRequest> requests) {
@@ -236,7 +241,7 @@ final class InMemoryNamespace {
 
     @Override
     public void requireRemovableSubtree(
-        Principal remover, SpatePath path, Attributes parent, Attributes entry) {
+        Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
       throw new OperationException(Status.UNAVAILABLE, "the subtree needs a visit");
     }
 
@@ -252,6 +257,6 @@ final class InMemoryNamespace {
     public void recordLoad(SpatePath path, int depth) {}
 
     @Override
-    public void recordPath(Attributes directory, SpatePath path) {}
+    public void recordPath(EntryRow directory, SpatePath path) {}
   }
 }

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.NoArguments;
@@ -80,8 +81,8 @@ class OperationRulesTest {
         request);
   }
 
-  private Attributes getAttributes(String path) {
-    return Messages.parse(Attributes.parser(), execute("root stat " + path).getAttributes());
+  private EntryRow getAttributes(String path) {
+    return Messages.parse(EntryRow.parser(), execute("root stat " + path).getAttributes());
   }
 
   @ParameterizedTest
@@ -171,7 +172,7 @@ class OperationRulesTest {
   void keepsTheRemovableFlagTrue(String line, boolean expected) {
     assertThat(execute(line).getStatus()).isEqualTo(Status.OK);
 
-    assertThat(getAttributes("/open").getOwnerRemovable()).isEqualTo(expected);
+    assertThat(namespace.getRow(SpatePath.parse("/open")).getOwnerRemovable()).isEqualTo(expected);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.spatefs.protocol.runtime;
 
 import io.spatefs.protocol.security.Delegation;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import java.util.List;
 
 /**
@@ -21,13 +22,19 @@ public record Principal(
   }
 
   /** Returns whether the mode grants {@code access}, a sum of 4 (read), 2 (write) and 1. */
-  public boolean hasAccess(Attributes attributes, int access) {
-    int mode = attributes.getMode();
+  public boolean hasAccess(Attributes entry, int access) {
+    return hasAccess(entry.getMode(), entry.getOwner(), entry.getGroup(), access);
+  }
+
+  public boolean hasAccess(EntryRow entry, int access) {
+    return hasAccess(entry.getMode(), entry.getOwner(), entry.getGroup(), access);
+  }
+
+  private boolean hasAccess(int mode, String owner, String group, int access) {
     if (superuser || (mode & access * 0111) == access * 0111) {
       return true;
     }
-    int shift =
-        user.equals(attributes.getOwner()) ? 6 : groups.contains(attributes.getGroup()) ? 3 : 0;
+    int shift = user.equals(owner) ? 6 : groups.contains(group) ? 3 : 0;
     return (mode >> shift & access) == access;
   }
 }

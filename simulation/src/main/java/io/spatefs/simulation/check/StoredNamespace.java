@@ -1,12 +1,13 @@
 package io.spatefs.simulation.check;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -37,11 +38,7 @@ public final class StoredNamespace {
           case RecordKeys.ENTRY_TAG ->
               getPage(partition, RecordKeys.decodeDirectoryId(key))
                   .addNames(ByteString.copyFrom(RecordKeys.decodeName(key)))
-                  .addAttributes(
-                      Messages.parse(Attributes.parser(), row.getValue()).toBuilder()
-                          .clearContent()
-                          .build()
-                          .toByteString());
+                  .addAttributes(EntryRows.toAttributes(row.getValue()));
           case RecordKeys.CHILD_CHANGE_TAG -> getPage(partition, RecordKeys.decodeDirectoryId(key));
           case RecordKeys.PENDING_TAG -> {
             recordCount++;
@@ -87,7 +84,7 @@ public final class StoredNamespace {
 
   private void visitDirectory(
       SpatePath path,
-      Attributes directory,
+      EntryRow directory,
       Map<SpatePath, ListingPage> listings,
       Set<DirectoryKey> visited) {
     if (!visited.add(new DirectoryKey(directory.getChildPartition(), directory.getId()))) {
@@ -97,7 +94,7 @@ public final class StoredNamespace {
     ListingPage page = getPage(directory.getChildPartition(), directory.getId()).build();
     listings.put(path, replaceLinks(page));
     for (int index = 0; index < page.getNamesCount(); index++) {
-      Attributes child = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      EntryRow child = Messages.parse(EntryRow.parser(), page.getAttributes(index));
       if (child.getType() == EntryType.DIRECTORY) {
         visitDirectory(path.resolve(page.getNames(index).toStringUtf8()), child, listings, visited);
       }
@@ -108,7 +105,7 @@ public final class StoredNamespace {
   private ListingPage replaceLinks(ListingPage page) {
     ListingPage.Builder replaced = page.toBuilder();
     for (int index = 0; index < page.getAttributesCount(); index++) {
-      Attributes entry = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      EntryRow entry = Messages.parse(EntryRow.parser(), page.getAttributes(index));
       if (HardLinks.isLink(entry)) {
         ListingPage.Builder inodes =
             getPage(entry.getInodePartition(), HardLinks.INODE_DIRECTORY_ID);

@@ -1,0 +1,76 @@
+package io.spatefs.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Converts between an entry as it is stored and what any caller of stat may see of it. */
+public final class EntryRows {
+  private static final byte CONTENT_TAG =
+      EntryRow.CONTENT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final byte TYPE_TAG = EntryRow.TYPE_FIELD_NUMBER << 3;
+
+  /** The two bytes of the tag of xattr_count, which precede the last byte of a row that has it. */
+  private static final int XATTR_COUNT_TAG = EntryRow.XATTR_COUNT_FIELD_NUMBER << 3;
+
+  private EntryRows() {}
+
+  /** Returns the encoded {@link Attributes} of an encoded row that is not a link. */
+  public static ByteString toAttributes(ByteString row) {
+    if (!mayHavePrivateFields(row)) {
+      return row;
+    }
+    try {
+      ByteString attributes = ByteString.EMPTY;
+      CodedInputStream input = row.newCodedInput();
+      int publicStart = 0;
+      while (!input.isAtEnd()) {
+        int start = input.getTotalBytesRead();
+        int tag = input.readTag();
+        input.skipField(tag);
+        if (isPrivate(WireFormat.getTagFieldNumber(tag))) {
+          attributes = attributes.concat(row.substring(publicStart, start));
+          publicStart = input.getTotalBytesRead();
+        }
+      }
+      return attributes.concat(row.substring(publicStart));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static Attributes toAttributes(EntryRow row) {
+    return Messages.parse(Attributes.parser(), toAttributes(row.toByteString()));
+  }
+
+  /** Returns a row without private fields. */
+  public static EntryRow fromAttributes(Attributes attributes) {
+    return Messages.parse(EntryRow.parser(), attributes.toByteString());
+  }
+
+  /** Fields are encoded in the order of their numbers, so a plain file costs three comparisons. */
+  private static boolean mayHavePrivateFields(ByteString row) {
+    int size = row.size();
+    return size >= 3
+        && (row.byteAt(0) == CONTENT_TAG
+            || (row.byteAt(0) == TYPE_TAG && row.byteAt(1) == EntryType.DIRECTORY_VALUE)
+            || (row.byteAt(size - 3) == (byte) (XATTR_COUNT_TAG | 0x80)
+                && row.byteAt(size - 2) == XATTR_COUNT_TAG >> 7));
+  }
+
+  private static boolean isPrivate(int fieldNumber) {
+    return switch (fieldNumber) {
+      case EntryRow.CONTENT_FIELD_NUMBER,
+          EntryRow.OWNER_REMOVABLE_FIELD_NUMBER,
+          EntryRow.WATCH_ID_FIELD_NUMBER,
+          EntryRow.XATTRS_FIELD_NUMBER ->
+          true;
+      default -> false;
+    };
+  }
+}

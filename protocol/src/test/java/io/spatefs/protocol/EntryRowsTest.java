@@ -1,0 +1,50 @@
+package io.spatefs.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtendedAttribute;
+import io.spatefs.protocol.wire.FileContent;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class EntryRowsTest {
+  @Test
+  void rowHasEveryFieldOfAttributesUnderTheSameNumber() {
+    for (FieldDescriptor field : Attributes.getDescriptor().getFields()) {
+      FieldDescriptor stored = EntryRow.getDescriptor().findFieldByNumber(field.getNumber());
+      assertThat(stored.getName()).isEqualTo(field.getName());
+      assertThat(stored.getType()).isEqualTo(field.getType());
+    }
+    assertThat(EntryRow.getDescriptor().getFields())
+        .filteredOn(
+            field -> Attributes.getDescriptor().findFieldByNumber(field.getNumber()) == null)
+        .map(FieldDescriptor::getName)
+        .as("the private fields, which the next test must cover")
+        .containsExactlyInAnyOrder(
+            "content", "owner_removable", "watch_id", "inode_partition", "xattrs");
+  }
+
+  @Test
+  void removesEachPrivateField() {
+    Attributes file =
+        Attributes.newBuilder().setId(70_000).setOwner("alice").setAtimeMicros(1).build();
+    Attributes directory = file.toBuilder().setType(EntryType.DIRECTORY).build();
+    Attributes labeled = file.toBuilder().setXattrCount(1).build();
+
+    assertReducesTo(file, row -> row.setContent(FileContent.newBuilder().setVersion(1)));
+    assertReducesTo(directory, row -> row.setOwnerRemovable(true).setWatchId(9));
+    assertReducesTo(
+        labeled, row -> row.addXattrs(ExtendedAttribute.newBuilder().setName("user.a")));
+  }
+
+  private static void assertReducesTo(
+      Attributes expected, UnaryOperator<EntryRow.Builder> privateFields) {
+    EntryRow row = privateFields.apply(EntryRows.fromAttributes(expected).toBuilder()).build();
+
+    assertThat(EntryRows.toAttributes(row)).isEqualTo(expected);
+  }
+}
