@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One side of the mutual challenge-response of handshake.proto. Both proofs cover both nonces, the
- * claims and the channel binding, so neither can be replayed or relayed to another TLS session.
+ * claims and the channel binding, so neither can be replayed or relayed to another connection.
  */
 public final class Handshake {
   public static final int PROTOCOL_VERSION = 2;
@@ -29,7 +29,7 @@ public final class Handshake {
   /** The key that the initiator has proven. */
   private long keyId;
 
-  /** {@code channelBinding} is the acceptor's TLS certificate, or empty without TLS. */
+  /** {@code channelBinding} is the acceptor's TLS certificate, the TCP endpoints, or empty. */
   public Handshake(Credentials credentials, ByteString channelBinding) {
     this.credentials = credentials;
     this.channelBinding = channelBinding;

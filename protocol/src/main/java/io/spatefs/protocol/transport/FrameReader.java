@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.netty.util.NetUtil;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.AuthenticationException;
 import io.spatefs.protocol.security.Credentials;
@@ -15,6 +16,7 @@ import io.spatefs.protocol.security.Handshake;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandshakeFrame;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -74,22 +76,48 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private void sendHello(Channel socket) {
     try {
-      handshake = createHandshake(socket);
-      connection.sendHandshake(handshake.createHello());
+      boolean bindsEndpoints =
+          runtime.getTlsMode() != TlsMode.OFF && !(socket.pipeline().first() instanceof SslHandler);
+      String endpoints = bindsEndpoints ? formatEndpoints(socket) : "";
+      handshake = createHandshake(socket, endpoints);
+      connection.sendHandshake(handshake.createHello().toBuilder().setEndpoints(endpoints).build());
     } catch (AuthenticationException e) {
       rejectFrame(String.valueOf(e.getMessage()));
     }
   }
 
-  private Handshake createHandshake(Channel socket) throws AuthenticationException {
-    ByteString channelBinding = ByteString.EMPTY;
+  /**
+   * Without TLS, the proofs cover the initiator's {@code endpoints}. No two connections of a
+   * machine have the same ones, so a process that listens on a dead server's port cannot relay the
+   * proofs.
+   */
+  private Handshake createHandshake(Channel socket, String endpoints)
+      throws AuthenticationException {
+    ByteString channelBinding = ByteString.copyFromUtf8(endpoints);
     if (socket.pipeline().first() instanceof SslHandler tls) {
       channelBinding = TlsContexts.getChannelBinding(tls, inbound);
     } else if (runtime.getTlsMode().requiresTls(socket)) {
       throw new AuthenticationException(
           "the server requires TLS on this connection; set tls.mode=always on the client");
+    } else if (inbound && !endpoints.isEmpty() && !endpoints.equals(formatEndpoints(socket))) {
+      throw new AuthenticationException(
+          "the connection is relayed: the server sees "
+              + formatEndpoints(socket)
+              + "; for a proxy on loopback, set tls.mode=always on the client and the servers");
     }
     return new Handshake(credentials.get(), channelBinding);
+  }
+
+  /** Returns the initiator's address and then the acceptor's, in the same form on both sides. */
+  private String formatEndpoints(Channel socket) {
+    String local = formatAddress((InetSocketAddress) socket.localAddress());
+    String remote = formatAddress((InetSocketAddress) socket.remoteAddress());
+    return inbound ? remote + " to " + local : local + " to " + remote;
+  }
+
+  private static String formatAddress(InetSocketAddress address) {
+    return NetUtil.toSocketAddressString(
+        NetUtil.toAddressString(address.getAddress()), address.getPort());
   }
 
   @Override
@@ -137,7 +165,7 @@ final class FrameReader extends ByteToMessageDecoder {
 
   private void readHandshake(Channel socket, HandshakeFrame frame) throws AuthenticationException {
     if (handshake == null) {
-      Handshake accepted = createHandshake(socket);
+      Handshake accepted = createHandshake(socket, frame.getEndpoints());
       connection.sendHandshake(accepted.answerHello(frame));
       handshake = accepted;
       return;
