@@ -81,6 +81,22 @@ class PostgresStoreTest extends MetadataStoreConformance {
   }
 
   @Test
+  void upgradesFormat1AndRefusesLaterOne(@TempDir Path directory) throws IOException {
+    String update =
+        "UPDATE spate_shard_1.format SET description = replace(description, 'version %d', 'version %d') RETURNING 1";
+    String query = "SELECT FROM spate_shard_1.format WHERE description LIKE 'format version 2,%'";
+    String address = cluster.getAddress(3);
+    Settings settings = cluster.getSettings().with(Setting.STORE_ADDRESSES, address);
+    postgres.executeSql(update.formatted(2, 3));
+    assertThatThrownBy(() -> StoreNode.start(settings, address, directory))
+        .hasMessageContainingAll("has format version 3", "expected format version 2");
+    postgres.executeSql(update.formatted(3, 1));
+    assertThat(postgres.executeSql(query)).isFalse();
+    StoreNode.start(settings, address, directory).close();
+    assertThat(postgres.executeSql(query)).isTrue();
+  }
+
+  @Test
   void refusesAnotherLayout(@TempDir Path directory) {
     Settings settings = cluster.getSettings().with(Setting.SHARD_COUNT, 3);
     assertThatThrownBy(() -> StoreNode.start(settings, cluster.getAddress(0), directory))

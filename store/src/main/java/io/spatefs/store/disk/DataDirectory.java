@@ -23,7 +23,11 @@ import java.util.stream.IntStream;
 
 /** A store node's locked data directory: its format version, identity and shard directories. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT = "spate-store 1";
+  private static final String FORMAT = "spate-store 2";
+
+  /** A subset of {@link #FORMAT}, so its upgrade rewrites only the format file. */
+  private static final String PREVIOUS_FORMAT = "spate-store 1";
+
   private static final String FORMAT_FILE = "FORMAT";
   private static final Set<String> IGNORED_NAMES =
       Set.of("lost+found", FORMAT_FILE + DurableFiles.TEMPORARY_SUFFIX);
@@ -42,13 +46,17 @@ public final class DataDirectory implements AutoCloseable {
   /** Opens {@code root}, and formats it if it is empty. Anything unexpected is left unchanged. */
   public static DataDirectory open(Path root, ShardLayout layout, String address)
       throws IOException {
-    checkFormat(root);
+    String format = checkFormat(root);
     // Version 0.1.0 and restored copies follow the umask.
     PrivateFiles.restrictTree(root);
     DataDirectory directory = new DataDirectory(root);
     try {
       directory.acquireLock();
       directory.loadIdentity(layout, address);
+      // Only now is it certain that no earlier version uses the directory, and that this one can.
+      if (!format.equals(FORMAT)) {
+        writeFormat(root);
+      }
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();
@@ -56,24 +64,32 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private static void checkFormat(Path root) throws IOException {
+  /** Returns the format of {@code root}. */
+  private static String checkFormat(Path root) throws IOException {
     DurableFiles.createDirectory(PrivateFiles.createDirectory(root));
     Path formatFile = root.resolve(FORMAT_FILE);
     if (Files.exists(formatFile)) {
       String format = new String(Files.readAllBytes(formatFile), StandardCharsets.UTF_8).strip();
-      if (!format.equals(FORMAT)) {
+      if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
         throw new StoreException(
-            "data directory %s has format '%s'; this version reads '%s'"
-                .formatted(root, format, FORMAT));
+            "data directory %s has format '%s'; this version reads '%s' and '%s'"
+                .formatted(root, format, PREVIOUS_FORMAT, FORMAT));
       }
+      return format;
     } else if (MoreFiles.listFiles(root).stream()
         .allMatch(file -> IGNORED_NAMES.contains(file.getFileName().toString()))) {
-      DurableFiles.replaceFile(formatFile, (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
+      writeFormat(root);
+      return FORMAT;
     } else {
       throw new StoreException(
           "data directory %s has an unknown format: it is not empty and has no %s file"
               .formatted(root, FORMAT_FILE));
     }
+  }
+
+  private static void writeFormat(Path root) throws IOException {
+    DurableFiles.replaceFile(
+        root.resolve(FORMAT_FILE), (FORMAT + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   private void acquireLock() throws IOException {

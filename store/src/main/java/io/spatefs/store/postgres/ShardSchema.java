@@ -13,7 +13,10 @@ import java.util.Locale;
 
 /** The tables of one shard. */
 record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Has the same tables and a subset of the rows, so its upgrade changes only the description. */
+  private static final int PREVIOUS_FORMAT_VERSION = 1;
 
   /** Replaces {@code $shard} by the name of this schema. */
   String qualifySql(String sql) {
@@ -43,6 +46,20 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     }
     for (ShardSchema schema : missing) {
       schema.createTables(used);
+    }
+    for (ShardSchema schema : schemas) {
+      schema.upgradeFormat();
+    }
+  }
+
+  /** Makes earlier versions refuse the schema, before it has rows that they would misread. */
+  private void upgradeFormat() throws SQLException {
+    try (Connection connection = server.openTransaction()) {
+      executeSql(
+          connection,
+          qualifySql("UPDATE $shard.format SET description = '%s' WHERE description = '%s'")
+              .formatted(describeFormat(FORMAT_VERSION), describeFormat(PREVIOUS_FORMAT_VERSION)));
+      connection.commit();
     }
   }
 
@@ -74,7 +91,7 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
         PRIMARY KEY (table_number, partition, key));
       CREATE UNLOGGED TABLE $shard.cuts (cut_index bigint PRIMARY KEY, snapshot text NOT NULL)
       """,
-                  describeFormat(),
+                  describeFormat(FORMAT_VERSION),
                   layout.getFirstPartition(shard),
                   layout.getFirstPartition(shard + 1) - 1)));
       connection.commit();
@@ -88,16 +105,20 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
       return false;
     }
     String actual = queryText(connection, qualifySql("SELECT description FROM $shard.format"));
-    if (!actual.equals(describeFormat())) {
+    if (!actual.equals(describeFormat(FORMAT_VERSION))
+        && !actual.equals(describeFormat(PREVIOUS_FORMAT_VERSION))) {
       throw new StoreException(
-          qualifySql("schema $shard has ") + actual + "; expected " + describeFormat());
+          qualifySql("schema $shard has ")
+              + actual
+              + "; expected "
+              + describeFormat(FORMAT_VERSION));
     }
     return true;
   }
 
-  private String describeFormat() {
+  private String describeFormat(int version) {
     return "format version "
-        + FORMAT_VERSION
+        + version
         + ", partition.count "
         + layout.partitionCount()
         + ", store.shard.count "
