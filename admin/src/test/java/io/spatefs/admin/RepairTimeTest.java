@@ -86,7 +86,7 @@ class RepairTimeTest {
 
   @Test
   void fencesAStoppedOwnerAlthoughNoTimeIsInTheFutureYet() throws Exception {
-    try (PartitionLoader owner = admin.openLoader(Partitioning.ROOT_PARTITION)) {
+    try (PartitionLoader owner = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION)) {
       assertThat(store.runCommand(new RepairTimeCommand(), "--apply")).contains("no time");
 
       var header = PartitionHeader.newBuilder().setFleetTimeMicros(startMicros + YEAR_MICROS);
