@@ -95,6 +95,16 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   @Test
+  void reclaimsBlobOfDeadWriterAfterFileWasLinked() throws IOException {
+    long id = createAndWrite("lost").getSnapshot().attributes().getId();
+    alice.client.link(path, directory + "/link");
+    alice.client.delete(path);
+    collectGarbage(Duration.ZERO, Duration.ZERO);
+    assertThat(findBlobs(id)).isEmpty();
+    assertThat(alice.listNames(directory)).containsExactly("link");
+  }
+
+  @Test
   void freesSpaceOfMostlyRemovedBlob() throws IOException {
     setUpLargeFile(0666);
     assertSpaceIsFreed();

@@ -1,0 +1,108 @@
+package io.spatefs.namenode.ops;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.BlobSeal;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CommitContentRequest;
+import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.Status;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WriterRulesTest {
+  private static final ByteString PATH = ByteString.copyFromUtf8("/f");
+
+  private final InMemoryNamespace namespace = new InMemoryNamespace();
+
+  @BeforeEach
+  void createFile() {
+    ClientRequest.Builder request = ClientRequest.newBuilder().setPath(PATH);
+    request.getCreateBuilder();
+    assertThat(namespace.execute(Principal.SERVER, request).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void refusesNewcomerRetryablyInsteadOfEvictingWriter() {
+    ClientReply first = openFile(0);
+    for (int index = 1; index < 1024; index++) {
+      assertThat(openFile(index).getStatus()).isEqualTo(Status.OK);
+    }
+    assertThat(openFile(1024).getStatus()).isEqualTo(Status.OVERLOADED);
+
+    assertThat(commit(first, CommitContentRequest.newBuilder().setClose(true)).getStatus())
+        .isEqualTo(Status.OK);
+    assertThat(openFile(1024).getStatus()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void appliesEachCommitNumberOnce() {
+    ClientReply opened = openFile(0);
+    CommitContentRequest.Builder append =
+        CommitContentRequest.newBuilder()
+            .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1));
+    assertThat(
+            Stream.of(1, 1, 2, 1)
+                .map(
+                    number ->
+                        getAttributes(commit(opened, append.setCommitNumber(number))).getSize()))
+        .containsExactly(1L, 1L, 2L, 2L);
+  }
+
+  @Test
+  void publishesOnlyBlobsThatTheWriterReserved() {
+    ClientReply opened = openFile(0);
+    openFile(1);
+    assertThat(commit(opened, createPublication(createKey(1))).getStatus())
+        .isEqualTo(Status.INVALID_ARGUMENT);
+    assertThat(commit(opened, createPublication(createKey(0))).getStatus()).isEqualTo(Status.OK);
+    assertThat(commit(opened, createPublication(createKey(0))).getStatus())
+        .isEqualTo(Status.INVALID_ARGUMENT);
+  }
+
+  private ClientReply openFile(int index) {
+    ClientRequest.Builder request = ClientRequest.newBuilder().setPath(PATH);
+    request
+        .getOpenForWriteBuilder()
+        .getWriterBuilder()
+        .setToken(createKey(index))
+        .addReservedKeys(createKey(index));
+    return namespace.execute(Principal.SERVER, request);
+  }
+
+  private ClientReply commit(ClientReply opened, CommitContentRequest.Builder commit) {
+    commit.getWriterBuilder().setToken(opened.getContent().getContent().getWriters(0).getToken());
+    return namespace.execute(
+        Principal.SERVER,
+        ClientRequest.newBuilder()
+            .setPath(PATH)
+            .setExpectedId(getAttributes(opened).getId())
+            .setLocator(opened.getContent().getLocator())
+            .setCommitContent(commit));
+  }
+
+  private static CommitContentRequest.Builder createPublication(ByteString key) {
+    BlobSeal.Builder seal =
+        BlobSeal.newBuilder().setLength(1).setSecret(key).setChecksum(key.concat(key));
+    return CommitContentRequest.newBuilder()
+        .setEdit(
+            ContentEdit.newBuilder()
+                .setMinSize(1)
+                .addExtents(Extent.newBuilder().setLength(1).setBlobKey(key).setSeal(seal)));
+  }
+
+  private static Attributes getAttributes(ClientReply reply) {
+    return Messages.parse(Attributes.parser(), reply.getAttributes());
+  }
+
+  private static ByteString createKey(int index) {
+    return ByteString.copyFromUtf8("%016d".formatted(index));
+  }
+}
