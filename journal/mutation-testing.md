@@ -147,3 +147,25 @@ The 5% drift margin has no mutation.
 | An old grant extends the horizon | Unit | |
 
 The durability check was tried with zombies and stopped clocks of all processes forced on in every seed. Without the gate, the fences of L7 alone passed 5,000 seeds. Without both, 4 of the first 62 seeds lost an entry.
+
+## Filters of names and paced reads
+
+Each mutation ran against the tests of its module. The first three also fail the suite's random seeds, at seeds 14, 14 and 10.
+
+| Mutation | Failed test |
+|---|---|
+| C7: a write does not add its name | `CachedDirectoryTest`, `DirectoryFilterTest` |
+| C7: a scan ignores cached writes | The same |
+| C7: a full page covers the rest of its range | The same |
+| C7: a write is evicted during a scan | The same |
+| C7: a segment answers past its end | The same |
+| C7: overlapping scans are not clipped | `CachedDirectoryTest` |
+| C7: a fenced scan is used | `DirectoryFilterTest` |
+| No rebuild; no memory bound; busy segments are evicted; idle ones are not; no limit on scans; eviction drops a filter in use | `DirectoryFilterTest`, one test each or more |
+| Misses start no scan; a handoff omits the filter | `HotDirectoryScenarioTest` |
+| A handoff's filters are unbounded | None; a test was added to `DirectoryFilterTest` |
+| The window never grows; no average backlog; no age from the client; only by age; only by backlog | `ReadCongestionTest` |
+| The window never shrinks | None, because it also stops growing; a test with a node that slows down was added |
+| Urgent reads share the ordinary window | `RemoteStoreWindowTest` |
+| The thread limit never falls | `ReadPoolTest` |
+| PostgreSQL reports no queueing delay | `BatchWorkerTest` |
