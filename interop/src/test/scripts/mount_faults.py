@@ -1,6 +1,7 @@
 """Usage: mount_faults.py DISPOSABLE_MOUNT OTHER_MOUNT MOUNT_PID STORE_PID,..."""
 
 import contextlib
+import fcntl
 import mmap
 import os
 import pathlib
@@ -20,10 +21,24 @@ print(flush=True)
 os.fsync(descriptor)
 """
 
+LOCK_HOLDER = """
+import errno, fcntl, os, sys
+os.chdir(sys.argv[1])
+lock, data = os.open("lock", os.O_RDONLY | os.O_CREAT), os.open("f", os.O_WRONLY)
+fcntl.flock(lock, fcntl.LOCK_EX)
+print(flush=True)
+input()
+for change in (lambda: (os.write(data, b"stale"), os.fsync(data)), lambda: os.unlink("f")):
+    try:
+        change()
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+"""
+
 
 @contextlib.contextmanager
-def pause_stores():
-    pids = [int(pid) for pid in sys.argv[4].split(",")]
+def pause_processes(pid_list):
+    pids = [int(pid) for pid in pid_list.split(",")]
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
@@ -36,11 +51,24 @@ def pause_stores():
 class FaultTest(MountTest):
     """The tests run in the order of their names, and the last one ends the mount."""
 
+    def test_frozen_mount_loses_lock_and_cannot_write(self):
+        command = [sys.executable, "-c", LOCK_HOLDER, self.first]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as holder:
+            holder.stdout.readline()
+            with pause_processes(sys.argv[3]), open(self.second / "lock") as lock:
+                holder.stdin.write(b"\n")
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                (self.second / "f").write_bytes(b"new bytes")
+            self.assertEqual(holder.stdout.read().split(), [b"EIO", b"EIO"])
+        with open(self.first / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
+
     def test_killed_process_ends_during_outage(self):
         command = [sys.executable, "-c", WRITER, self.file]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as writer:
             writer.stdout.readline()
-            with pause_stores():
+            with pause_processes(sys.argv[4]):
                 writer.stdin.write(b"\n")
                 writer.stdout.readline()
                 status = pathlib.Path(f"/proc/{writer.pid}/status")
@@ -53,11 +81,14 @@ class FaultTest(MountTest):
         descriptor = os.open(self.file, os.O_RDWR)
         mapping = mmap.mmap(descriptor, 0)
         mapping[:3] = b"new"
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.write(os.open(self.first / "log", os.O_WRONLY | os.O_CREAT), b"line")
         os.kill(int(sys.argv[3]), signal.SIGTERM)
         self.wait_until(lambda: f" {sys.argv[1]} " not in pathlib.Path("/proc/mounts").read_text())
         self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
         self.assertEqual((self.second / "log").read_bytes(), b"line")
+        with open(self.second / "f") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 if __name__ == "__main__":

@@ -9,15 +9,30 @@ import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The origin of a request and its identity in Spate.
  *
  * @param actingUser null on a private mount, whose requests run as the token's user
+ * @param lockSessionIds the lock sessions that must still exist when a change takes effect
  */
-record Caller(CallingThread thread, Principal principal, @Nullable ActingUser actingUser) {
+record Caller(
+    CallingThread thread,
+    Principal principal,
+    @Nullable ActingUser actingUser,
+    List<Long> lockSessionIds) {
+  Caller(CallingThread thread, Principal principal, @Nullable ActingUser actingUser) {
+    this(thread, principal, actingUser, List.of());
+  }
+
+  Caller withLockSessions(List<Long> ids) {
+    return new Caller(thread, principal, actingUser, ids);
+  }
+
   ClientRequest.Builder addIdentity(ClientRequest.Builder request) {
+    request.addAllLockSessionIds(lockSessionIds);
     return actingUser == null ? request : request.setActingUser(actingUser);
   }
 

@@ -16,11 +16,11 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The requests on open files. A descriptor's handle says whether it is writable. */
+/** The requests on open files. A descriptor's handle is unique, and says whether it is writable. */
 final class FileCallbacks {
-  private static final long READ_ONLY_HANDLE = 0;
-  private static final long WRITABLE_HANDLE = 1;
+  private static final long WRITABLE_FLAG = 1;
 
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int FALLOC_FL_PUNCH_HOLE = 2;
@@ -28,6 +28,7 @@ final class FileCallbacks {
   private static final int SEEK_DATA = 3;
 
   private final MountState mount;
+  private final AtomicLong descriptorCount = new AtomicLong();
 
   FileCallbacks(MountState mount) {
     this.mount = mount;
@@ -57,7 +58,7 @@ final class FileCallbacks {
     }
     Inode inode = mount.inodes.addLookup(link, file.getSnapshot(), startVersion);
     inode.addWriter(file);
-    registerDescriptor(caller, inode, descriptor, WRITABLE_HANDLE);
+    registerDescriptor(caller, inode, descriptor, true);
     if (!request.replyCreate(mount.createStat(inode), descriptor)) {
       releaseDescriptor(inode, descriptor);
       mount.inodes.forgetLookups(inode.getId(), 1);
@@ -77,7 +78,7 @@ final class FileCallbacks {
     } else {
       inode.openForRead(mount.contents);
     }
-    registerDescriptor(caller, inode, descriptor, writing ? WRITABLE_HANDLE : READ_ONLY_HANDLE);
+    registerDescriptor(caller, inode, descriptor, writing);
     if (!request.replyOpen(descriptor)) {
       releaseDescriptor(inode, descriptor);
     }
@@ -86,6 +87,7 @@ final class FileCallbacks {
   @Callback(Member.READ)
   void readFile(Request request, long id, long size, long offset, FileInfo descriptor)
       throws IOException {
+    mount.lockSessions.requireNoLostLock(request.getThread(), id);
     ByteBuffer buffer = request.allocateBuffer(size);
     callAsReader(id, file -> file.read(buffer, offset));
     request.replyBuffer(buffer);
@@ -158,8 +160,13 @@ final class FileCallbacks {
   /** The kernel waits for this at every close, and does not wait for the release. */
   @Callback(Member.FLUSH)
   void flushFile(Request request, long id, FileInfo descriptor) throws IOException {
-    if (descriptor.getHandle() == WRITABLE_HANDLE) {
-      mount.inodes.getInode(id).publishWrites(request.getThread().id());
+    Inode inode = mount.inodes.getInode(id);
+    try {
+      if (hasWriter(descriptor)) {
+        inode.publishWrites(request.getThread().id());
+      }
+    } finally {
+      mount.lockOwners.flushDescriptor(request, inode, descriptor);
     }
     request.replySuccess();
   }
@@ -176,7 +183,11 @@ final class FileCallbacks {
     Inode inode = mount.inodes.getInode(id);
     // The kernel limits the releases in flight, and readahead waits behind them.
     request.replySuccess();
-    releaseDescriptor(inode, descriptor);
+    try {
+      mount.lockOwners.releaseHandle(inode, descriptor.getHandle());
+    } finally {
+      releaseDescriptor(inode, descriptor);
+    }
   }
 
   static void requireValidSize(long size) throws ErrnoException {
@@ -206,15 +217,20 @@ final class FileCallbacks {
     }
   }
 
-  private void registerDescriptor(Caller caller, Inode inode, FileInfo descriptor, long handle) {
-    descriptor.setHandle(handle);
+  private static boolean hasWriter(FileInfo descriptor) {
+    return (descriptor.getHandle() & WRITABLE_FLAG) != 0;
+  }
+
+  private void registerDescriptor(
+      Caller caller, Inode inode, FileInfo descriptor, boolean writable) {
+    descriptor.setHandle(descriptorCount.incrementAndGet() << 1 | (writable ? WRITABLE_FLAG : 0));
     mount.openFiles.addDescriptor(inode, descriptor.isReadable() ? caller : null);
     mount.inodes.retainInode(inode);
   }
 
   private void releaseDescriptor(Inode inode, FileInfo descriptor) throws IOException {
     try {
-      mount.openFiles.releaseDescriptor(inode, descriptor.getHandle() == WRITABLE_HANDLE);
+      mount.openFiles.releaseDescriptor(inode, hasWriter(descriptor));
     } finally {
       mount.inodes.forgetLookups(inode.getId(), 1);
     }

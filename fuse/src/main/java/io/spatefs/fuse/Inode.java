@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +39,7 @@ final class Inode {
   private FileSnapshot snapshot;
   private @Nullable OpenFile file;
   private long snapshotNanos = System.nanoTime();
+  private volatile List<Long> openProofs;
   private int writerCount;
   private long writeTimeMicros;
 
@@ -61,10 +63,15 @@ final class Inode {
   Inode(FileSnapshot snapshot) {
     this.id = snapshot.attributes().getId();
     this.snapshot = snapshot;
+    openProofs = snapshot.reply().getOpenProofsList();
   }
 
   long getId() {
     return id;
+  }
+
+  List<Long> getOpenProofs() {
+    return openProofs;
   }
 
   boolean isUnlinked() {
@@ -126,6 +133,9 @@ final class Inode {
    * read them.
    */
   synchronized void updateSnapshot(FileSnapshot candidate, long requestNanos) throws IOException {
+    if (candidate.reply().getOpenProofsCount() > 0) {
+      openProofs = candidate.reply().getOpenProofsList();
+    }
     boolean changed = candidate.getVersion() > snapshot.getVersion();
     boolean older =
         candidate.getVersion() < snapshot.getVersion()

@@ -50,6 +50,10 @@ final class InodeTable {
     return inode.link == null ? inode.getId() : inode.link.parent().getId();
   }
 
+  synchronized boolean hasNameSuffix(Inode inode, String suffix) {
+    return inode.link != null && inode.link.name().endsWith(suffix);
+  }
+
   synchronized long getVersion() {
     return version;
   }

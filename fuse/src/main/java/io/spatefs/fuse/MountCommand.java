@@ -83,6 +83,7 @@ public final class MountCommand implements Callable<Integer> {
               new NamespaceCallbacks(mount, MountPoints.watch(settings)),
               new AttributeCallbacks(mount),
               new FileCallbacks(mount),
+              new LockCallbacks(mount),
               new XattrCallbacks(mount),
               new DirectoryCallbacks(mount));
       try (FuseSession session =
@@ -94,6 +95,7 @@ public final class MountCommand implements Callable<Integer> {
               timeouts,
               mount.identities.isShared())) {
         mount.openFiles.start(mount::refreshSnapshot, session::invalidatePages);
+        mount.lockSessions.startRenewals();
         Supplier<Boolean> stopper = Suppliers.memoize(() -> stopMount(mount, session));
         Runtime.getRuntime()
             .addShutdownHook(
@@ -138,6 +140,7 @@ public final class MountCommand implements Callable<Integer> {
     if (!published) {
       LOGGER.error("the mount stops with writes that could not be published");
     }
+    mount.lockSessions.closeSessions();
     session.close();
     return published;
   }
@@ -168,6 +171,7 @@ public final class MountCommand implements Callable<Integer> {
       case ID_MISMATCH -> Errno.ESTALE;
       case XATTR_NOT_FOUND -> Errno.ENODATA;
       case XATTR_LIMIT_EXCEEDED -> Errno.ENOSPC;
+      case LOCK_LIMIT_EXCEEDED -> Errno.ENOLCK;
       default -> Errno.EIO;
     };
   }

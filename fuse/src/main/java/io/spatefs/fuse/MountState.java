@@ -31,7 +31,9 @@ final class MountState {
   final InodeTable inodes;
   final Identities identities;
   final WriteClock clock = new WriteClock(() -> Timestamps.toMicros(Instant.now()));
-  final OpenFiles openFiles = new OpenFiles(clock);
+  final LockSessions lockSessions;
+  final LockOwners lockOwners = new LockOwners(this);
+  final OpenFiles openFiles;
   final boolean kernelCaching;
   final boolean directoryCaching;
 
@@ -45,6 +47,8 @@ final class MountState {
 
   MountState(FileContents contents, CacheTimeouts timeouts) throws IOException {
     this.contents = contents;
+    lockSessions = new LockSessions(contents.getClient());
+    openFiles = new OpenFiles(clock, lockSessions);
     kernelCaching = !timeouts.allEntries().isZero();
     directoryCaching = !timeouts.directoryNames().isZero();
     UnixSystem process = new UnixSystem();
@@ -62,7 +66,7 @@ final class MountState {
   Caller beginChange(Request request) throws IOException {
     Caller caller = identifyCaller(request);
     openFiles.publishWritesOf(request.getThread());
-    return caller;
+    return caller.withLockSessions(lockSessions.listFences(request.getThread(), 0));
   }
 
   InodeTable.Link createLink(long parentId, String name) throws ErrnoException {

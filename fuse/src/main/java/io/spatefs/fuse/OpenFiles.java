@@ -45,6 +45,7 @@ final class OpenFiles {
   }
 
   private final WriteClock clock;
+  private final LockSessions lockSessions;
   private final Set<Inode> inodes = ConcurrentHashMap.newKeySet();
 
   /** The last user who opened each file for reading, and who can therefore fetch its extents. */
@@ -61,7 +62,8 @@ final class OpenFiles {
   private volatile boolean stopping;
   private volatile LongConsumer pageInvalidator = _ -> {};
 
-  OpenFiles(WriteClock clock) {
+  OpenFiles(WriteClock clock, LockSessions lockSessions) {
+    this.lockSessions = lockSessions;
     this.clock = clock;
   }
 
@@ -114,6 +116,7 @@ final class OpenFiles {
 
   /** Applies {@code edit} as a write of {@code thread}, unless the mount is stopping. */
   void editFile(Inode inode, CallingThread thread, Inode.FileEdit edit) throws IOException {
+    List<Long> fences = lockSessions.listFences(thread, inode.getId());
     inode.editFile(
         thread.uid(),
         clock,
@@ -122,6 +125,7 @@ final class OpenFiles {
             throw new ErrnoException(Errno.ENOTCONN);
           }
           edit.applyTo(file);
+          file.requireLockSessions(fences);
         });
   }
 
@@ -146,10 +150,23 @@ final class OpenFiles {
    * Publishes all writes of {@code thread}'s user, so that its next change does not overtake them.
    */
   void publishWritesOf(CallingThread thread) throws IOException {
-    List<Inode> failed = publishAll(inode -> inode.hasWritesOf(thread.uid()), thread.id());
-    if (failed.stream().anyMatch(Inode::isDirty)) {
+    if (!tryPublishAll(inode -> inode.hasWritesOf(thread.uid()), thread.id())) {
       throw new IOException("earlier writes of uid " + thread.uid() + " are not published yet");
     }
+  }
+
+  /** Publishes the matching files. Returns false if an outage has left any unpublished. */
+  boolean tryPublishAll(Predicate<Inode> filter, int threadId) {
+    return publishAll(filter, threadId).stream().noneMatch(Inode::isDirty);
+  }
+
+  Set<Inode> listInodes() {
+    return Set.copyOf(inodes);
+  }
+
+  /** Writes back and drops the kernel's pages. Only for a request that holds none of them. */
+  void invalidatePages(Inode inode) {
+    pageInvalidator.accept(inode.getId());
   }
 
   /** Runs in the background, because the kernel may hold a page while it waits for the caller. */

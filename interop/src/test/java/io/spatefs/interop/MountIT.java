@@ -39,7 +39,7 @@ class MountIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mount_system_calls.py", "mount_open_files.py"})
+  @ValueSource(strings = {"mount_system_calls.py", "mount_open_files.py", "mount_locks.py"})
   void followsPosixOnTwoMounts(String script) throws IOException {
     runPythonTests(script, userMount, getOperatorMount());
   }

@@ -6,6 +6,7 @@ import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.exec.OperationExecutor;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.partition.OwnedPartition;
@@ -42,6 +43,7 @@ final class Components implements PeerClient, Ownership.Listener {
       MetadataCache cache,
       SharerRegistry sharers,
       AuditLog auditLog,
+      OpenProofs proofs,
       Consumer<String> logSink) {
     EventLoop loop = environment.loop();
     ownership = new Ownership(environment, fleet, cache, sharers, this, logSink);
@@ -65,7 +67,8 @@ final class Components implements PeerClient, Ownership.Listener {
             coordinator,
             new SubtreeWatches(loop, this),
             TransactionServices.createRowCache());
-    procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
+    procedures =
+        new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog, proofs);
     executor = new OperationExecutor(services, fleet, ownership);
   }
 

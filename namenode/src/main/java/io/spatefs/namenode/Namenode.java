@@ -16,6 +16,7 @@ import io.spatefs.namenode.isolation.IsolationMonitor;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.load.MonitoredStore;
+import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.procedure.AuditLog;
@@ -79,6 +80,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         instanceId,
         address,
         AuditLog.DISABLED,
+        OpenProofs.UNSIGNED,
         _ -> {},
         /* prepareJoin= */ false);
   }
@@ -92,6 +94,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       long instanceId,
       String address,
       AuditLog auditLog,
+      OpenProofs proofs,
       Consumer<String> ownershipLog,
       boolean prepareJoin) {
     this.gate = new LeaseGate(loop, network, lease);
@@ -121,7 +124,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
                 loop, rpc, lease, instanceId, fleet::isListed, options.maxDirectInvalidations()),
             meter,
             sharerBytes);
-    components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
+    components = new Components(environment, fleet, cache, sharers, auditLog, proofs, ownershipLog);
     ownership = components.ownership;
     handoffs = new HandoffSender(environment, fleet, ownership);
     relay = new InvalidationRelay(rpc, instanceId);

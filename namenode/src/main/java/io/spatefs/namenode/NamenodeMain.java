@@ -7,6 +7,7 @@ import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.warmup.WarmUp;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.MetadataStore;
 import io.spatefs.store.RemoteStore;
@@ -56,6 +57,7 @@ public final class NamenodeMain {
                   instanceId,
                   address,
                   auditLog,
+                  fileId -> ((ClusterSecret) runtime.getCredentials()).signFileId(fileId),
                   line ->
                       LoggerFactory.getLogger(Ownership.class)
                           .info("Instance {}: {}", instanceId, line),

@@ -13,6 +13,7 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -138,6 +139,11 @@ final class PartitionScanner {
   }
 
   private void visitEntry(ByteString key, EntryRow attributes) {
+    if (RecordKeys.decodeDirectoryId(key) == FileLocks.LOCK_DIRECTORY_ID) {
+      checkArgument(
+          attributes.hasLockRow(), "the entry is neither a lock session nor a file's locks");
+      return;
+    }
     if (partition == Partitioning.ROOT_PARTITION && key.equals(ROOT_KEY)) {
       checkArgument(
           attributes.getId() == RecordKeys.ROOT_ID

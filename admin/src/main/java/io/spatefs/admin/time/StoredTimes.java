@@ -7,6 +7,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
@@ -87,6 +88,15 @@ final class StoredTimes {
       for (ContentWriter.Builder writer : mapped.getContentBuilder().getWritersBuilderList()) {
         writer.setRenewalMicros(delayStartMapper.applyAsLong(writer.getRenewalMicros()));
       }
+    }
+    if (entry.getLockRow().hasRenewalMicros()) {
+      mapped
+          .getLockRowBuilder()
+          .setRenewalMicros(delayStartMapper.applyAsLong(entry.getLockRow().getRenewalMicros()));
+    }
+    for (int index = 0; index < entry.getLockRow().getLocksCount(); index++) {
+      FileLock.Builder lock = mapped.getLockRowBuilder().getLocksBuilder(index);
+      lock.setClosingMicros(delayStartMapper.applyAsLong(lock.getClosingMicros()));
     }
     return mapped.build();
   }

@@ -8,8 +8,10 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
 import java.util.Map;
@@ -38,6 +40,10 @@ class StoredTimesTest {
             .setAtimeMicros(timestampMicros)
             .setBirthMicros(timestampMicros)
             .setMtimeSetMicros(timestampMicros)
+            .setLockRow(
+                LockRow.newBuilder()
+                    .setRenewalMicros(delayStartMicros)
+                    .addLocks(FileLock.newBuilder().setClosingMicros(delayStartMicros)))
             .setContent(
                 FileContent.newBuilder()
                     .addWriters(

@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.Extent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +127,16 @@ public final class OpenFile implements Closeable {
   public synchronized void setWriteTimeMicros(long micros) {
     if (!view.getPendingEdit().isEmpty()) {
       view.getPendingEdit().setWriteTimeMicros(micros);
+    }
+  }
+
+  /**
+   * Makes the publication of the unpublished changes fail with {@code LOCK_LOST} if one of these
+   * lock sessions has ended by then. Call it after the changes.
+   */
+  public synchronized void requireLockSessions(List<Long> sessionIds) {
+    if (writer != null && !view.getPendingEdit().isEmpty()) {
+      writer.addLockSessions(sessionIds);
     }
   }
 

@@ -49,6 +49,7 @@ final class Publication {
         edits.removeFirst();
       }
     }
+    registration.clearLockSessions();
     view.clearPendingEdit();
     view.rebase(result);
     if (!closing && result.reply().getReadable()) {

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ final class WriterRegistration {
 
   /** The last request, if its outcome is unknown. It may have consumed a forwarding record. */
   private @Nullable ClientRequest unresolvedRequest;
+
+  /** The lock sessions under which the unpublished writes were made. */
+  private final Set<Long> lockSessionIds = ConcurrentHashMap.newKeySet();
 
   private long commitCount;
   private volatile long renewalNanos = System.nanoTime();
@@ -105,7 +110,11 @@ final class WriterRegistration {
             .setEdit(edit)
             .setClose(close)
             .setCommitNumber(commitCount + 1);
-    FileSnapshot result = sendEdit(executor, content, blobs);
+    FileSnapshot result =
+        sendEdit(
+            request -> executor.execute(request.addAllLockSessionIds(lockSessionIds)),
+            content,
+            blobs);
     commitCount++;
     return result;
   }
@@ -113,6 +122,14 @@ final class WriterRegistration {
   synchronized FileSnapshot commitCompaction(ContentEdit edit, FileBlobs blobs)
       throws SpateException {
     return sendEdit(client::execute, CommitContentRequest.newBuilder().setEdit(edit), blobs);
+  }
+
+  void addLockSessions(List<Long> ids) {
+    lockSessionIds.addAll(ids);
+  }
+
+  void clearLockSessions() {
+    lockSessionIds.clear();
   }
 
   boolean isIdleFor(Duration duration) {

@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
@@ -133,6 +134,11 @@ public final class Call {
     }
     if (request.hasLocator()) {
       request.setPartition(request.getLocator().getPartition());
+    } else if (request.hasSetLock() || request.hasTestLock()) {
+      request.setPartition(FileLocks.getPartition(request.getExpectedId(), partitionCount));
+    } else if (request.hasChangeLockSession()) {
+      request.setPartition(
+          FileLocks.getPartition(request.getChangeLockSession().getSessionId(), partitionCount));
     }
     if (mutation && origin == Origin.NEW) {
       if (!core.clock.hasRecentSample(nowNanos)) {

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 public record FileInfo(MemorySegment struct) {
   private static final int SIZE = 40;
   private static final int HANDLE_OFFSET = 16;
+  private static final int LOCK_OWNER_OFFSET = 24;
   private static final int O_ACCMODE = 03;
   private static final int O_WRONLY = 01;
   private static final int FMODE_EXEC = 040;
@@ -56,6 +57,11 @@ public record FileInfo(MemorySegment struct) {
 
   public void setHandle(long handle) {
     struct.set(JAVA_LONG, HANDLE_OFFSET, handle);
+  }
+
+  /** Identifies a process, or for flock(2) and OFD locks an open file description. */
+  public long getLockOwner() {
+    return struct.get(JAVA_LONG, LOCK_OWNER_OFFSET);
   }
 
   private int getFlags() {

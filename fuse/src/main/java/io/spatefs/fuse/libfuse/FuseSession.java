@@ -27,7 +27,7 @@ import java.util.function.Function;
  */
 public final class FuseSession implements AutoCloseable {
   /** A request must reach a thread before its caller can be killed, also during an outage. */
-  private static final int MAX_THREAD_COUNT = 1024;
+  private static final int MAX_THREAD_COUNT = 8192;
 
   private static final int CONNECTION_WANT_OFFSET = 24;
   private static final int FUSE_CAP_AUTO_INVAL_DATA = 1 << 12;

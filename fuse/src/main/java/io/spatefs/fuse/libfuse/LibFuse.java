@@ -48,6 +48,10 @@ interface LibFuse {
 
   MemorySegment fuseReqCtx(MemorySegment request);
 
+  int fuseReqInterrupted(MemorySegment request);
+
+  int fuseReplyLock(MemorySegment request, MemorySegment lock);
+
   int fuseReplyErr(MemorySegment request, int errno);
 
   void fuseReplyNone(MemorySegment request);

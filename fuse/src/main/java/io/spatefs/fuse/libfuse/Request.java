@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.spatefs.protocol.FileNames;
+import io.spatefs.protocol.wire.FileLock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -40,6 +41,18 @@ public final class Request {
 
   public CallingThread getThread() {
     return thread;
+  }
+
+  public boolean isAnswered() {
+    return answered.get();
+  }
+
+  /**
+   * Returns whether the caller has received a signal. The monitor keeps a reply from freeing the
+   * request.
+   */
+  public synchronized boolean isInterrupted() {
+    return !answered.get() && library.fuseReqInterrupted(pointer) != 0;
   }
 
   /** Returns a native buffer that lives as long as the request. */
@@ -105,6 +118,12 @@ public final class Request {
     sendReply(() -> library.fuseReplyWrite(pointer, byteCount));
   }
 
+  public void replyLock(FileLock lock) {
+    MemorySegment struct = arena.allocate(LockRange.STRUCT_SIZE, Long.BYTES);
+    LockRange.encode(lock, struct);
+    sendReply(() -> library.fuseReplyLock(pointer, struct));
+  }
+
   public void replyOffset(long offset) {
     sendReply(() -> library.fuseReplyLseek(pointer, offset));
   }
@@ -151,7 +170,7 @@ public final class Request {
     sendReply(() -> library.fuseReplyStatfs(pointer, struct));
   }
 
-  private boolean sendReply(IntSupplier reply) {
+  private synchronized boolean sendReply(IntSupplier reply) {
     return !answered.getAndSet(true) && reply.getAsInt() == 0;
   }
 

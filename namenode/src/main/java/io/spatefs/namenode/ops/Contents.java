@@ -91,9 +91,13 @@ final class Contents {
                   .mapToLong(ContentWriter::getRenewalMicros)
                   .min()
                   .orElseThrow();
-      writes.writeRow(
-          encodeMarkerKey(location), ByteString.copyFrom(Longs.toByteArray(idleSinceMicros)));
+      putMarker(writes, location, idleSinceMicros);
     }
+  }
+
+  static void putMarker(WriteSet writes, EntryLocation location, long idleSinceMicros) {
+    writes.writeRow(
+        encodeMarkerKey(location), ByteString.copyFrom(Longs.toByteArray(idleSinceMicros)));
   }
 
   static void removeMarker(WriteSet writes, EntryLocation location) {

@@ -3,6 +3,7 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -29,6 +30,10 @@ final class MaintainContent extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
+    if (location.directory().getId() == FileLocks.LOCK_DIRECTORY_ID) {
+      LockRows.maintainRow(transaction, location, request.getMaintainContent().getMinAgeMicros());
+      return ClientReply.newBuilder().setStatus(Status.OK);
+    }
     WriteSet writes = transaction.getWrites();
     EntryRow file = location.findEntry(transaction);
     if (file == null || !Contents.needsMaintenance(file.getContent())) {

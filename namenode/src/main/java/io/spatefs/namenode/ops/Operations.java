@@ -4,6 +4,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
@@ -21,7 +22,18 @@ public final class Operations {
 
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public static Operation<ClientReply.Builder> createOperation(
-      ClientRequest request, Principal principal) {
+      ClientRequest request, Principal principal, OpenProofs proofs) {
+    Operation<ClientReply.Builder> operation = createUnguardedOperation(request, principal, proofs);
+    if (request.hasOpenForRead() || !ClientRequests.getWriter(request).getToken().isEmpty()) {
+      operation = new OpenProofIssuer(proofs, operation);
+    }
+    return request.getLockSessionIdsCount() > 0 && ClientRequests.isMutation(request)
+        ? new LockGuard(request, operation)
+        : operation;
+  }
+
+  private static Operation<ClientReply.Builder> createUnguardedOperation(
+      ClientRequest request, Principal principal, OpenProofs proofs) {
     return switch (request.getOperationCase()) {
       case STAT -> new Stat(request, principal);
       case LIST -> new ListDirectory(request, principal);
@@ -41,6 +53,8 @@ public final class Operations {
       case PIN_FILES -> new PinFiles(request, principal);
       case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
       case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
+      case SET_LOCK, TEST_LOCK -> new LockFile(request, principal, proofs);
+      case CHANGE_LOCK_SESSION -> new ChangeLockSession(request, principal);
       case OPERATION_NOT_SET ->
           throw new OperationException(
               Status.INVALID_ARGUMENT, "the request has no operation that this namenode knows");

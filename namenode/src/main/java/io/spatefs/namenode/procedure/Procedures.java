@@ -2,6 +2,7 @@ package io.spatefs.namenode.procedure;
 
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ops.ReclaimDirectory;
 import io.spatefs.namenode.partition.OwnedPartitions;
@@ -38,6 +39,7 @@ public final class Procedures {
   private final TransactionParticipant participant;
   private final Reclaimer reclaimer;
   private final AuditLog auditLog;
+  private final OpenProofs proofs;
   private final DeduplicationTable outcomes;
   private final SharingRequests sharing;
 
@@ -46,7 +48,9 @@ public final class Procedures {
       TransactionParticipant participant,
       Reclaimer reclaimer,
       long instanceId,
-      AuditLog auditLog) {
+      AuditLog auditLog,
+      OpenProofs proofs) {
+    this.proofs = proofs;
     this.environment = services.environment();
     this.coordinator = services.coordinator();
     this.watches = services.watches();
@@ -73,7 +77,8 @@ public final class Procedures {
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public Procedure<?> createProcedure(
       ClientRequest request, Principal principal, Consumer<ClientReply.Builder> responder) {
-    Operation<ClientReply.Builder> operation = Operations.createOperation(request, principal);
+    Operation<ClientReply.Builder> operation =
+        Operations.createOperation(request, principal, proofs);
     if (request.getPartition() < 0
         || request.getPartition() >= environment.options().partitionCount()) {
       throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");

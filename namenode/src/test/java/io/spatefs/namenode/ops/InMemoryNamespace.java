@@ -52,7 +52,9 @@ final class InMemoryNamespace {
     writes = new WriteSet();
     try {
       ClientReply reply =
-          Operations.createOperation(request.build(), principal).run(transaction).build();
+          Operations.createOperation(request.build(), principal, OpenProofs.UNSIGNED)
+              .run(transaction)
+              .build();
       applyWrites();
       return reply;
     } catch (OperationException e) {

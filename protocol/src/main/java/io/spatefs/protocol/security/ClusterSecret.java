@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.TokenClaims;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -181,6 +182,15 @@ public final class ClusterSecret extends Credentials {
               + MAX_CLAIMS_BYTES);
     }
     return new Token(claims, signClaims(key, claims.toByteString()));
+  }
+
+  /** Returns a 64-bit signature of {@code fileId} by each key, so one survives a rotation. */
+  public List<Long> signFileId(long fileId) {
+    ByteString encoded =
+        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(fileId).array());
+    return keys.values().stream()
+        .map(key -> ByteBuffer.wrap(key.sign("open file", encoded)).getLong())
+        .toList();
   }
 
   private static void validateName(String name) {

@@ -2,6 +2,7 @@ package io.spatefs.simulation.check;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
@@ -77,7 +78,11 @@ public final class StoredNamespace {
     visited.add(new DirectoryKey(Partitioning.ROOT_PARTITION, RecordKeys.ROOT_PARENT_ID));
     visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, new HashMap<>(), visited);
     return directories.keySet().stream()
-        .filter(key -> !visited.contains(key) && key.id != HardLinks.INODE_DIRECTORY_ID)
+        .filter(
+            key ->
+                !visited.contains(key)
+                    && key.id != HardLinks.INODE_DIRECTORY_ID
+                    && key.id != FileLocks.LOCK_DIRECTORY_ID)
         .map(DirectoryKey::toString)
         .toList();
   }

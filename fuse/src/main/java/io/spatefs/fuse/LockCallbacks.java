@@ -1,0 +1,212 @@
+package io.spatefs.fuse;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.client.LockRequests;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.fuse.libfuse.LockRange;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.protocol.FileLocks;
+import io.spatefs.protocol.wire.FileLock;
+import io.spatefs.protocol.wire.FileLock.Mode;
+import io.spatefs.protocol.wire.LockReply;
+import io.spatefs.protocol.wire.LockRequest;
+import io.spatefs.protocol.wire.LockSessionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+
+/** The requests of flock(2) and of fcntl(2)'s locks. A waiter polls with reads from cache. */
+final class LockCallbacks {
+  private static final int LOCK_SH = 1;
+  private static final int LOCK_EX = 2;
+  private static final int LOCK_NB = 4;
+
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Lets a holder renew first if it was only the service that was silent. */
+  private static final Duration EXPIRY_GRACE = LockSessions.RENEWAL_INTERVAL.plusSeconds(1);
+
+  /** Each waiter occupies a thread of libfuse, and the holder needs one to unlock. */
+  private static final int MAX_WAITER_COUNT = 4096;
+
+  /** SQLite maps this file and expects every process that locks it to see the same memory. */
+  private static final String SHARED_MEMORY_SUFFIX = "-shm";
+
+  private final MountState mount;
+  private final long hostId = new SecureRandom().nextLong();
+  private final Semaphore waiterPermits = new Semaphore(MAX_WAITER_COUNT);
+
+  private interface LockCall {
+    LockReply execute() throws IOException;
+  }
+
+  LockCallbacks(MountState mount) {
+    this.mount = mount;
+  }
+
+  @Callback(Member.GETLK)
+  void getRecordLock(Request request, long id, FileInfo descriptor, MemorySegment range)
+      throws IOException {
+    Attempt attempt = new Attempt(request, id, descriptor, LockRange.decode(range));
+    LockReply reply = attempt.waitForRelease(attempt.testLock(), /* blocking= */ false);
+    FileLock.Builder result = reply.getConflict().toBuilder();
+    if (!reply.hasConflict()) {
+      result.setMode(Mode.UNLOCKED);
+    } else if (result.getHostId() != hostId) {
+      result.setProcessId(0);
+      if (result.getSingleHost() || attempt.lock.getSingleHost()) {
+        result.setMode(Mode.EXCLUSIVE).setStart(0).setEnd(Long.MAX_VALUE);
+      }
+    }
+    request.replyLock(result.build());
+  }
+
+  @Callback(Member.SETLK)
+  void setRecordLock(
+      Request request, long id, FileInfo descriptor, MemorySegment range, int blocking)
+      throws IOException {
+    new Attempt(request, id, descriptor, LockRange.decode(range)).setLock(blocking != 0);
+  }
+
+  @Callback(Member.FLOCK)
+  void setFileLock(Request request, long id, FileInfo descriptor, int operation)
+      throws IOException {
+    Mode mode =
+        switch (operation & ~LOCK_NB) {
+          case LOCK_SH -> Mode.SHARED;
+          case LOCK_EX -> Mode.EXCLUSIVE;
+          default -> Mode.UNLOCKED;
+        };
+    FileLock.Builder lock =
+        FileLock.newBuilder().setFlock(true).setMode(mode).setEnd(Long.MAX_VALUE);
+    new Attempt(request, id, descriptor, lock).setLock((operation & LOCK_NB) == 0);
+  }
+
+  /** One system call. */
+  private final class Attempt {
+    private final Request request;
+    private final Caller caller;
+    private final Inode inode;
+    private final long handle;
+    private final FileLock lock;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+
+    Attempt(Request request, long id, FileInfo descriptor, FileLock.Builder range)
+        throws IOException {
+      this.request = request;
+      caller = mount.identifyCaller(request);
+      inode = mount.inodes.getInode(id);
+      handle = descriptor.getHandle();
+      lock =
+          range
+              .setOwnerId(descriptor.getLockOwner())
+              .setHostId(hostId)
+              .setSingleHost(
+                  !range.getFlock() && mount.inodes.hasNameSuffix(inode, SHARED_MEMORY_SUFFIX))
+              .build();
+    }
+
+    void setLock(boolean blocking) throws IOException {
+      while (true) {
+        LockReply reply =
+            callWithProof(() -> mount.lockOwners.setLock(request, caller, inode, handle, lock));
+        if (!reply.hasConflict()) {
+          request.replySuccess();
+          return;
+        }
+        if (waitForRelease(reply, blocking).hasConflict()) {
+          throw new ErrnoException(Errno.EAGAIN);
+        }
+      }
+    }
+
+    LockReply testLock() throws IOException {
+      return callWithProof(
+          () -> {
+            LockRequest.Builder query =
+                LockRequest.newBuilder()
+                    .setLock(
+                        lock.toBuilder().setSessionId(mount.lockOwners.getSessionId(inode, lock)))
+                    .addAllOpenProofs(inode.getOpenProofs());
+            return mount
+                .executeRequest(caller.addIdentity(LockRequests.testLock(inode.getId(), query)))
+                .getLock();
+          });
+    }
+
+    /** Unless {@code blocking}, waits only for holders that are dead or have closed the file. */
+    LockReply waitForRelease(LockReply initial, boolean blocking) throws IOException {
+      if (!waiterPermits.tryAcquire()) {
+        throw new ErrnoException(Errno.ENOLCK);
+      }
+      try {
+        LockReply reply = initial;
+        while (reply.hasConflict()) {
+          if (reply.getOverdueSessionIdsCount() > 0) {
+            expireSessions(reply, blocking);
+          } else if (blocking
+              || (reply.getReleasing()
+                  && stopwatch.elapsed().compareTo(FileLocks.RELEASE_TIMEOUT) < 0)) {
+            sleep(stopwatch.elapsed().dividedBy(8), blocking);
+          } else {
+            break;
+          }
+          reply = testLock();
+        }
+        return reply;
+      } finally {
+        waiterPermits.release();
+      }
+    }
+
+    private void expireSessions(LockReply reply, boolean blocking) throws IOException {
+      for (Stopwatch grace = Stopwatch.createStarted();
+          grace.elapsed().compareTo(EXPIRY_GRACE) < 0; ) {
+        sleep(MAX_POLL_INTERVAL, blocking);
+      }
+      for (long sessionId : reply.getOverdueSessionIdsList()) {
+        mount.executeRequest(
+            caller.addIdentity(
+                LockRequests.changeSession(sessionId, LockSessionRequest.Action.EXPIRE)));
+      }
+    }
+
+    /** Sleeps for {@code duration}, within the bounds of the poll interval. */
+    private void sleep(Duration duration, boolean interruptible) throws ErrnoException {
+      Uninterruptibles.sleepUninterruptibly(
+          Comparators.max(MIN_POLL_INTERVAL, Comparators.min(duration, MAX_POLL_INTERVAL)));
+      if (request.isAnswered() || (interruptible && request.isInterrupted())) {
+        throw new ErrnoException(Errno.EINTR);
+      }
+    }
+
+    /** Fetches a new proof if the key that signed the known one has been retired. */
+    private LockReply callWithProof(LockCall call) throws IOException {
+      try {
+        return call.execute();
+      } catch (OperationFailedException e) {
+        if (e.getStatus() != Status.PERMISSION_DENIED) {
+          throw e;
+        }
+      }
+      mount.refreshSnapshot(caller, inode);
+      try {
+        return call.execute();
+      } catch (OperationFailedException e) {
+        // From fcntl(2), EACCES would mean that another process has the lock.
+        throw e.getStatus() == Status.PERMISSION_DENIED ? new ErrnoException(Errno.ENOLCK) : e;
+      }
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.spatefs.client.LockRequests;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.protocol.FileLocks;
+import io.spatefs.protocol.wire.FileLock;
+import io.spatefs.protocol.wire.FileLock.Mode;
+import io.spatefs.protocol.wire.LockReply;
+import io.spatefs.protocol.wire.LockRequest;
+import io.spatefs.protocol.wire.Status;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks that this mount's processes hold. The kernel keeps no record of them, so this class
+ * also releases them when descriptors are closed.
+ */
+final class LockOwners {
+  private final MountState mount;
+  private final LockCoherence coherence;
+  private final Table<Inode, Key, Owner> owners = HashBasedTable.create();
+
+  private record Key(long ownerId, boolean flock) {}
+
+  /** A process or an open file description. Its monitor is held during each change of its locks. */
+  private static final class Owner {
+    final Inode inode;
+    final Key key;
+
+    /** The open file description through which the owner last locked. */
+    volatile long handle;
+
+    volatile @Nullable LockSession session;
+    List<FileLock> locks = List.of();
+    boolean removed;
+
+    Owner(Inode inode, Key key) {
+      this.inode = inode;
+      this.key = key;
+    }
+  }
+
+  LockOwners(MountState mount) {
+    this.mount = mount;
+    coherence = new LockCoherence(mount);
+  }
+
+  /** Returns the id of the session in which the owner of {@code lock} has locks, or 0. */
+  long getSessionId(Inode inode, FileLock lock) {
+    Owner owner = findOwner(inode, lock);
+    LockSession session = owner == null ? null : owner.session;
+    return session == null ? 0 : session.id;
+  }
+
+  /** Makes one attempt to take, change or release {@code lock}. */
+  LockReply setLock(Request request, Caller caller, Inode inode, long handle, FileLock lock)
+      throws IOException {
+    while (lock.getMode() != Mode.UNLOCKED || findOwner(inode, lock) != null) {
+      Owner owner = addOwner(inode, lock, handle);
+      synchronized (owner) {
+        if (owner.removed) {
+          continue;
+        }
+        try {
+          // A killed caller may have closed its descriptors before the owner was added.
+          if (request.isAnswered()) {
+            throw new ErrnoException(Errno.EINTR);
+          }
+          return changeLocks(caller, owner, lock);
+        } catch (OperationFailedException e) {
+          if (e.getStatus() != Status.LOCK_LOST
+              || !owner.locks.isEmpty()
+              || lock.getMode() == Mode.UNLOCKED) {
+            throw e;
+          }
+          // The owner had nothing to lose, and continues in a new session.
+        } finally {
+          removeIfEmpty(owner);
+        }
+      }
+    }
+    return LockReply.getDefaultInstance();
+  }
+
+  /**
+   * Releases the record locks of the process that closes {@code descriptor}. Locks of the open file
+   * description end with its release, for which close(2) does not wait, so that is announced.
+   */
+  void flushDescriptor(Request request, Inode inode, FileInfo descriptor) throws IOException {
+    for (Owner owner : listOwners(inode)) {
+      if (owner.key.equals(new Key(descriptor.getLockOwner(), false))) {
+        releaseOwner(owner, request.getThread().id());
+      } else if (owner.handle == descriptor.getHandle()) {
+        LockSession session = owner.session;
+        if (session != null) {
+          sendRelease(session, owner, /* announceOnly= */ true);
+        }
+      }
+    }
+  }
+
+  /** Releases the locks of the open file description {@code handle}. */
+  void releaseHandle(Inode inode, long handle) throws IOException {
+    for (Owner owner : listOwners(inode)) {
+      synchronized (owner) {
+        if (owner.handle == handle) {
+          releaseOwner(owner, 0);
+        }
+      }
+    }
+  }
+
+  private LockReply changeLocks(Caller caller, Owner owner, FileLock requested) throws IOException {
+    LockSession session = owner.session;
+    if (session == null) {
+      if (requested.getMode() == Mode.UNLOCKED) {
+        return LockReply.getDefaultInstance();
+      }
+      session = mount.lockSessions.retainSession(caller, owner.inode.getId());
+      owner.session = session;
+    }
+    FileLock lock = requested.toBuilder().setSessionId(session.id).build();
+    List<FileLock> changed = FileLocks.applyChange(owner.locks, lock);
+    // While the owner keeps a single-host lock, no other mount can take over a range.
+    boolean local = lock.getSingleHost() && !owner.locks.isEmpty() && !changed.isEmpty();
+    if (!local && !owner.locks.isEmpty()) {
+      coherence.publishWrites(owner.inode, session.caller.thread().uid(), caller.thread().id());
+    }
+    LockReply reply;
+    try {
+      reply =
+          session.executeUntilKnown(
+              LockRequests.setLock(
+                  owner.inode.getId(),
+                  LockRequest.newBuilder()
+                      .setLock(lock)
+                      .addAllOpenProofs(owner.inode.getOpenProofs())));
+    } catch (OperationFailedException e) {
+      if (e.getStatus() == Status.LOCK_LOST && lock.getMode() == Mode.UNLOCKED) {
+        owner.locks = changed;
+      }
+      throw e;
+    }
+    if (reply.hasConflict()) {
+      owner.locks = lock.getFlock() ? List.of() : owner.locks;
+    } else {
+      owner.locks = changed;
+      if (!local && lock.getMode() != Mode.UNLOCKED) {
+        coherence.refreshFiles(caller, owner.inode);
+      }
+    }
+    return reply;
+  }
+
+  private void releaseOwner(Owner owner, int threadId) throws IOException {
+    synchronized (owner) {
+      LockSession session = owner.session;
+      if (session != null) {
+        coherence.publishWrites(owner.inode, session.caller.thread().uid(), threadId);
+        owner.locks = List.of();
+        try {
+          sendRelease(session, owner, /* announceOnly= */ false);
+        } finally {
+          removeIfEmpty(owner);
+        }
+      }
+    }
+  }
+
+  private static void sendRelease(LockSession session, Owner owner, boolean announceOnly)
+      throws IOException {
+    LockRequest.Builder release = LockRequest.newBuilder().setAnnounceRelease(announceOnly);
+    release
+        .getLockBuilder()
+        .setSessionId(session.id)
+        .setOwnerId(owner.key.ownerId())
+        .setFlock(owner.key.flock())
+        .setMode(Mode.UNLOCKED)
+        .setEnd(Long.MAX_VALUE);
+    try {
+      session.executeUntilKnown(LockRequests.setLock(owner.inode.getId(), release));
+    } catch (OperationFailedException e) {
+      if (e.getStatus() != Status.LOCK_LOST) {
+        throw e;
+      }
+    }
+  }
+
+  private synchronized @Nullable Owner findOwner(Inode inode, FileLock lock) {
+    return owners.get(inode, new Key(lock.getOwnerId(), lock.getFlock()));
+  }
+
+  private synchronized List<Owner> listOwners(Inode inode) {
+    return List.copyOf(owners.row(inode).values());
+  }
+
+  private synchronized Owner addOwner(Inode inode, FileLock lock, long handle) {
+    Owner owner =
+        owners
+            .row(inode)
+            .computeIfAbsent(
+                new Key(lock.getOwnerId(), lock.getFlock()), key -> new Owner(inode, key));
+    owner.handle = handle;
+    return owner;
+  }
+
+  /** The caller holds the monitor of {@code owner}. */
+  private synchronized void removeIfEmpty(Owner owner) {
+    if (owner.locks.isEmpty() && !owner.removed) {
+      owner.removed = true;
+      owners.remove(owner.inode, owner.key);
+      LockSession session = owner.session;
+      owner.session = null;
+      if (session != null) {
+        session.lockedInodeIds.remove(owner.inode.getId());
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.client.LockRequests;
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.RetryableException;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.LockReply;
+import io.spatefs.protocol.wire.LockSessionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lease under which one user holds locks on this mount. */
+final class LockSession {
+  static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LockSession.class);
+
+  final Caller caller;
+  final long id;
+
+  /** Has an element for each owner that holds or is requesting a lock of the inode. */
+  final Multiset<Long> lockedInodeIds = ConcurrentHashMultiset.create();
+
+  /** The successful renewals since the session last had a lock. */
+  final AtomicInteger idleRenewalCount = new AtomicInteger();
+
+  private final SpateClient client;
+
+  /** Set once the session is known to be lost: the processes that had a locked file open then. */
+  private volatile @Nullable Set<ProcessHandle> fencedProcesses;
+
+  LockSession(SpateClient client, Caller caller) throws SpateException {
+    this.client = client;
+    this.caller = caller;
+    ClientRequest.Builder request =
+        LockRequests.changeSession(
+            ThreadLocalRandom.current().nextLong(), LockSessionRequest.Action.OPEN);
+    id = client.execute(caller.addIdentity(request)).getLock().getSessionId();
+  }
+
+  boolean isLost() {
+    return fencedProcesses != null;
+  }
+
+  /** Returns whether a change by {@code thread} of {@code inodeId} may rely on these locks. */
+  boolean covers(CallingThread thread, long inodeId) {
+    Set<ProcessHandle> fenced = fencedProcesses;
+    return (lockedInodeIds.contains(inodeId)
+            || (thread.uid() == caller.thread().uid() && !lockedInodeIds.isEmpty()))
+        && (fenced == null || Processes.mayDescendFrom(thread.id(), fenced));
+  }
+
+  /** Sends {@code action} until the client's deadline. Returns whether it has succeeded. */
+  boolean tryChange(LockSessionRequest.Action action) {
+    try {
+      client.execute(caller.addIdentity(LockRequests.changeSession(id, action)));
+      return true;
+    } catch (SpateException e) {
+      recordFailure(e);
+      return false;
+    }
+  }
+
+  /**
+   * Runs an idempotent {@code request}, however long an outage lasts. The caller could not continue
+   * from an unknown outcome: a lock would leak, or a delayed unlock would remove a later lock.
+   */
+  LockReply executeUntilKnown(ClientRequest.Builder request) throws SpateException {
+    ClientRequest unresolved = null;
+    while (true) {
+      try {
+        return (unresolved == null
+                ? client.execute(caller.addIdentity(request.clone()))
+                : client.resume(unresolved))
+            .getLock();
+      } catch (OutcomeUnknownException e) {
+        // If the service answers, the request is older than the retry history and never runs again.
+        unresolved =
+            unresolved != null && isServiceAvailable() ? null : e.getRequest().orElseThrow();
+      } catch (RetryableException e) {
+        LOGGER.warn("a lock request is repeated: {}", e.getMessage());
+      } catch (OperationFailedException e) {
+        recordFailure(e);
+        throw e;
+      }
+      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+    }
+  }
+
+  private boolean isServiceAvailable() {
+    try {
+      client.stat(SpatePath.ROOT.toString());
+      return true;
+    } catch (SpateException e) {
+      return false;
+    }
+  }
+
+  private synchronized void recordFailure(SpateException failure) {
+    if (failure.getStatus() == Status.LOCK_LOST && !isLost()) {
+      Set<Long> inodeIds = Set.copyOf(lockedInodeIds.elementSet());
+      fencedProcesses = inodeIds.isEmpty() ? Set.of() : Processes.findProcessesWithInodes(inodeIds);
+      LOGGER.warn("uid {} has lost its locks of the inodes {}", caller.thread().uid(), inodeIds);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.spatefs.fuse;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.protocol.wire.LockSessionRequest.Action;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Opens, renews and closes a mount's lock sessions, and selects those that fence a change (K2). */
+final class LockSessions {
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Five minutes, so that the changes that name a session have ended before it is closed. */
+  private static final int MAX_IDLE_RENEWAL_COUNT = 150;
+
+  private final SpateClient client;
+  private final List<LockSession> sessions = new CopyOnWriteArrayList<>();
+
+  LockSessions(SpateClient client) {
+    this.client = client;
+  }
+
+  void startRenewals() {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+            .scheduleWithFixedDelay(
+                // A renewal that backs off during an outage must not delay the first one after it.
+                () -> sessions.forEach(each -> Thread.startVirtualThread(() -> renewSession(each))),
+                RENEWAL_INTERVAL.toMillis(),
+                RENEWAL_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the session of {@code caller}, with {@code inodeId} added to its locked inodes. */
+  LockSession retainSession(Caller caller, long inodeId) throws SpateException {
+    LockSession session = retainExistingSession(caller, inodeId);
+    if (session == null) {
+      // Of sessions that are opened concurrently, all but the first become idle.
+      session = new LockSession(client, caller);
+      session.lockedInodeIds.add(inodeId);
+      sessions.add(session);
+    }
+    return session;
+  }
+
+  /**
+   * Returns the sessions that must still exist when a change by {@code thread} takes effect. Throws
+   * {@code EIO} if one is known to be lost. {@code inodeId} is the changed file, or 0.
+   */
+  List<Long> listFences(CallingThread thread, long inodeId) throws ErrnoException {
+    List<LockSession> covering =
+        sessions.stream().filter(session -> session.covers(thread, inodeId)).toList();
+    if (covering.stream().anyMatch(LockSession::isLost)) {
+      throw new ErrnoException(Errno.EIO);
+    }
+    return covering.stream().map(session -> session.id).toList();
+  }
+
+  /** Throws {@code EIO} if {@code thread} would read {@code inodeId} under a lost lock of it. */
+  void requireNoLostLock(CallingThread thread, long inodeId) throws ErrnoException {
+    for (LockSession session : sessions) {
+      if (session.isLost()
+          && session.lockedInodeIds.contains(inodeId)
+          && session.covers(thread, inodeId)) {
+        throw new ErrnoException(Errno.EIO);
+      }
+    }
+  }
+
+  /** Releases all locks. Those that an outage keeps will expire. */
+  void closeSessions() {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    sessions.forEach(session -> threads.execute(() -> session.tryChange(Action.CLOSE)));
+    threads.shutdown();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, RENEWAL_INTERVAL);
+  }
+
+  private synchronized @Nullable LockSession retainExistingSession(Caller caller, long inodeId) {
+    for (LockSession session : sessions) {
+      if (!session.isLost() && session.caller.thread().uid() == caller.thread().uid()) {
+        session.lockedInodeIds.add(inodeId);
+        session.idleRenewalCount.set(0);
+        return session;
+      }
+    }
+    return null;
+  }
+
+  private void renewSession(LockSession session) {
+    if (!session.isLost() && session.tryChange(Action.RENEW) && session.lockedInodeIds.isEmpty()) {
+      session.idleRenewalCount.incrementAndGet();
+    }
+    if (removeIfUnused(session) && !session.isLost()) {
+      session.tryChange(Action.CLOSE);
+    }
+  }
+
+  private synchronized boolean removeIfUnused(LockSession session) {
+    return session.lockedInodeIds.isEmpty()
+        && (session.isLost() || session.idleRenewalCount.get() >= MAX_IDLE_RENEWAL_COUNT)
+        && sessions.remove(session);
+  }
+}

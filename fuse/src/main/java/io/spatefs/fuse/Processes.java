@@ -1,0 +1,56 @@
+package io.spatefs.fuse;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads what this machine's processes have open, without a request to any file system. */
+final class Processes {
+  private Processes() {}
+
+  /** Returns the inode numbers of a thread's descriptors, on all file systems. */
+  static Set<Long> listOpenInodes(long threadId) {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + threadId, "fdinfo"))) {
+      return descriptors
+          .flatMap(descriptor -> readNumber(descriptor, "ino:").stream())
+          .collect(Collectors.toSet());
+    } catch (IOException | UncheckedIOException e) {
+      // The thread has ended, or has no id here.
+      return Set.of();
+    }
+  }
+
+  static Set<ProcessHandle> findProcessesWithInodes(Set<Long> inodeIds) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> !Collections.disjoint(listOpenInodes(process.pid()), inodeIds))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns false only if the thread is visible, and neither in nor below {@code processes}. */
+  static boolean mayDescendFrom(int threadId, Set<ProcessHandle> processes) {
+    Optional<ProcessHandle> process =
+        readNumber(Path.of("/proc/" + threadId, "status"), "Tgid:").flatMap(ProcessHandle::of);
+    return process.isEmpty()
+        || Stream.iterate(process, Optional::isPresent, child -> child.orElseThrow().parent())
+            .anyMatch(ancestor -> processes.contains(ancestor.orElseThrow()));
+  }
+
+  private static Optional<Long> readNumber(Path file, String label) {
+    try {
+      return Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
+          .filter(line -> line.startsWith(label))
+          .map(line -> Long.parseUnsignedLong(line.substring(label.length()).strip()))
+          .findFirst();
+    } catch (IOException e) {
+      // The descriptor was closed, or the thread has ended.
+      return Optional.empty();
+    }
+  }
+}
