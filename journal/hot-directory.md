@@ -72,7 +72,7 @@ alternated at load 43 to 69. The p99 of their first second does not separate the
 | No filter | 344, 424, 219, 133 |
 | The old code with a budget that does not bind | 123, 330, 377, 148 |
 
-Three more runs, on dc5a15e at load 70 to 79, had worst windows of 350, 938 and 913 ms, again from their first seconds. The goal of 100 ms needs a run on a quiet machine.
+Six more runs, on dc5a15e at load 46 to 89, had worst windows of 159 to 938 ms, again from their first seconds. The goal of 100 ms needs a run on a quiet machine.
 
 | One run each | Result |
 |---|---|
