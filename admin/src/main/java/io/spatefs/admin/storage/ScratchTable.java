@@ -8,6 +8,8 @@ import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ public final class ScratchTable implements AutoCloseable {
   static {
     RocksDB.loadLibrary();
   }
+
+  private static final String DIRECTORY_PREFIX = "spate-scratch-";
 
   private final BloomFilter filter = new BloomFilter();
   private final Options options =
@@ -44,7 +48,8 @@ public final class ScratchTable implements AutoCloseable {
 
   public ScratchTable(Path parentDirectory) {
     try {
-      directory = Files.createTempDirectory(parentDirectory, "spate-scratch-");
+      deleteLeftovers(parentDirectory);
+      directory = Files.createTempDirectory(parentDirectory, DIRECTORY_PREFIX);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,6 +99,23 @@ public final class ScratchTable implements AutoCloseable {
         "cannot use temporary directory " + directory + ": " + cause.getMessage(), cause);
   }
 
+  /** Deletes the tables of killed processes. RocksDB creates CURRENT only under its lock. */
+  private void deleteLeftovers(Path parentDirectory) throws IOException {
+    try (var directories = Files.newDirectoryStream(parentDirectory, DIRECTORY_PREFIX + "*")) {
+      for (Path leftover : directories) {
+        try {
+          if (Files.isDirectory(leftover, LinkOption.NOFOLLOW_LINKS)
+              && Files.getOwner(leftover).getName().equals(System.getProperty("user.name"))
+              && Files.exists(leftover.resolve("CURRENT"))) {
+            RocksDB.destroyDB(leftover.toString(), options);
+          }
+        } catch (RocksDBException | NoSuchFileException _) {
+          // A running process has locked the table, or has just deleted it.
+        }
+      }
+    }
+  }
+
   private void deleteAtExit() {
     try {
       // RocksDB goes on creating files under the old path, which fails after the rename.
@@ -106,6 +128,8 @@ public final class ScratchTable implements AutoCloseable {
   @Override
   public void close() throws IOException {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    // Without CURRENT, no other process deletes the unlocked table at the same time.
+    Files.delete(directory.resolve("CURRENT"));
     database.close();
     writeOptions.close();
     options.close();
