@@ -55,6 +55,11 @@ public final class StatusPoller {
     return future;
   }
 
+  /** See {@link RpcClient#findRefusalByAll}. Runs on the loop. */
+  Optional<String> findRefusalByAll(List<String> addresses) {
+    return client.findRefusalByAll(addresses);
+  }
+
   /** Sends {@code request} to {@code seedAddresses} and to every member that they name. Blocks. */
   public StoreStatus pollNodes(Collection<String> seedAddresses, StoreAdminRequest request) {
     Map<String, CompletableFuture<Optional<StoreNodeStatus>>> replies = new ConcurrentHashMap<>();

@@ -49,7 +49,8 @@ public final class StoreAdmin implements AutoCloseable {
    * Returns the first status that satisfies {@code condition}, such as {@link
    * StoreStatus#isHealthy}.
    *
-   * @throws StoreException with the store's problems, after {@code timeout}
+   * @throws StoreException with the store's problems, after {@code timeout}, or at once if every
+   *     node refuses the handshake
    */
   public StoreStatus waitUntil(Predicate<StoreStatus> condition, Duration timeout) {
     long startNanos = System.nanoTime();
@@ -57,6 +58,10 @@ public final class StoreAdmin implements AutoCloseable {
       StoreStatus status = getStatus();
       if (condition.test(status)) {
         return status;
+      }
+      Optional<String> refusal = runtime.callAndWait(() -> poller.findRefusalByAll(addresses));
+      if (status.nodes().isEmpty() && refusal.isPresent()) {
+        throw new StoreException(refusal.get());
       }
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
         throw new StoreException(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreOperation;
@@ -40,6 +41,16 @@ class StoreAdminTest {
     cluster = new TestCluster(directory, 3, "partition.count=30", "store.shard.count=3");
     cluster.startInProcess(0, 1, 2);
     cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void waitReportsWhyAllNodesRefuse(@TempDir Path directory) throws IOException {
+    Path otherSecret = directory.resolve("other.secret");
+    ClusterSecret.generate().write(otherSecret);
+    try (var other = new StoreAdmin(cluster.getSettings().with(Setting.SECRET_FILE, otherSecret))) {
+      assertThatThrownBy(() -> other.waitUntil(StoreStatus::isAvailable, TestCluster.TIMEOUT))
+          .hasMessageContaining("belongs to another cluster");
+    }
   }
 
   /** One writer visits the shards in turn, so at any instant their sequences form a staircase. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking operator calls to the assigning coordinator. Thread-safe. */
 public final class ControlClient implements AutoCloseable {
@@ -107,11 +108,13 @@ public final class ControlClient implements AutoCloseable {
         .orElseThrow(
             () ->
                 new IOException(
-                    "no assigning coordinator answered within "
-                        + search.getElapsed().toSeconds()
-                        + " s; a majority of "
-                        + addresses
-                        + " must be running"));
+                    search.refusal != null
+                        ? search.refusal
+                        : "no assigning coordinator answered within "
+                            + search.getElapsed().toSeconds()
+                            + " s; a majority of "
+                            + addresses
+                            + " must be running"));
   }
 
   /**
@@ -126,6 +129,8 @@ public final class ControlClient implements AutoCloseable {
 
     /** The coordinators whose last connection was refused or closed. */
     private final BitSet failedIndexes = new BitSet();
+
+    private volatile @Nullable String refusal;
 
     Search(CoordinatorMessage request) {
       this.request = request;
@@ -158,6 +163,12 @@ public final class ControlClient implements AutoCloseable {
           timeout,
           reply -> {
             failedIndexes.set(index, reply == null);
+            if (failedIndexes.cardinality() == addresses.size()) {
+              refusal = rpc.findRefusalByAll(addresses).orElse(null);
+              if (refusal != null) {
+                result.complete(Optional.empty());
+              }
+            }
             if (reply == null || reply.getCoordinator().getNotAssigner()) {
               runtime.schedule(RETRY_DELAY, nextOnce);
             } else {

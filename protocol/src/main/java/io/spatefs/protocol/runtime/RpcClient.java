@@ -3,11 +3,13 @@ package io.spatefs.protocol.runtime;
 import io.spatefs.protocol.wire.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class RpcClient {
   /** The links that have had a call since the last timeout check: few, in a large fleet. */
   private final Set<Link> busyLinks = new LinkedHashSet<>();
 
+  private final Map<String, String> refusals = new HashMap<>();
   private long lastCallId;
   private boolean timeoutCheckScheduled;
 
@@ -83,6 +86,17 @@ public final class RpcClient {
   public boolean isEstablished(String address) {
     Link link = links.get(address);
     return link != null && link.lastAnsweredCallId != 0;
+  }
+
+  /** Returns why the handshake failed, if it did on the last closed connection to every address. */
+  public Optional<String> findRefusalByAll(List<String> addresses) {
+    return addresses.stream()
+        .findFirst()
+        .filter(
+            first ->
+                refusals.keySet().containsAll(addresses)
+                    && addresses.stream().noneMatch(this::isEstablished))
+        .map(first -> "authentication with " + first + " failed: " + refusals.get(first));
   }
 
   private Link getLink(String address) {
@@ -155,6 +169,7 @@ public final class RpcClient {
     @Override
     public void onClose(Connection closed) {
       links.remove(address, this);
+      refusals.compute(address, (key, previous) -> closed.getRefusal());
       failCalls();
     }
 

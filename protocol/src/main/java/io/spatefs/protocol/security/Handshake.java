@@ -46,7 +46,7 @@ public final class Handshake {
 
   /** Acceptor: returns the second frame. */
   public HandshakeFrame answerHello(HandshakeFrame hello) throws AuthenticationException {
-    checkVersion(hello);
+    checkVersion(hello.getVersion(), PROTOCOL_VERSION);
     remoteNonce = hello.getNonce();
     List<Long> sharedKeyIds = new ArrayList<>(hello.getKeyIdsList());
     sharedKeyIds.retainAll(credentials.getKeys().keySet());
@@ -76,10 +76,10 @@ public final class Handshake {
 
   /** Initiator: authenticates the acceptor and returns the third frame. */
   public HandshakeFrame answerChallenge(HandshakeFrame challenge) throws AuthenticationException {
+    checkVersion(PROTOCOL_VERSION, challenge.getVersion());
     if (!challenge.getRefusal().isEmpty()) {
       throw new AuthenticationException(challenge.getRefusal());
     }
-    checkVersion(challenge);
     SigningKey key =
         challenge.getKeyIdsCount() == 1 ? credentials.getKeys().get(challenge.getKeyIds(0)) : null;
     if (key == null
@@ -154,10 +154,15 @@ public final class Handshake {
     return HandshakeFrame.newBuilder().setVersion(PROTOCOL_VERSION);
   }
 
-  private static void checkVersion(HandshakeFrame frame) throws AuthenticationException {
-    if (frame.getVersion() != PROTOCOL_VERSION) {
+  private static void checkVersion(int clientVersion, int serverVersion)
+      throws AuthenticationException {
+    if (clientVersion != serverVersion) {
       throw new AuthenticationException(
-          "protocol version is " + frame.getVersion() + "; expected " + PROTOCOL_VERSION);
+          "the client's protocol version is "
+              + clientVersion
+              + " and the server's is "
+              + serverVersion
+              + "; upgrade the older one");
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.spatefs.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.config.Setting;
@@ -176,11 +177,21 @@ class AuthenticationTest extends TransportFixture {
   }
 
   @Test
+  void clientNamesTheVersionOfAnOlderServer() {
+    var refusal =
+        HandshakeFrame.newBuilder().setVersion(1).setRefusal("protocol version is 2; expected 1");
+    assertThatThrownBy(
+            () -> new Handshake(secret, ByteString.EMPTY).answerChallenge(refusal.build()))
+        .hasMessageContaining("the client's protocol version is 2 and the server's is 1");
+  }
+
+  @Test
   void namesTheCauseOfABadFirstFrame() throws IOException {
     assertThat(
             readRefusal(
                 encodeFrame(HandshakeFrame.newBuilder().setVersion(99).build().toByteArray())))
-        .isEqualTo("protocol version is 99; expected 2");
+        .isEqualTo(
+            "the client's protocol version is 99 and the server's is 2; upgrade the older one");
     assertThat(readRefusal(encodeFrame(new byte[] {-1, -1}))).startsWith("frame is malformed");
     assertThat(readRefusal(new byte[] {-1, -1, -1, -1}))
         .isEqualTo("frame has 4294967295 bytes; the limit is 8192");

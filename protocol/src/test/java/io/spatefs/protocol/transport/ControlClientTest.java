@@ -1,6 +1,7 @@
 package io.spatefs.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -28,6 +29,18 @@ class ControlClientTest extends TransportFixture {
 
     try (ControlClient control = new ControlClient(settings)) {
       assertThat(control.getStatus().getReady()).isTrue();
+    }
+  }
+
+  @Test
+  void reportsWhyAllCoordinatorsRefuse() throws IOException {
+    startServer(Settings.DEFAULTS.with(Setting.TLS_MODE, "always"));
+    Settings settings =
+        Settings.DEFAULTS
+            .with(Setting.SECRET_FILE, getSecretFile())
+            .with(Setting.COORDINATOR_ADDRESSES, "127.0.0.1:" + port);
+    try (ControlClient control = new ControlClient(settings)) {
+      assertThatThrownBy(control::getStatus).hasMessageContaining("the server requires TLS");
     }
   }
 
