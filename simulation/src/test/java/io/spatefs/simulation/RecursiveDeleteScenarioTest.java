@@ -190,7 +190,7 @@ class RecursiveDeleteScenarioTest {
     scenario.scheduler.runFor(Scheduler.SECOND);
     for (Loop loop : loops) {
       assertThat(Duration.ofNanos(loop.maxLatencyNanos)).isLessThan(MAX_STALL);
-      assertThat(loop.successCount).isPositive();
+      assertThat(loop.successCount).isGreaterThan(5);
       assertThat(loop.lastStatus).as("only the delete ended the loop").isEqualTo(Status.NOT_FOUND);
     }
   }

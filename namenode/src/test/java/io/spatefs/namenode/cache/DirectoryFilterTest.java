@@ -71,6 +71,28 @@ class DirectoryFilterTest {
   }
 
   @Test
+  void answersAbsentNamesOfANewDirectoryAfterItsEntriesAreEvicted() {
+    int nameCount = 50_000;
+    storedNames.clear();
+    CachedDirectory directory = cache.getPartition(0).openDirectory(1, 0, true);
+    for (int index = 0; index < nameCount; index++) {
+      Name name = createName(2 * index);
+      directory.write(name, CachedEntry.createDecided(name, ATTRIBUTES, ++durableSequence));
+      storedNames.add(name);
+    }
+    directory.trim(nameCount);
+    assertThat(storedNames).allMatch(name -> directory.get(name) == null);
+
+    long missCount =
+        IntStream.range(0, nameCount)
+            .filter(index -> !lookUpAbsentName(directory, createName(2 * index + 1)))
+            .count();
+
+    assertThat(missCount).isLessThan(nameCount / 50);
+    assertNoStoredNameIsAbsent(directory);
+  }
+
+  @Test
   void forgetsDeletedNames() {
     CachedDirectory directory = loadDirectory(1);
     List<Name> deleted = List.copyOf(storedNames);
