@@ -68,7 +68,8 @@ class SystemCallTest(MountTest):
         self.second.mkdir()
         self.second.chmod(0o777)
         (self.second / "f").touch()
-        self.assert_errno(errno.ESTALE, lambda: os.unlink("f", dir_fd=descriptor))
+        os.unlink("f", dir_fd=descriptor)
+        self.assertEqual(os.listdir(f"{self.second}.moved"), [])
         self.assertTrue((self.second / "f").exists())
 
     def test_shared_mapping_is_written_back(self):

@@ -69,6 +69,17 @@ class SharedMountTest(MountTest):
             self.assert_allowed(BOB, script)
             self.assertEqual(stat.S_IMODE((self.second / "f").stat().st_mode), 0o777, script)
 
+    def test_inherited_working_directory_needs_no_search_of_ancestors(self):
+        directory = self.first / "private/shared"
+        directory.mkdir(parents=True)
+        directory.chmod(0o777)
+        directory.parent.chmod(0o700)
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(directory)
+        self.assertEqual(self.assert_allowed(BOB, "echo x > g; mv g h; cat h; ls", [], "."), "x\nh\n")
+        self.assert_denied(BOB, "cat private/shared/h")
+        self.assert_denied(BOB, "ls ..", [], ".")
+
     def test_device_keeps_its_number(self):
         os.mknod(self.first / "null", stat.S_IFCHR | 0o666, os.makedev(1, 3))
         status = (self.second / "null").stat()

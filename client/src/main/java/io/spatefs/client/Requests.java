@@ -8,10 +8,13 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.CreateSymlinkRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
+import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.LinkRequest;
 import io.spatefs.protocol.wire.ListRequest;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.LocateRequest;
 import io.spatefs.protocol.wire.MkdirRequest;
 import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.NoArguments;
@@ -187,6 +190,19 @@ public final class Requests {
       request.getOpenForWriteBuilder().getEditBuilder().setTruncatedSize(0);
     }
     return request;
+  }
+
+  /**
+   * Asks where the entry of {@code handle} is. It was at {@code path}, whose keys are {@code
+   * lastPath}.
+   */
+  public static ClientRequest.Builder locateEntry(
+      SpatePath path, EntryHandle handle, EntryPath lastPath) {
+    return createBuilder(path)
+        .setExpectedId(handle.getId())
+        .addHandles(handle)
+        .setWithHandle(true)
+        .setLocateEntry(LocateRequest.newBuilder().setLastPath(lastPath));
   }
 
   /** Returns where a request for {@code path} ran, after any symbolic links were followed. */

@@ -66,7 +66,7 @@ final class AttributeCallbacks {
   void checkAccess(Request request, long id, int mask) throws IOException {
     Inode inode = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    if (MountState.isDirectory(inode)) {
+    if (inode.isDirectory()) {
       mount.fetchStat(caller, inode);
     }
     caller.requireAccess(inode.getAttributes(), mask);
@@ -93,9 +93,7 @@ final class AttributeCallbacks {
           ? new ErrnoException(Errno.EPERM)
           : e;
     } catch (ErrnoException e) {
-      if (!inode.hasWriter() || !inode.detectUnlink()) {
-        throw e;
-      }
+      mount.rethrowUnlessDeleted(inode, e);
     }
     inode.changeLocally(changes, caller.principal(), mount.clock.issueMicros());
   }

@@ -2,9 +2,12 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
 import io.spatefs.fuse.libfuse.Callback;
 import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FileInfo;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
@@ -34,19 +37,16 @@ final class DirectoryCallbacks {
   void openDirectory(Request request, long id, FileInfo descriptor) throws IOException {
     Inode directory = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    DirectoryCursor.PageSource source =
-        startAfter ->
-            ListingPage.parseFrom(
-                mount
-                    .executeOnInode(
-                        caller,
-                        directory,
-                        path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE, startAfter))
-                    .getPage());
+    DirectoryCursor.PageSource source = startAfter -> fetchPage(caller, directory, startAfter);
+    boolean deleted = directory.isUnlinked() && !mount.nameCaching;
+    DirectoryCursor cursor = new DirectoryCursor(source);
+    if (directory.isUnlinked() && !deleted) {
+      // The name that led here may now be another directory's.
+      cursor.close();
+      throw new ErrnoException(Errno.ESTALE);
+    }
     descriptor.setHandle(lastHandle.incrementAndGet());
-    directories.put(
-        descriptor.getHandle(),
-        new OpenDirectory(new DirectoryCursor(source), source, new AtomicBoolean()));
+    directories.put(descriptor.getHandle(), new OpenDirectory(cursor, source, new AtomicBoolean()));
     if (!request.replyOpen(descriptor)) {
       directories.remove(descriptor.getHandle());
     }
@@ -86,5 +86,24 @@ final class DirectoryCallbacks {
   void releaseDirectory(Request request, long unusedId, FileInfo descriptor) throws IOException {
     requireNonNull(directories.remove(descriptor.getHandle())).cursor().close();
     request.replySuccess();
+  }
+
+  /** A deleted directory is empty. */
+  private ListingPage fetchPage(Caller caller, Inode directory, ByteString startAfter)
+      throws IOException {
+    try {
+      return ListingPage.parseFrom(
+          mount
+              .executeOnInode(
+                  caller,
+                  directory,
+                  path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE, startAfter))
+              .getPage());
+    } catch (ErrnoException e) {
+      if (directory.isUnlinked()) {
+        return ListingPage.getDefaultInstance();
+      }
+      throw e;
+    }
   }
 }

@@ -44,12 +44,10 @@ final class FileCallbacks {
     try {
       file =
           mount.callOnLink(
+              caller,
               link,
-              path ->
-                  mount.contents.openForWrite(
-                      caller
-                          .addIdentity(Requests.create(path, mode & ~Stat.S_IFMT, false))
-                          .setExpectedParentId(parentId)));
+              path -> Requests.create(path, mode & ~Stat.S_IFMT, false).setWithHandle(true),
+              mount.contents::openForWrite);
     } catch (OperationFailedException e) {
       // Another client created it after the lookup. ESTALE makes the kernel open that file.
       throw e.getStatus() == Status.ALREADY_EXISTS && !descriptor.isExclusive()

@@ -38,6 +38,11 @@ final class Identities {
     return shared;
   }
 
+  /** Returns the identity of the mount's own requests. */
+  Caller getMountCaller() {
+    return new Caller(new CallingThread(0, 0, 0), token, null);
+  }
+
   Caller identifyCaller(CallingThread thread) {
     if (!shared) {
       return new Caller(thread, token, null);

@@ -15,7 +15,9 @@ import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** An entry that the kernel knows. The descriptors of all users share one {@link OpenFile}. */
@@ -31,7 +34,13 @@ final class Inode {
   /** Entered before the monitor. */
   final AppendGate appendGate = new AppendGate();
 
+  /** The extended attributes of a deleted entry, once they are known. */
+  final AtomicReference<@Nullable List<ExtendedAttribute>> deletedXattrs = new AtomicReference<>();
+
   private final long id;
+  private final boolean directory;
+  private final int childPartition;
+  private volatile EntryHandle handle;
 
   /** The users who have unpublished writes. Read without the monitor, which a commit holds. */
   private final Set<Integer> dirtyUids = ConcurrentHashMap.newKeySet();
@@ -64,6 +73,21 @@ final class Inode {
     this.id = snapshot.attributes().getId();
     this.snapshot = snapshot;
     openProofs = snapshot.reply().getOpenProofsList();
+    handle = snapshot.handle();
+    directory = snapshot.attributes().getType() == EntryType.DIRECTORY;
+    childPartition = snapshot.attributes().getChildPartition();
+  }
+
+  EntryHandle getHandle() {
+    return handle;
+  }
+
+  boolean isDirectory() {
+    return directory;
+  }
+
+  int getChildPartition() {
+    return childPartition;
   }
 
   long getId() {
@@ -80,6 +104,9 @@ final class Inode {
 
   void setUnlinked(boolean value) {
     unlinked = value;
+    if (!value) {
+      deletedXattrs.set(null);
+    }
   }
 
   boolean isOpen() {
@@ -135,6 +162,11 @@ final class Inode {
   synchronized void updateSnapshot(FileSnapshot candidate, long requestNanos) throws IOException {
     if (candidate.reply().getOpenProofsCount() > 0) {
       openProofs = candidate.reply().getOpenProofsList();
+    }
+    // A late reply may lack the partition, but a file never loses its inode.
+    if (candidate.handle().getId() == id
+        && (candidate.handle().hasInodePartition() || !handle.hasInodePartition())) {
+      handle = candidate.handle();
     }
     boolean changed = candidate.getVersion() > snapshot.getVersion();
     boolean older =

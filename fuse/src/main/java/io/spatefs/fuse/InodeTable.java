@@ -2,24 +2,26 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.client.OperationFailedException;
-import io.spatefs.client.SpateException;
+import com.google.protobuf.ByteString;
 import io.spatefs.client.content.FileSnapshot;
+import io.spatefs.protocol.EntryPaths;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.Status;
-import java.io.IOException;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.EntryPath;
+import io.spatefs.protocol.wire.EntryType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the kernel's node ids, which are entry ids, to the paths that Spate's operations take. */
@@ -27,15 +29,12 @@ final class InodeTable {
   /** Where an inode was last seen. */
   record Link(Inode parent, String name) {}
 
-  interface PathOperation<T> {
-    T execute(List<SpatePath> paths) throws IOException;
-  }
-
   private final Map<Long, Inode> inodes = new HashMap<>();
-  private final Map<Link, Inode> inodesByLink = new HashMap<>();
-  private final Map<Link, CompletableFuture<Boolean>> pendingRenames = new HashMap<>();
 
-  /** The number of renames and removals made through this mount. */
+  /** Directories that were found at a name which the kernel has not looked up yet. */
+  private final Set<Inode> movedDirectories = new HashSet<>();
+
+  /** The number of renames and removals that were recorded. */
   private long version;
 
   InodeTable(FileSnapshot root) {
@@ -44,6 +43,10 @@ final class InodeTable {
 
   synchronized Inode getInode(long id) {
     return requireNonNull(inodes.get(id));
+  }
+
+  synchronized @Nullable Inode findInode(long id) {
+    return inodes.get(id);
   }
 
   synchronized long getParentId(Inode inode) {
@@ -79,7 +82,6 @@ final class InodeTable {
     inode.lookupCount -= count;
     if (inode.lookupCount <= 0 && inode.link != null) {
       inodes.remove(id);
-      inodesByLink.remove(inode.link, inode);
     }
   }
 
@@ -87,57 +89,48 @@ final class InodeTable {
   synchronized void recordRemoval(Attributes file) {
     Inode inode = inodes.get(file.getId());
     if (inode != null && HardLinks.getLinkCount(file) == 1) {
-      inode.linkVersion = ++version;
-      inode.setUnlinked(true);
+      recordDeletion(inode);
     }
   }
 
-  synchronized void beginRename(Link source) {
-    pendingRenames.put(source, new CompletableFuture<>());
+  synchronized void recordDeletion(Inode inode) {
+    inode.linkVersion = ++version;
+    inode.setUnlinked(true);
   }
 
-  /** Returns the other inode that was last seen at {@code destination}, if any. */
-  synchronized @Nullable Inode recordRename(long id, Link destination) {
-    Inode replaced = inodesByLink.get(destination);
-
+  synchronized void recordRename(long id, Link destination) {
     Inode inode = inodes.get(id);
     if (inode != null) {
       inode.linkVersion = ++version;
       moveInode(inode, destination);
     }
-    return replaced == inode ? null : replaced;
   }
 
-  synchronized void endRename(Link source) {
-    requireNonNull(pendingRenames.remove(source)).complete(true);
-  }
-
-  /**
-   * Runs {@code operation} on the paths of {@code targets}; again if a rename here changed them.
-   */
-  <T> T callWithPaths(List<Inode> targets, PathOperation<T> operation) throws IOException {
-    while (true) {
-      List<SpatePath> paths = getPaths(targets);
-      try {
-        return operation.execute(paths);
-      } catch (OperationFailedException e) {
-        if (!isStalePath(e)) {
-          throw e;
-        }
-        findPendingRenames(targets).forEach(CompletableFuture::join);
-        if (getPaths(targets).equals(paths)) {
-          throw e;
-        }
+  /** Links {@code leaf} and its ancestors as in {@code path}, also those that the kernel lacks. */
+  synchronized void applyPath(Inode leaf, EntryPath path) {
+    Inode parent = getInode(RecordKeys.ROOT_ID);
+    for (int index = 0; index < path.getLocatorsCount(); index++) {
+      long id = EntryPaths.getEntryId(path, index, leaf.getId());
+      Inode inode = id == leaf.getId() ? leaf : inodes.get(id);
+      if (inode == null) {
+        inode = createAncestor(path.getLocators(index + 1));
       }
+      Link link = new Link(parent, path.getLocators(index).getName().toStringUtf8());
+      if (inode.lookupCount > 0 && inode.isDirectory() && !link.equals(inode.link)) {
+        movedDirectories.add(inode);
+      }
+      moveInode(inode, link);
+      parent = inode;
     }
   }
 
-  static boolean isStalePath(SpateException failure) {
-    return EnumSet.of(Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.ID_MISMATCH)
-        .contains(failure.getStatus());
+  synchronized List<SpatePath> consumeMovedPaths() {
+    List<Inode> moved = List.copyOf(movedDirectories);
+    movedDirectories.clear();
+    return getPaths(moved);
   }
 
-  private synchronized List<SpatePath> getPaths(List<Inode> targets) {
+  synchronized List<SpatePath> getPaths(List<Inode> targets) {
     return targets.stream()
         .map(
             inode ->
@@ -148,11 +141,35 @@ final class InodeTable {
         .toList();
   }
 
-  private synchronized List<CompletableFuture<Boolean>> findPendingRenames(List<Inode> targets) {
-    return targets.stream()
-        .flatMap(inode -> listLinks(inode).stream())
-        .flatMap(link -> Stream.ofNullable(pendingRenames.get(link)))
-        .toList();
+  synchronized EntryPath getEntryPath(Inode inode) {
+    EntryPath.Builder path = EntryPath.newBuilder();
+    for (Link link : listLinks(inode)) {
+      path.addLocatorsBuilder()
+          .setPartition(link.parent().getChildPartition())
+          .setDirectoryId(link.parent().getId())
+          .setName(ByteString.copyFromUtf8(link.name()));
+    }
+    return path.build();
+  }
+
+  /** Returns {@code inode} and its ancestors below the root. */
+  synchronized List<Inode> listLineage(Inode inode) {
+    List<Inode> lineage = new ArrayList<>();
+    for (Inode current = inode; current.link != null; current = current.link.parent()) {
+      lineage.add(current);
+    }
+    return lineage;
+  }
+
+  /** Stands for the directory of {@code child} in paths only. */
+  private static Inode createAncestor(EntryLocator child) {
+    Attributes directory =
+        Attributes.newBuilder()
+            .setId(child.getDirectoryId())
+            .setType(EntryType.DIRECTORY)
+            .setChildPartition(child.getPartition())
+            .build();
+    return new Inode(new FileSnapshot(directory, ContentReply.getDefaultInstance()));
   }
 
   private void moveInode(Inode inode, Link link) {
@@ -162,8 +179,6 @@ final class InodeTable {
         || listLinks(link.parent()).stream().anyMatch(ancestor -> ancestor.parent() == inode)) {
       return;
     }
-    inodesByLink.remove(inode.link, inode);
-    inodesByLink.put(link, inode);
     inode.link = link;
   }
 

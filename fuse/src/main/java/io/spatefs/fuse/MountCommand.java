@@ -10,6 +10,7 @@ import io.spatefs.fuse.libfuse.CacheTimeouts;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FuseSession;
+import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -77,7 +78,8 @@ public final class MountCommand implements Callable<Integer> {
         throw new IOException("a mount at " + mountPoint + " would hide content.directory");
       }
       CacheTimeouts timeouts = new CacheTimeouts(cacheTimeout, directoryCacheTimeout);
-      MountState mount = new MountState(contents, timeouts);
+      ProcessHandles processes = new ProcessHandles(mountPoint.toRealPath());
+      MountState mount = new MountState(contents, timeouts, processes);
       List<Object> handlers =
           List.of(
               new NamespaceCallbacks(mount, MountPoints.watch(settings)),
@@ -96,6 +98,7 @@ public final class MountCommand implements Callable<Integer> {
               mount.identities.isShared())) {
         mount.openFiles.start(mount::refreshSnapshot, session::invalidatePages);
         mount.lockSessions.startRenewals();
+        new HandleRefresher(mount, processes).start();
         Supplier<Boolean> stopper = Suppliers.memoize(() -> stopMount(mount, session));
         Runtime.getRuntime()
             .addShutdownHook(

@@ -10,16 +10,17 @@ import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.CacheTimeouts;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -37,20 +38,32 @@ final class MountState {
   final boolean kernelCaching;
   final boolean directoryCaching;
 
+  /** The kernel may reach an inode through a name that it no longer has. */
+  final boolean nameCaching;
+
+  final InodeLocator locator;
+
   interface InodeOperation<T> {
     T execute(SpatePath path) throws IOException;
+  }
+
+  interface RequestSender<T> {
+    T sendRequest(ClientRequest.Builder request) throws IOException;
   }
 
   interface EntrySource {
     FileSnapshot fetchEntry() throws IOException;
   }
 
-  MountState(FileContents contents, CacheTimeouts timeouts) throws IOException {
+  MountState(FileContents contents, CacheTimeouts timeouts, ProcessHandles processes)
+      throws IOException {
     this.contents = contents;
     lockSessions = new LockSessions(contents.getClient());
     openFiles = new OpenFiles(clock, lockSessions);
     kernelCaching = !timeouts.allEntries().isZero();
     directoryCaching = !timeouts.directoryNames().isZero();
+    nameCaching = kernelCaching || directoryCaching;
+    locator = new InodeLocator(this, processes);
     UnixSystem process = new UnixSystem();
     identities =
         new Identities(contents.getClient().getPrincipal(), process.getUid(), process.getGid());
@@ -83,23 +96,39 @@ final class MountState {
     return reply;
   }
 
-  /** Runs a request on a name, which fails if the parent's path now leads to another directory. */
+  /** Frees {@code request} from the search permissions of the ancestors of {@code inode}. */
+  ClientRequest.Builder addHandle(ClientRequest.Builder request, Inode inode) {
+    // With cached names, the kernel has not had the ancestors checked on its way to a directory.
+    boolean omitted =
+        inode.getId() == RecordKeys.ROOT_ID
+            || (directoryCaching && inode.isDirectory() && !identities.isShared());
+    return omitted ? request : request.addHandles(inode.getHandle());
+  }
+
+  /** Runs a request on a name in exactly the directory of {@code link}. */
   FileSnapshot executeOnLink(
       Caller caller, InodeTable.Link link, Function<SpatePath, ClientRequest.Builder> request)
       throws IOException {
     return callOnLink(
-        link,
-        path ->
-            FileSnapshot.decode(
-                executeRequest(
-                    caller
-                        .addIdentity(request.apply(path))
-                        .setExpectedParentId(link.parent().getId()))));
+        caller, link, request, prepared -> FileSnapshot.decode(executeRequest(prepared)));
   }
 
-  <T> T callOnLink(InodeTable.Link link, InodeOperation<T> operation) throws IOException {
-    return inodes.callWithPaths(
-        List.of(link.parent()), paths -> operation.execute(paths.getFirst().resolve(link.name())));
+  /** Like {@link #executeOnLink}, with the request sent by {@code sender}. */
+  <T> T callOnLink(
+      Caller caller,
+      InodeTable.Link link,
+      Function<SpatePath, ClientRequest.Builder> request,
+      RequestSender<T> sender)
+      throws IOException {
+    return locator.callWithPaths(
+        caller,
+        List.of(link.parent()),
+        InodeLocator.STALE_PARENT,
+        paths -> {
+          ClientRequest.Builder prepared = request.apply(paths.getFirst().resolve(link.name()));
+          caller.addIdentity(prepared).setExpectedParentId(link.parent().getId());
+          return sender.sendRequest(addHandle(prepared, link.parent()));
+        });
   }
 
   /** Runs a request on exactly {@code inode}. */
@@ -107,19 +136,28 @@ final class MountState {
       Caller caller, Inode inode, Function<SpatePath, ClientRequest.Builder> request)
       throws IOException {
     return callOnInode(
+        caller,
         inode,
         path ->
-            executeRequest(caller.addIdentity(request.apply(path)).setExpectedId(inode.getId())));
+            executeRequest(
+                addHandle(caller.addIdentity(request.apply(path)), inode)
+                    .setExpectedId(inode.getId())));
   }
 
-  /**
-   * Fails with {@code ESTALE}, which makes the kernel look the path up again, if the inode left it.
-   */
-  <T> T callOnInode(Inode inode, InodeOperation<T> operation) throws IOException {
-    try {
-      return inodes.callWithPaths(List.of(inode), paths -> operation.execute(paths.getFirst()));
-    } catch (OperationFailedException e) {
-      throw InodeTable.isStalePath(e) ? new ErrnoException(Errno.ESTALE) : e;
+  private <T> T callOnInode(Caller caller, Inode inode, InodeOperation<T> operation)
+      throws IOException {
+    return locator.callWithPaths(
+        caller,
+        List.of(inode),
+        InodeLocator.STALE_ENTRY,
+        paths -> operation.execute(paths.getFirst()));
+  }
+
+  /** Returns if a request on {@code inode} ended in {@code failure} because it is deleted. */
+  void rethrowUnlessDeleted(Inode inode, ErrnoException failure) throws ErrnoException {
+    // A stale cached name may have led to it.
+    if (!inode.isUnlinked() || (nameCaching && !inode.isOpen())) {
+      throw failure;
     }
   }
 
@@ -132,11 +170,12 @@ final class MountState {
       return;
     }
     callOnInode(
+        caller,
         inode,
         path -> {
           inode.openForWrite(
               contents,
-              caller.addIdentity(Requests.openForWrite(path, truncate)),
+              addHandle(caller.addIdentity(Requests.openForWrite(path, truncate)), inode),
               caller.thread().id());
           return inode;
         });
@@ -148,26 +187,26 @@ final class MountState {
       Caller caller, Inode inode, Function<SpatePath, ClientRequest.Builder> request)
       throws IOException {
     long requestNanos = System.nanoTime();
-    ClientReply reply = executeOnInode(caller, inode, request);
+    ClientReply reply =
+        executeOnInode(caller, inode, path -> request.apply(path).setWithHandle(true));
     inode.updateSnapshot(FileSnapshot.decode(reply), requestNanos);
     return reply;
   }
 
-  /** Fetches a non-directory's attributes and extents, if the caller can still reach its path. */
+  /** Fetches a non-directory's attributes and extents, unless it is lost or deleted. */
   void refreshSnapshot(Caller caller, Inode inode) throws IOException {
     try {
       if (!inode.isUnlinked()) {
         fetchSnapshot(caller, inode, Requests::openForRead);
       }
     } catch (ErrnoException | OperationFailedException e) {
-      // A descriptor outlives its path, and keeps the last snapshot.
+      // A descriptor outlives its file, and keeps the last snapshot.
     }
   }
 
   Stat fetchStat(Caller caller, Inode inode) throws IOException {
-    if (!isDirectory(inode)) {
+    if (!inode.isDirectory()) {
       refreshSnapshot(caller, inode);
-      openFiles.dropStalePages(inode);
       return createStat(inode);
     }
     try {
@@ -188,7 +227,11 @@ final class MountState {
       InodeTable.Link link,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
-    replyEntry(request, caller, link, () -> executeOnLink(caller, link, operation));
+    replyEntry(
+        request,
+        caller,
+        link,
+        () -> executeOnLink(caller, link, path -> operation.apply(path).setWithHandle(true)));
   }
 
   void replyEntry(Request request, Caller caller, InodeTable.Link link, EntrySource source)
@@ -203,7 +246,7 @@ final class MountState {
       // Without caching, stat always sends a separate request for the attributes.
       delivered =
           request.replyEntry(
-              kernelCaching && isDirectory(inode)
+              kernelCaching && inode.isDirectory()
                   ? fetchDirectoryStat(caller, inode)
                   : createStat(inode));
     } finally {
@@ -215,10 +258,6 @@ final class MountState {
 
   Stat createStat(Inode inode) {
     return createStat(inode, inode.getAttributes());
-  }
-
-  static boolean isDirectory(Inode inode) {
-    return inode.getSnapshot().attributes().getType() == EntryType.DIRECTORY;
   }
 
   private Stat createStat(Inode inode, Attributes attributes) {

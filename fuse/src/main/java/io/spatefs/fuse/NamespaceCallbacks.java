@@ -17,7 +17,7 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.protocol.wire.RenameRequest;
+import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -89,11 +89,7 @@ final class NamespaceCallbacks {
     try {
       mount.replyEntry(request, caller, link, () -> executeLink(caller, inode, link));
     } catch (OperationFailedException e) {
-      throw switch (e.getStatus()) {
-        case IS_DIRECTORY -> new ErrnoException(Errno.EPERM);
-        case NOT_FOUND -> new ErrnoException(Errno.ESTALE);
-        default -> e;
-      };
+      throw e.getStatus() == Status.IS_DIRECTORY ? new ErrnoException(Errno.EPERM) : e;
     }
   }
 
@@ -117,36 +113,24 @@ final class NamespaceCallbacks {
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
     Caller caller = mount.beginChange(request);
-    Inode replaced;
-    mount.inodes.beginRename(source);
-    try {
-      ClientReply reply =
-          mount.inodes.callWithPaths(
-              List.of(source.parent(), destination.parent()),
-              paths ->
-                  mount.executeRequest(
-                      caller
-                          .addIdentity(
-                              Requests.rename(
-                                  paths.get(0).resolve(name),
-                                  paths.get(1).resolve(newName),
-                                  flags == 0))
-                          .setExpectedParentId(parentId)
-                          .mergeRename(
-                              RenameRequest.newBuilder()
-                                  .setExpectedDestinationParentId(newParentId)
-                                  .build())));
-      replaced =
-          mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
-    } finally {
-      mount.inodes.endRename(source);
-    }
-    if (replaced != null && replaced.hasWriter()) {
-      // Another client may have moved it away after the kernel's lookup, and then its writes count.
-      replaced.detectUnlink();
-    } else if (replaced != null) {
-      mount.inodes.recordRemoval(replaced.getAttributes());
-    }
+    ClientReply reply =
+        mount.locator.callWithPaths(
+            caller,
+            List.of(source.parent(), destination.parent()),
+            InodeLocator.STALE_PARENT,
+            paths -> {
+              ClientRequest.Builder rename =
+                  Requests.rename(
+                          paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
+                      .setExpectedParentId(parentId);
+              rename.getRenameBuilder().setExpectedDestinationParentId(newParentId);
+              mount.addHandle(rename, source.parent());
+              mount.addHandle(rename, destination.parent());
+              return mount.executeRequest(caller.addIdentity(rename));
+            });
+    // A replaced inode learns of its deletion when it is next used, as if another mount had done
+    // it.
+    mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
     request.replySuccess();
   }
 
@@ -167,16 +151,21 @@ final class NamespaceCallbacks {
   private FileSnapshot executeLink(Caller caller, Inode inode, InodeTable.Link link)
       throws IOException {
     ClientReply reply =
-        mount.inodes.callWithPaths(
+        mount.locator.callWithPaths(
+            caller,
             List.of(inode, link.parent()),
+            InodeLocator.STALE_ENTRY,
             paths -> {
               ClientRequest.Builder request =
                   Requests.link(paths.get(0), paths.get(1).resolve(link.name()));
               request.getLinkBuilder().setExpectedDestinationParentId(link.parent().getId());
-              return mount.executeRequest(caller.addIdentity(request).setExpectedId(inode.getId()));
+              mount.addHandle(request, inode).setExpectedId(inode.getId()).setWithHandle(true);
+              mount.addHandle(request, link.parent());
+              return mount.executeRequest(caller.addIdentity(request));
             });
     // The reply has no extents.
-    return new FileSnapshot(FileSnapshot.decode(reply).attributes(), inode.getSnapshot().reply());
+    return new FileSnapshot(
+        FileSnapshot.decode(reply).attributes(), inode.getSnapshot().reply(), reply.getHandle());
   }
 
   private void createEntry(

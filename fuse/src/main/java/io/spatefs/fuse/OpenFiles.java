@@ -78,7 +78,7 @@ final class OpenFiles {
         inode -> inode.publishWrites(0));
     scheduleForEach(
         readers.keySet(),
-        inode -> !inode.isUnlinked(),
+        _ -> true,
         REFRESH_INTERVAL,
         refreshPool,
         inode -> {
@@ -169,10 +169,10 @@ final class OpenFiles {
     pageInvalidator.accept(inode.getId());
   }
 
-  /** Runs in the background, because the kernel may hold a page while it waits for the caller. */
-  void dropStalePages(Inode inode) {
+  /** Not for a callback: the kernel would discard its reply, and with it the file's new size. */
+  private void dropStalePages(Inode inode) {
     if (inode.consumePagesStale()) {
-      refreshPool.execute(() -> pageInvalidator.accept(inode.getId()));
+      pageInvalidator.accept(inode.getId());
     }
   }
 

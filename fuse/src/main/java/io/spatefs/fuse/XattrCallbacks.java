@@ -7,15 +7,20 @@ import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.ExtendedAttributes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtendedAttribute;
+import io.spatefs.protocol.wire.XattrChange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** The requests on extended attributes. */
@@ -98,17 +103,61 @@ final class XattrCallbacks {
     Inode inode = mount.inodes.getInode(id);
     Caller caller = mount.beginChange(request);
     inode.publishWrites(caller.thread().id());
-    mount.executeOnInode(caller, inode, change);
+    try {
+      mount.executeOnInode(caller, inode, change);
+    } catch (ErrnoException e) {
+      mount.rethrowUnlessDeleted(inode, e);
+      changeDeletedXattr(
+          caller, inode, change.apply(SpatePath.ROOT).getSetAttributes().getXattrChange());
+    }
     request.replySuccess();
+  }
+
+  /** A deleted entry exists only in this mount. */
+  private void changeDeletedXattr(Caller caller, Inode inode, XattrChange change)
+      throws IOException {
+    caller.requireAccess(inode.getAttributes(), Stat.W_OK);
+    List<ExtendedAttribute> known = fetchDeletedXattrs(caller, inode);
+    synchronized (inode) {
+      List<ExtendedAttribute> xattrs =
+          new ArrayList<>(Objects.requireNonNullElse(inode.deletedXattrs.get(), known));
+      ExtendedAttribute xattr = change.getXattr();
+      boolean existed = xattrs.removeIf(stored -> stored.getName().equals(xattr.getName()));
+      if (change.hasExpectExisting() && change.getExpectExisting() != existed) {
+        throw new ErrnoException(existed ? Errno.EEXIST : Errno.ENODATA);
+      }
+      if (xattr.hasValue()) {
+        xattrs.add(xattr);
+      }
+      try {
+        ExtendedAttributes.setAll(EntryRow.newBuilder(), xattrs);
+      } catch (IllegalArgumentException e) {
+        throw new ErrnoException(Errno.ENOSPC);
+      }
+      inode.deletedXattrs.set(xattrs);
+    }
   }
 
   private List<ExtendedAttribute> fetchXattrs(Request request, long id) throws IOException {
     Inode inode = mount.inodes.getInode(id);
-    if (inode.isUnlinked() && inode.getSnapshot().attributes().getXattrCount() == 0) {
-      return List.of();
+    Caller caller = mount.identifyCaller(request);
+    try {
+      return mount.executeOnInode(caller, inode, Requests::getXattrs).getXattrsList();
+    } catch (ErrnoException e) {
+      mount.rethrowUnlessDeleted(inode, e);
+      return fetchDeletedXattrs(caller, inode);
     }
-    return mount
-        .executeOnInode(mount.identifyCaller(request), inode, Requests::getXattrs)
-        .getXattrsList();
+  }
+
+  private List<ExtendedAttribute> fetchDeletedXattrs(Caller caller, Inode inode)
+      throws IOException {
+    if (inode.deletedXattrs.get() == null) {
+      mount.locator.locateInode(caller, inode);
+    }
+    List<ExtendedAttribute> xattrs = inode.deletedXattrs.get();
+    if (xattrs == null) {
+      throw new ErrnoException(Errno.EACCES);
+    }
+    return xattrs;
   }
 }

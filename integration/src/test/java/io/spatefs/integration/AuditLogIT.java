@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class AuditLogIT {
   @Test
-  void logsNoObsoletePathOfOpenFile() throws IOException {
+  void logsCurrentPathOfOpenFile() throws IOException {
     String root = SharedCluster.createDirectory();
     try (SpateClient client = SharedCluster.connect();
         FileContents contents = new FileContents(client, SharedCluster.get().loadSettings())) {
@@ -36,7 +36,7 @@ class AuditLogIT {
         file.publish();
         assertThat(readCommitLines(root))
             .hasSize(2)
-            .anyMatch(line -> line.contains("\"former_path\":\"" + root + "/b/new\""));
+            .anyMatch(line -> line.contains("\"path\":\"" + root + "/c/new\""));
       }
     }
   }

@@ -39,7 +39,13 @@ class MountIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mount_system_calls.py", "mount_open_files.py", "mount_locks.py"})
+  @ValueSource(
+      strings = {
+        "mount_system_calls.py",
+        "mount_open_files.py",
+        "mount_locks.py",
+        "mount_handles.py"
+      })
   void followsPosixOnTwoMounts(String script) throws IOException {
     runPythonTests(script, userMount, getOperatorMount());
   }
@@ -47,9 +53,20 @@ class MountIT {
   @Test
   void servesEachLocalUserWithOwnRights() throws IOException {
     assumeTrue(System.getProperty("user.name").equals("root"), "only root can share a mount");
-    Path token = cluster.getOperatorConfig().resolveSibling("node.token");
+    Path operatorConfig = cluster.getOperatorConfig();
+    assertThat(operatorConfig.resolveSibling("mount.token")).exists();
+    // Root is nobody only if the mount prefers the mount token to the superuser's beside it.
+    Path token =
+        Files.createDirectory(operatorConfig.resolveSibling("node-tokens")).resolve("root");
     TestCluster.runSpate(
-        cluster.getOperatorConfig(), "token", "issue", "node", "--mount", "--output=" + token);
+        operatorConfig, "token", "issue", "root", "--superuser", "--output=" + token);
+    TestCluster.runSpate(
+        operatorConfig,
+        "token",
+        "issue",
+        "node",
+        "--mount",
+        "--output=" + token.resolveSibling("mount.token"));
     Path limited =
         cluster.getMount("node", cluster.getUserConfig("alice"), "--set=token.file=" + token);
     runPythonTests("mount_users.py", getOperatorMount(), limited.toString());
@@ -111,6 +128,10 @@ class MountIT {
       Files.move(original, original.resolveSibling("cache-" + text));
     }
     assertThat(cached.resolve("cache/a")).doesNotExist();
+
+    String script = "cd $0/cache-first/a && mv $1/cache-first $1/cache-moved && cat f";
+    assertThat(TestCluster.runCommand("sh", "-c", script, cached.toString(), userMount))
+        .isEqualTo("first");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.spatefs.namenode;
 
+import com.google.common.base.Suppliers;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.Name;
@@ -9,6 +10,7 @@ import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
+import io.spatefs.namenode.frontend.HandleAuthority;
 import io.spatefs.namenode.frontend.LeaseGate;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetState;
@@ -28,6 +30,7 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
@@ -43,6 +46,7 @@ import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One function instance: connects the network and the lease to the operation components.executor.
@@ -61,6 +65,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final JoinPreparation preparation;
   private final Admission admission;
   private final ClientConnections clients;
+  private final HandleAuthority handles;
   private final IsolationMonitor isolation;
 
   public Namenode(
@@ -79,6 +84,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         options,
         instanceId,
         address,
+        Suppliers.memoize(ClusterSecret::generate),
         AuditLog.DISABLED,
         OpenProofs.UNSIGNED,
         _ -> {},
@@ -93,6 +99,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       NamenodeOptions options,
       long instanceId,
       String address,
+      Supplier<ClusterSecret> secret,
       AuditLog auditLog,
       OpenProofs proofs,
       Consumer<String> ownershipLog,
@@ -131,6 +138,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     preparation = new JoinPreparation(environment, fleet, prepareJoin);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
     clients = new ClientConnections(environment, fleet);
+    handles = new HandleAuthority(secret, environment.clock()::readMicros);
     isolation = new IsolationMonitor(environment, fleet);
   }
 
@@ -191,7 +199,17 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         return;
       }
     }
-    admission.admit(connection, request, principal, responder);
+    String tokenUser = connection.getPrincipal().user();
+    admission.admit(
+        connection,
+        handles.removeInvalidHandles(request, tokenUser),
+        principal,
+        !request.getWithHandle()
+            ? responder
+            : reply -> {
+              handles.issueHandle(reply, tokenUser);
+              responder.accept(reply);
+            });
   }
 
   private void onPeerMessage(

@@ -56,6 +56,7 @@ public final class NamenodeMain {
                   options,
                   instanceId,
                   address,
+                  () -> (ClusterSecret) runtime.getCredentials(),
                   auditLog,
                   fileId -> ((ClusterSecret) runtime.getCredentials()).signFileId(fileId),
                   line ->

@@ -12,7 +12,14 @@ public final class ClientRequests {
 
   public static boolean isMutation(ClientRequestOrBuilder request) {
     return switch (request.getOperationCase()) {
-      case STAT, LIST, GET_CHILD_CHANGE_TIME, OPEN_FOR_READ, READ_EXTENT_PAGE, TEST_LOCK -> false;
+      case STAT,
+          LIST,
+          GET_CHILD_CHANGE_TIME,
+          OPEN_FOR_READ,
+          READ_EXTENT_PAGE,
+          TEST_LOCK,
+          LOCATE_ENTRY ->
+          false;
       default -> true;
     };
   }

@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
  *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
  *            'x' page key                 ExtentPage
  * OUTCOMES   timestamp, session, sequence, user   ClientReply; store format 1 has no user
+ *            end of an interval, entry id, 0, 0xFF   Departure
  * </pre>
  */
 public final class RecordKeys {
@@ -126,6 +127,12 @@ public final class RecordKeys {
             .putLong(timestampMicros)
             .putLong(sessionId)
             .putLong(sequence));
+  }
+
+  /** No user's name is the byte 0xFF, so no request id reaches this key. */
+  public static ByteString encodeDepartureKey(long intervalEndMicros, long id) {
+    return encodeOutcomeKey(intervalEndMicros, id, 0)
+        .concat(ByteString.copyFrom(new byte[] {(byte) 0xFF}));
   }
 
   private static ByteString encodeTransactionKey(char kind, TransactionId id) {

@@ -6,16 +6,27 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
 
-/** An entry at one instant, with the extents that the caller may read. */
-public record FileSnapshot(Attributes attributes, ContentReply reply) {
+/**
+ * An entry at one instant, with the extents that the caller may read.
+ *
+ * @param handle empty unless the request had {@code with_handle}
+ */
+public record FileSnapshot(Attributes attributes, ContentReply reply, EntryHandle handle) {
+  public FileSnapshot(Attributes attributes, ContentReply reply) {
+    this(attributes, reply, EntryHandle.getDefaultInstance());
+  }
+
   public static FileSnapshot decode(ClientReply reply) {
     return new FileSnapshot(
-        Messages.parse(Attributes.parser(), reply.getAttributes()), reply.getContent());
+        Messages.parse(Attributes.parser(), reply.getAttributes()),
+        reply.getContent(),
+        reply.getHandle());
   }
 
   public long getVersion() {

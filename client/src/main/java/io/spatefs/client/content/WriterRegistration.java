@@ -221,6 +221,9 @@ final class WriterRegistration {
 
   /** Under a repeated request id, the reply has the token and the key of the first execution. */
   private void updateRegistration(ContentReply reply, @Nullable ByteString addedKey) {
+    if (reply.hasPath()) {
+      commitTemplate.getCommitContentBuilder().setLastPath(reply.getPath());
+    }
     for (ContentWriter writer : reply.getContent().getWritersList()) {
       commitTemplate
           .setLocator(reply.getLocator())

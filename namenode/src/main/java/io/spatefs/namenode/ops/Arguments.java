@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Supplier;
@@ -34,6 +35,12 @@ final class Arguments {
     } catch (IllegalArgumentException e) {
       throw new OperationException(Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
+  }
+
+  static void requirePartition(Transaction transaction, int partition) {
+    require(
+        partition >= 0 && partition < transaction.getPartitionCount(),
+        "partition " + partition + " is out of range");
   }
 
   static SpatePath decodePath(ByteString encoded) {

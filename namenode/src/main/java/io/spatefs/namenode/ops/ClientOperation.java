@@ -12,9 +12,12 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's operation on a path. Its constructor throws {@link OperationException} for a malformed
@@ -51,32 +54,112 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
    * Resolves the entry at {@link #path}, whose attributes must be in the transaction's partition.
    */
   final LocatedFile resolveFile(Transaction transaction) {
-    EntryLocation name = resolveLocation(transaction, path, request.getExpectedParentId());
+    LocatedFile held = findHeldFile(transaction);
     // Which partition that is depends on the entry, so another partition has to fetch it too.
+    LocatedFile file =
+        held != null
+            ? held
+            : loadFile(
+                transaction, resolveLocation(transaction, path, request.getExpectedParentId()));
+    requirePartition(transaction, file.location().directory(), Math.max(0, path.getDepth() - 1));
+    return file;
+  }
+
+  /** Like {@link #resolveFile} for a read, which runs in the partition of the entry's name. */
+  final LocatedFile readFile(Transaction transaction) {
+    LocatedFile held = findHeldFile(transaction);
+    if (held == null) {
+      return loadFile(transaction, resolveLocation(transaction));
+    }
+    if (held.attributes().getLinkCount() == 0) {
+      requirePartition(transaction, held.parent(), Math.max(0, path.getDepth() - 1));
+    }
+    return held;
+  }
+
+  /** Returns the request's handle of the entry {@code id}, which the frontend has verified. */
+  final @Nullable EntryHandle findHandle(long id) {
+    for (int index = 0; index < request.getHandlesCount(); index++) {
+      if (request.getHandles(index).getId() == id) {
+        return request.getHandles(index);
+      }
+    }
+    return null;
+  }
+
+  private static LocatedFile loadFile(Transaction transaction, EntryLocation name) {
     EntryRow entry = name.getEntry(transaction);
-    EntryLocation location = Inodes.locateFile(name, entry);
-    requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
-    return new LocatedFile(name.directory(), location, Inodes.readFile(transaction, entry));
+    return new LocatedFile(
+        name.directory(), Inodes.locateFile(name, entry), Inodes.readFile(transaction, entry));
+  }
+
+  /** Returns null unless the request has a handle of {@code expected_id}. */
+  private @Nullable LocatedFile findHeldFile(Transaction transaction) {
+    EntryHandle handle = findHandle(request.getExpectedId());
+    if (handle == null) {
+      return null;
+    }
+    return resolveExpected(
+        () -> {
+          EntryLocation location;
+          if (handle.hasInodePartition()) {
+            Arguments.requirePartition(transaction, handle.getInodePartition());
+            location = Inodes.locateInode(handle.getInodePartition(), handle.getId());
+          } else {
+            location =
+                new EntryLocation(
+                    transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
+          }
+          requireExpectedId(location.getEntry(transaction));
+          return loadFile(transaction, location);
+        });
+  }
+
+  /** Reaches a directory that the caller holds, whether or not it may search the ancestors. */
+  private static EntryRow resolveHeldDirectory(
+      Transaction transaction, SpatePath directoryPath, long id) {
+    EntryRow directory =
+        resolveExpected(() -> transaction.resolveDirectory(Principal.SERVER, directoryPath));
+    requireId(id, directory);
+    return directory;
+  }
+
+  /**
+   * Reports a missing entry as a mismatch, which tells a handle's holder nothing about the path.
+   */
+  private static <T> T resolveExpected(Supplier<T> resolver) {
+    try {
+      return resolver.get();
+    } catch (OperationException e) {
+      boolean missing = e.getStatus() == Status.NOT_FOUND || e.getStatus() == Status.NOT_DIRECTORY;
+      throw missing ? new OperationException(Status.ID_MISMATCH) : e;
+    }
   }
 
   /** Unless {@code expectedParentId} is 0, a missing parent is a mismatch too. */
   final EntryLocation resolveLocation(
       Transaction transaction, SpatePath child, long expectedParentId) {
-    try {
-      EntryRow parent = transaction.resolveParent(principal, child);
+    EntryRow parent;
+    if (expectedParentId == 0) {
+      parent = transaction.resolveParent(principal, child);
+    } else if (findHandle(expectedParentId) == null || child.isRoot()) {
+      parent = resolveExpected(() -> transaction.resolveParent(principal, child));
       requireId(expectedParentId, parent);
-      return new EntryLocation(parent, Name.ofEntry(child));
-    } catch (OperationException e) {
-      boolean missing = e.getStatus() == Status.NOT_FOUND || e.getStatus() == Status.NOT_DIRECTORY;
-      throw missing && expectedParentId != 0 ? new OperationException(Status.ID_MISMATCH) : e;
+    } else {
+      parent = resolveHeldDirectory(transaction, child.getParent(), expectedParentId);
+      Permissions.requireAccess(principal, parent, Permissions.EXECUTE);
     }
+    return new EntryLocation(parent, Name.ofEntry(child));
   }
 
   /**
    * Resolves the directory at {@link #path}, whose children must be in the transaction's partition.
    */
   final EntryRow resolveDirectory(Transaction transaction) {
-    EntryRow directory = transaction.resolveDirectory(principal, path);
+    EntryRow directory =
+        findHandle(request.getExpectedId()) == null
+            ? transaction.resolveDirectory(principal, path)
+            : resolveHeldDirectory(transaction, path, request.getExpectedId());
     requirePartition(transaction, directory, path.getDepth());
     requireExpectedId(directory);
     return directory;

@@ -37,7 +37,7 @@ final class Link extends ClientOperation {
     EntryLocation target =
         resolveLocation(
             transaction, destination, request.getLink().getExpectedDestinationParentId());
-    if (destination.isRoot() || destination.equals(path)) {
+    if (destination.isRoot() || (destination.equals(path) && file.getLinkCount() == 0)) {
       throw new OperationException(Status.ALREADY_EXISTS);
     }
     if (!principal.hasAccess(target.directory(), Permissions.WRITE) || !mayLink(file)) {
@@ -64,7 +64,11 @@ final class Link extends ClientOperation {
     Steps.runStep(
         transaction,
         Steps.createStep(target).setPutEntry(Step.PutEntry.newBuilder().setEntry(link)).build());
-    return createReply(linked);
+    ClientReply.Builder reply = createReply(linked);
+    if (request.getWithHandle()) {
+      reply.getHandleBuilder().setInodePartition(transaction.getPartitionIndex());
+    }
+    return reply;
   }
 
   /** As {@code fs.protected_hardlinks} of Linux: nobody pins a file that they could not change. */

@@ -21,15 +21,22 @@ final class OpenForRead extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    EntryLocation location = resolveLocation(transaction);
-    EntryRow entry = Inodes.readFile(transaction, location.getEntry(transaction));
-    stopAtFollowedSymlink(location.directory(), entry);
-    requireExpectedId(entry);
+    LocatedFile file = readFile(transaction);
+    stopAtFollowedSymlink(file.parent(), file.attributes());
+    requireExpectedId(file.attributes());
+    ClientReply.Builder reply =
+        describeEntry(file.attributes(), principal, request.getOpenForRead().getWithXattrs());
+    if (request.getWithHandle() && file.attributes().getLinkCount() > 0) {
+      reply.getHandleBuilder().setInodePartition(file.location().directory().getChildPartition());
+    }
+    return reply;
+  }
+
+  /** Returns what {@code principal} may see of {@code entry}. */
+  static ClientReply.Builder describeEntry(
+      EntryRow entry, Principal principal, boolean withXattrs) {
     return createReply(entry.toByteString())
-        .addAllXattrs(
-            request.getOpenForRead().getWithXattrs()
-                ? Xattrs.listVisible(entry, principal)
-                : List.of())
+        .addAllXattrs(withXattrs ? Xattrs.listVisible(entry, principal) : List.of())
         .setContent(
             ContentReplies.createReply(entry, principal.hasAccess(entry, Permissions.READ)));
   }

@@ -43,6 +43,7 @@ public final class Operations {
       case CREATE_SYMLINK -> new Create(request, principal, EntryType.SYMLINK, 0777);
       case RENAME -> new Rename(request, principal);
       case LINK -> new Link(request, principal);
+      case LOCATE_ENTRY -> new LocateEntry(request, principal);
       case DELETE -> new Delete(request, principal);
       case SET_ATTRIBUTES -> new SetAttributes(request, principal);
       case OPEN_FOR_READ -> new OpenForRead(request, principal);
@@ -69,6 +70,9 @@ public final class Operations {
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));
       case READ_ROW -> transaction -> ExtentPages.readRow(transaction, request.getReadRow());
+      case QUERY_DEPARTURE ->
+          transaction ->
+              Departures.readLastRecord(transaction, request.getQueryDeparture().getId());
       case PREPARE -> Steps.createOperation(request.getPrepare());
       default -> throw new IllegalArgumentException("unexpected kind " + request.getKindCase());
     };

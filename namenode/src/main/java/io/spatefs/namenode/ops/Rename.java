@@ -59,6 +59,7 @@ final class Rename extends ClientOperation {
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
     source.removeEntry(transaction.getWrites());
+    Departures.recordMove(transaction, entry.getId(), destination);
     Contents.forwardWriters(transaction.getWrites(), entry, source, target, destination);
     try {
       putDestination(transaction, target, moved);

@@ -1,18 +1,18 @@
 package io.spatefs.namenode.procedure;
 
-import io.spatefs.namenode.cache.Name;
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.ops.WriterPathTracker;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.EntryPaths;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
-import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,11 @@ final class MutationProcedure extends ClientProcedure {
       }
       return earlier.toBuilder();
     }
-    boolean pathCurrent = auditLog == AuditLog.DISABLED || isPathCurrent(transaction);
+    // A write finds its file without its path, which the rename of an ancestor makes obsolete.
+    boolean pathCurrent =
+        auditLog == AuditLog.DISABLED
+            || !request.hasCommitContent()
+            || WriterPathTracker.isPathCurrent(transaction, request);
     ClientReply.Builder reply = runOperation(transaction).setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
     boolean stored = reply.getStatus() == Status.OK || request.getAttempt() != 1;
@@ -79,36 +83,21 @@ final class MutationProcedure extends ClientProcedure {
     }
   }
 
-  /** A write finds its file without its path, which the rename of an ancestor makes obsolete. */
-  private boolean isPathCurrent(Transaction transaction) {
-    ClientRequest request = getRequest();
-    if (!request.hasCommitContent()) {
-      return true;
-    }
-    SpatePath path = SpatePath.decode(request.getPath());
-    try {
-      EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
-      EntryRow entry = transaction.findEntry(parent, Name.ofEntry(path));
-      // An upload is logged under its destination while it has a temporary name beside it.
-      return (entry != null && entry.getId() == request.getExpectedId())
-          || parent.getId() == request.getLocator().getDirectoryId();
-    } catch (OperationException e) {
-      if (Statuses.isRetryable(e.getStatus())) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
   private void audit(Transaction transaction, boolean pathCurrent, ClientReply.Builder reply) {
     if (auditLog != AuditLog.DISABLED
         && reply.getStatus() != Status.REDIRECT
         && reply.getContent().getResult() != ContentReply.Result.MOVED) {
+      ClientRequest.Builder logged = getRequest().toBuilder();
+      boolean found = !pathCurrent && reply.getContent().hasPath();
+      if (found) {
+        logged.setPath(
+            ByteString.copyFromUtf8(EntryPaths.formatPath(reply.getContent().getPath())));
+      }
       auditLog.record(
           transaction.getTimeMicros(),
           getPrincipal(),
-          getRequest(),
-          pathCurrent,
+          logged.build(),
+          pathCurrent || found,
           reply.getStatus());
     }
   }

@@ -5,6 +5,7 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ops.ReclaimDirectory;
+import io.spatefs.namenode.ops.WriterPathTracker;
 import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.removal.SubtreeWatches;
@@ -82,6 +83,9 @@ public final class Procedures {
     if (request.getPartition() < 0
         || request.getPartition() >= environment.options().partitionCount()) {
       throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");
+    }
+    if (auditLog != AuditLog.DISABLED && !ClientRequests.getWriter(request).getToken().isEmpty()) {
+      operation = new WriterPathTracker(operation, request);
     }
     return ClientRequests.isMutation(request)
         ? new MutationProcedure(operation, request, principal, responder, outcomes, auditLog)

@@ -40,6 +40,8 @@ final class InMemoryNamespace {
 
   private final Map<Long, NavigableMap<Name, ByteString>> directories = new HashMap<>();
   private final Transaction transaction = new InMemoryTransaction();
+  private final Map<ByteString, ByteString> rows = new HashMap<>();
+  private long outcomeHorizonMicros;
   private WriteSet writes = new WriteSet();
   private long lastId = RecordKeys.ROOT_ID;
 
@@ -69,12 +71,25 @@ final class InMemoryNamespace {
         transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
   }
 
+  Transaction getTransaction() {
+    return transaction;
+  }
+
   /** Returns what the last operation buffered. */
   WriteSet getLastWrites() {
     return writes;
   }
 
+  /**
+   * Deletes all rows that are not entries, as if the outcomes before {@code horizonMicros} expired.
+   */
+  void expireOutcomes(long horizonMicros) {
+    rows.clear();
+    outcomeHorizonMicros = horizonMicros;
+  }
+
   private void applyWrites() {
+    writes.getRows().forEach(row -> rows.put(row.getKey(), row.getValue()));
     for (WriteSet.EntryWrite write : writes.getEntries()) {
       getChildren(write.directory())
           .compute(write.name(), (_, _) -> write.value().isEmpty() ? null : write.value());
@@ -98,7 +113,7 @@ final class InMemoryNamespace {
 
     @Override
     public PartitionHeaderOrBuilder getHeader() {
-      return PartitionHeader.getDefaultInstance();
+      return PartitionHeader.newBuilder().setOutcomeHorizonMicros(outcomeHorizonMicros);
     }
 
     @Override
@@ -189,7 +204,10 @@ final class InMemoryNamespace {
 
     @Override
     public ReadResult readRows(Read.Builder read) {
-      return ReadResult.getDefaultInstance();
+      ByteString value = rows.get(read.getKey());
+      return value == null
+          ? ReadResult.getDefaultInstance()
+          : ReadResult.newBuilder().addValues(value).build();
     }
 
     @Override

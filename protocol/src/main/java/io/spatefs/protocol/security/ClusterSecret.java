@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -200,6 +201,18 @@ public final class ClusterSecret extends Credentials {
               + name
               + "'; expected 1 to 64 characters without whitespace, ':', ',' or '/'");
     }
+  }
+
+  /** Returns the signature of a handle with {@code claims}. */
+  public ByteString signHandle(ByteString claims) {
+    return ByteString.copyFrom(getNewestKey().sign("handle", claims));
+  }
+
+  /** Returns whether {@code signature} is that of {@link #signHandle} under any valid key. */
+  public boolean verifyHandle(ByteString claims, ByteString signature) {
+    return keys.values().stream()
+        .anyMatch(
+            key -> MessageDigest.isEqual(key.sign("handle", claims), signature.toByteArray()));
   }
 
   static SigningKey signClaims(SigningKey key, ByteString encodedClaims) {

@@ -1,0 +1,145 @@
+"""Usage: mount_handles.py USER_MOUNT SUPERUSER_MOUNT"""
+
+import concurrent.futures
+import contextlib
+import errno
+import mmap
+import os
+import pathlib
+
+from mount_fixture import MountTest, run_tests
+
+
+class HandleTest(MountTest):
+    def open_descriptor(self, path, flags=os.O_RDONLY):
+        descriptor = os.open(path, flags)
+        self.addCleanup(os.close, descriptor)
+        return descriptor
+
+    def enter_directory(self, name):
+        (self.first / name).mkdir(parents=True)
+        self.addCleanup(os.chdir, os.getcwd())
+        os.chdir(self.first / name)
+
+    def test_working_directory_follows_renames(self):
+        self.enter_directory("a/b")
+        (self.second / "c/d").mkdir(parents=True)
+        moves = [("a", "x"), ("x/b", "c/d/e"), ("c", "x/c"), ("x/c/d/e", "x/c/e")]
+        for index, (source, destination) in enumerate(moves):
+            (self.second / source).rename(self.second / destination)
+            (self.second / source).mkdir()
+            pathlib.Path(f"new{index}").write_text("text")
+        os.rename("new0", "old0")
+        os.link("old0", "link")
+        expected = ["link", "new1", "new2", "new3", "old0"]
+        self.assertEqual((os.listdir("."), os.listdir(self.second / "x/c/e")), (expected, expected))
+
+    def test_getcwd_shows_new_path(self):
+        def has_new_path():
+            with contextlib.suppress(FileNotFoundError):
+                return os.getcwd() == str(self.first.parent.resolve() / self.first.name / "c/x/b")
+
+        self.enter_directory("a/b")
+        (self.second / "c").mkdir()
+        (self.second / "a").rename(self.second / "c/x")
+        self.assertFalse((self.first / "a").exists())
+        self.wait_until(has_new_path)
+        self.assertEqual(os.listdir("../.."), ["x"])
+
+    def test_descriptor_survives_unseen_renames(self):
+        descriptor = self.open_descriptor(self.file, os.O_PATH)
+        name = "f"
+        for index in range(8):
+            (self.second / f"d{index}").mkdir()
+            (self.second / name).rename(self.second / f"d{index}/f")
+            name = f"d{index}/f"
+        os.chmod(f"/proc/self/fd/{descriptor}", 0o600)
+        self.assertEqual((self.second / name).stat().st_mode, 0o100600)
+
+    def test_operations_succeed_during_renames_of_ancestor(self):
+        def rename_ancestor():
+            for index in range(20):
+                (self.second / f"a{index}").rename(self.second / f"a{index + 1}")
+
+        self.enter_directory("a0/b")
+        with concurrent.futures.ThreadPoolExecutor(1) as threads:
+            renames = threads.submit(rename_ancestor)
+            for index in range(10):
+                pathlib.Path(f"{index}").write_text("text")
+            renames.result()
+        self.assertEqual([path.read_text() for path in (self.second / "a20/b").iterdir()], ["text"] * 10)
+
+    def test_deleted_working_directory_is_empty(self):
+        self.enter_directory("a")
+        descriptor = self.open_descriptor(".")
+        (self.second / "a").rename(self.second / "b")
+        (self.second / "b").rmdir()
+        (self.second / "a").mkdir(0o777)
+        self.assert_errno(errno.ENOENT, os.mkdir, "new")
+        self.assertEqual((os.listdir("."), os.listdir(descriptor), os.listdir(self.second / "a")), ([], [], []))
+        os.fchmod(descriptor, 0o700)
+        self.assertEqual((os.stat(".").st_nlink, os.stat(".").st_mode), (0, 0o40700))
+
+    def test_working_directory_needs_no_search_of_ancestors(self):
+        self.enter_directory("a/b")
+        descriptor = self.open_descriptor("g", os.O_CREAT | os.O_RDWR)
+        (self.second / "private").mkdir(0o700)
+        (self.second / "a").rename(self.second / "private/a")
+        os.mkdir("d")
+        os.rename("g", "d/h")
+        os.fchmod(descriptor, 0o600)
+        self.assertEqual((os.listdir("d"), os.stat("d/h").st_mode), (["h"], 0o100600))
+        self.assert_errno(errno.EACCES, os.stat, self.first / "private/a/b")
+        os.chmod(".", 0o600)
+        self.assert_errno(errno.EACCES, os.stat, "d")
+
+    def test_open_file_follows_rename(self):
+        descriptor = self.open_descriptor(self.file)
+        with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+            self.assertEqual(mapping[:], b"old bytes")
+            (self.second / "f").rename(self.second / "g")
+            (self.second / "f").write_bytes(b"replacement")
+            with open(self.second / "g", "r+b") as writer:
+                writer.write(b"new")
+            self.wait_until(lambda: mapping[:] == b"new bytes")
+        (self.second / "g").rename(self.second / "h")
+        os.fchmod(descriptor, 0o600)
+        os.setxattr(descriptor, "user.a", b"1")
+        self.assertEqual((self.second / "h").stat().st_mode, 0o100600)
+        self.assertEqual([os.listxattr(self.second / name) for name in "fh"], [[], ["user.a"]])
+
+    def test_open_file_outlives_name_while_link_remains(self):
+        for index, mount in enumerate((self.first, self.second)):
+            (self.first / f"d{index}").mkdir()
+            (self.first / "g").write_bytes(b"old")
+            descriptor = self.open_descriptor(self.first / "g")
+            other = self.second / f"d{index}/h"
+            os.link(self.second / "g", other)
+            (mount / "g").unlink()
+            other.write_bytes(b"longer")
+            os.fchmod(descriptor, 0o600)
+            self.assertEqual((os.fstat(descriptor).st_nlink, os.fstat(descriptor).st_size), (1, 6))
+            self.assertEqual((other.stat().st_mode, os.pread(descriptor, 9, 0)), (0o100600, b"longer"))
+            other.unlink()
+            self.assertEqual(os.fstat(descriptor).st_nlink, 0)
+
+    def test_deleted_file_keeps_last_state(self):
+        def replace_file(path):
+            (path.parent / "other").touch()
+            (path.parent / "other").rename(path)
+
+        for mount in self.first, self.second:
+            for remove in os.unlink, replace_file:
+                (self.first / "g").write_bytes(b"")
+                descriptor = self.open_descriptor(self.first / "g")
+                (self.second / "g").write_bytes(b"last")
+                os.setxattr(self.second / "g", "user.a", b"1")
+                remove(mount / "g")
+                self.assertEqual((os.pread(descriptor, 9, 0), os.fstat(descriptor).st_nlink), (b"last", 0))
+                os.setxattr(descriptor, "user.b", b"2")
+                self.assertEqual([os.getxattr(descriptor, name) for name in os.listxattr(descriptor)], [b"1", b"2"])
+                (self.first / "g").unlink(missing_ok=True)
+
+
+if __name__ == "__main__":
+    run_tests()

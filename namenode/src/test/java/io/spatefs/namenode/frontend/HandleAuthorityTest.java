@@ -1,0 +1,56 @@
+package io.spatefs.namenode.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.Status;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class HandleAuthorityTest {
+  private ClusterSecret secret = ClusterSecret.generate();
+  private long nowMicros = 5;
+  private final HandleAuthority authority = new HandleAuthority(() -> secret, () -> nowMicros);
+  private final EntryHandle handle = issueHandle(Status.OK).getHandle();
+
+  @Test
+  void acceptsOnlyUnalteredHandleOfSameUser() {
+    assertThat(isAccepted(handle, "alice")).isTrue();
+    assertThat(isAccepted(handle, "bob")).isFalse();
+    assertThat(isAccepted(handle.toBuilder().setId(8).build(), "alice")).isFalse();
+    assertThat(isAccepted(handle.toBuilder().setIssueMicros(6).build(), "alice")).isFalse();
+    assertThat(issueHandle(Status.ALREADY_EXISTS).hasHandle()).isFalse();
+  }
+
+  @Test
+  void handleExpiresAfterOneDay() {
+    nowMicros += TimeUnit.DAYS.toMicros(1);
+    assertThat(isAccepted(handle, "alice")).isFalse();
+  }
+
+  @Test
+  void handleIsValidUntilItsKeyIsRetired() {
+    secret = secret.addKey();
+    assertThat(isAccepted(handle, "alice")).isTrue();
+    secret = secret.retirePreviousKeys();
+    assertThat(isAccepted(handle, "alice")).isFalse();
+  }
+
+  private ClientReply issueHandle(Status status) {
+    ClientReply.Builder reply =
+        ClientReply.newBuilder()
+            .setStatus(status)
+            .setAttributes(Attributes.newBuilder().setId(7).build().toByteString());
+    authority.issueHandle(reply, "alice");
+    return reply.build();
+  }
+
+  private boolean isAccepted(EntryHandle candidate, String user) {
+    ClientRequest request = ClientRequest.newBuilder().addHandles(candidate).build();
+    return authority.removeInvalidHandles(request, user).getHandlesCount() == 1;
+  }
+}
