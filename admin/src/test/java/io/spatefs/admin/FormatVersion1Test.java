@@ -7,9 +7,7 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.protocol.wire.EntryRow;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,16 +35,10 @@ class FormatVersion1Test {
 
   @Test
   void opensDataDirectories() throws IOException {
-    // Concurrent builds on one machine take turns on the fixed ports.
-    Path lockFile =
-        Path.of(
-            System.getProperty("java.io.tmpdir"),
-            "spate-fixture-" + System.getProperty("user.name"));
-    try (FileChannel channel =
-            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = channel.lock();
+    try (var _ = TestStore.lockFixturePorts();
         TestStore store = new TestStore(directory, ADDRESSES)) {
       assertNamespace(store);
+      assertThat(directory.resolve("store-0/FORMAT")).hasContent("spate-store 2");
     }
   }
 

@@ -29,11 +29,13 @@ import java.io.StringWriter;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +157,17 @@ final class TestStore implements AutoCloseable {
     }
   }
 
+  /** Makes concurrent builds on one machine take turns on a fixture's ports, until it is closed. */
+  static FileChannel lockFixturePorts() throws IOException {
+    Path lockFile =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "spate-fixture-" + System.getProperty("user.name"));
+    return FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)
+        .lock()
+        .channel();
+  }
+
   static void extractZip(Path zip, Path directory) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(zip);
         Stream<Path> paths = Files.walk(archive.getPath("/"))) {
@@ -178,7 +191,7 @@ final class TestStore implements AutoCloseable {
     return entries;
   }
 
-  private NamespaceRows readRows() {
+  NamespaceRows readRows() {
     InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
     try (StoreAdmin admin = new StoreAdmin(loadSettings());
         StoreCut cut = admin.openCut()) {
