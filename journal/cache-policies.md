@@ -45,3 +45,10 @@ that really answered from unlocked reads would not be linearizable.
 Owners and sharers stay. By medians, λFS's policy costs 1.9 times the CPU on `pipeline` and 1.4 times on `spotify`, with only two other instances to invalidate;
 at 600 instances in 10 deployments there would be 59. Its advantage, spreading a hot directory's reads, is what read replicas give to the few partitions that need it.
 HopsFS's costs 6 and 10 times the CPU, at about 9 and 6 store reads per operation. Neither won a row, so neither is kept behind a setting.
+
+## A path that exceeds the cache
+
+With a small cache, an operation on a very deep path never ended. Each run fetched the next name, and an earlier one was gone by then. Its timeout applied to one wait, and it was always woken in time.
+
+Pinning the directories that a run has read is not enough: the owners were evicting their sharer records, which invalidates a copy however it is pinned.
+An operation that has lost copies now asks the owners to keep its records for 10 s, and any operation is refused after 10 s without getting further than before. A minimum cache size was rejected, because concurrent operations can exceed any size.

@@ -35,3 +35,15 @@ and ended as "outcome unknown". `TimestampScenarioTest` reproduces it.
 | **A new id if no attempt can have executed** | Chosen too. It covers the first write after a forward jump |
 
 The first version followed the query's redirect to the root's owner, which would have sent every new client there.
+
+## Whose outcome it is
+
+An outcome was stored under its request's session, sequence and timestamp, all of which the caller chooses. Another user who sent the same id got the reply, with the attributes of a file that they could not see.
+
+| Option | Verdict |
+|---|---|
+| Store the user in the value and compare | Rejected: another user could still take an id first, and make the real request fail |
+| Session ids that the server signs | Rejected: a round trip per session, for the same effect |
+| **The user is part of the key** | Chosen. A retry also reads the key of 0.1.0, which has no user |
+
+Outcomes also expired only with a partition's next write, so an idle partition kept them for good. A timer now expires them.
