@@ -169,3 +169,25 @@ Each mutation ran against the tests of its module. The first three also fail the
 | Urgent reads share the ordinary window | `RemoteStoreWindowTest` |
 | The thread limit never falls | `ReadPoolTest` |
 | PostgreSQL reports no queueing delay | `BatchWorkerTest` |
+
+## Fences, outcomes, recursive deletes and links
+
+At 2e86f16, against the directed tests and up to 3,000 random seeds. A dash means that no seeds were run.
+
+| Rule | Mutation | Failed test | First seed |
+|---|---|---|---:|
+| L7 | Each of the three fences is removed | `ReplacedOwnerScenarioTest`, one case each | – |
+| E1 | An outcome's key has no user | `RetryScenarioTest` | – |
+| E3 | An idle partition keeps its outcomes | `RetryScenarioTest` | – |
+| D1 | No flag is cleared | `OperationRulesTest` | 6 |
+| D2 | No write is announced | `RecursiveDeleteScenarioTest` | 1,747 |
+| D2 | An announcement outlives its round | Added | 2,299 |
+| D2 | A mode change is not visited again | Added | 1,747 |
+| D2 | A move within the tree is not visited again | Added | None |
+| D3 | An obstacle whose proof failed is dropped | Added | None |
+| H1 | Reclamation does not count a link as removed | None | 23 |
+| H1 | Any unlink removes the inode | `OperationRulesTest` | 9 |
+| | Owners evict the sharer records of a waiting operation | `DeepPathScenarioTest` | None |
+| | The cache evicts pinned directories | `DeepPathScenarioTest` | 6 |
+
+The simulator's trees are so small that a visit is over before most writes can race it. The four added cases, in `RecursiveDeleteRaceScenarioTest`, withhold the visit's messages instead, and each fails with its mutation.
