@@ -1,5 +1,6 @@
 package io.spatefs.simulation;
 
+import org.jspecify.annotations.Nullable;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -26,6 +27,7 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RequestGenerator generator;
+private final @Nullable LockRequestGenerator lockGenerator;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
@@ -38,6 +40,7 @@ final class Workload {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
+lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler) : null;
     users = USERS.subList(0, scheduler.getRandom().nextInt(1, USERS.size() + 1));
     roundNanos = scheduler.drawNanos(8 * Scheduler.MILLISECOND, 60 * Scheduler.MILLISECOND);
     for (int index = 0; index < clientCount; index++) {
@@ -84,7 +87,8 @@ final class Workload {
       clients.remove(client);
       return;
     }
-    ClientRequest.Builder request = generator.drawRequest();
+    String user = client.getProcess().getPrincipal().user();
+ClientRequest.Builder request = lockGenerator == null ? generator.drawRequest() : lockGenerator.drawRequest(user, generator::drawRequest);
     if (staleAnswersAllowed) {
       DurabilityChecker.restrictRequest(request);
     }
@@ -92,6 +96,7 @@ final class Workload {
         request,
         reply -> {
           generator.recordReply(request.build(), reply);
+if (lockGenerator != null) { lockGenerator.recordReply(user, request.build(), reply); }
           // Clients mostly start together, so that they race even if operations are short.
           long delayNanos =
               scheduler.drawBoolean(0.4) ? 0 : roundNanos - scheduler.getNanos() % roundNanos;

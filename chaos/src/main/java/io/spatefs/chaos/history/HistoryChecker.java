@@ -56,6 +56,6 @@ public final class HistoryChecker {
       }
     }
     return new LinearizationSearch(history, creators.keySet())
-        .findOrder(root, 4L * history.size() + MAX_EXTRA_CONFIGURATION_COUNT);
+        .findOrder(new ModelState(root, ModelLocks.EMPTY), 4L * history.size() + MAX_EXTRA_CONFIGURATION_COUNT);
   }
 }

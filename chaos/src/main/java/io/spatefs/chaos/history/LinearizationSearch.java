@@ -41,7 +41,7 @@ final class LinearizationSearch {
   private int bestRemainingReplyCount = Integer.MAX_VALUE;
   private Supplier<String> bestDeadEnd = () -> "";
 
-  private record Move(int index, ModelNode state) {}
+  private record Move(int index, ModelState state) {}
 
   /** The move that led to a configuration, and the moves from it that remain to be tried. */
   private record Frame(Move move, Iterator<Move> alternatives) {}
@@ -63,7 +63,7 @@ final class LinearizationSearch {
         (int) operations.stream().filter(operation -> operation.reply() != null).count();
   }
 
-  Verdict findOrder(ModelNode initialState, long maxConfigurationCount) {
+  Verdict findOrder(ModelState initialState, long maxConfigurationCount) {
     stack.add(new Frame(new Move(head, initialState), findMoves(initialState)));
     while (remainingReplyCount > 0) {
       Frame frame = stack.getLast();
@@ -73,7 +73,7 @@ final class LinearizationSearch {
             "no order found in " + maxConfigurationCount + " configurations; " + bestDeadEnd.get());
       } else if (frame.alternatives.hasNext()) {
         Move move = frame.alternatives.next();
-        if (visited.add(linearizedKey ^ keys[move.index] ^ move.state.fingerprint())) {
+        if (visited.add(linearizedKey ^ keys[move.index] ^ move.state.computeFingerprint())) {
           setLinearized(move.index, true);
           stack.add(new Frame(move, findMoves(move.state)));
         }
@@ -116,11 +116,11 @@ final class LinearizationSearch {
     return operation.reply() == null ? Long.MAX_VALUE : operation.endNanos();
   }
 
-  private Iterator<Move> findMoves(ModelNode state) {
+  private Iterator<Move> findMoves(ModelState state) {
     List<Move> moves = new ArrayList<>();
     for (int index : findCandidates()) {
       Operation operation = operations.get(index);
-      ModelNode result = ModelStep.applyOperation(state, operation, acknowledgedIds);
+      ModelState result = state.applyOperation(operation, acknowledgedIds);
       if (result != null && result != state) {
         moves.add(new Move(index, result));
       } else if (result != null && !operation.mayMutate()) {
@@ -133,7 +133,7 @@ final class LinearizationSearch {
     return moves.iterator();
   }
 
-  private void recordDeadEnd(ModelNode state) {
+  private void recordDeadEnd(ModelState state) {
     if (remainingReplyCount >= bestRemainingReplyCount) {
       return;
     }

@@ -43,7 +43,7 @@ public record Operation(
   /** Returns whether the operation may have changed the namespace. */
   public boolean mayMutate() {
     return switch (request.getOperationCase()) {
-      case STAT, OPEN_FOR_READ, LIST, GET_CHILD_CHANGE_TIME -> false;
+      case STAT, OPEN_FOR_READ, LIST, GET_CHILD_CHANGE_TIME, TEST_LOCK -> false;
       default -> reply == null || reply.getStatus() == Status.OK;
     };
   }
@@ -70,7 +70,8 @@ public record Operation(
     if (attributes != null) {
       result.append(' ').append(ModelNode.fromAttributes(EntryRows.fromAttributes(attributes)));
     }
-    if (reply != null && !reply.getPage().isEmpty()) {
+    if (reply != null && reply.hasLock()) { result.append(' ').append(printer.printToString(reply.getLock())); }
+if (reply != null && !reply.getPage().isEmpty()) {
       ListingPage page = Messages.parse(ListingPage.parser(), reply.getPage());
       result.append(" directory=").append(page.getDirectoryId());
       for (int index = 0; index < page.getNamesCount(); index++) {

@@ -1,0 +1,38 @@
+package io.spatefs.chaos.history;
+
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.Status;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The namespace and the locks, which a fenced mutation must observe at one instant. */
+record ModelState(ModelNode root, ModelLocks locks) {
+  long computeFingerprint() {
+    return root.fingerprint() + locks.getFingerprint();
+  }
+
+  /**
+   * Returns the state after {@code operation}: this object if nothing has changed, and null if this
+   * state cannot yield the reply.
+   */
+  @Nullable ModelState applyOperation(Operation operation, Set<Long> acknowledgedIds) {
+    if (ModelLocks.isLockOperation(operation.request())) {
+      ModelLocks changed = locks.applyOperation(operation);
+      return changed == null ? null : changed == locks ? this : new ModelState(root, changed);
+    }
+    if (!locks.hasSessions(operation.request().getLockSessionIdsList())) {
+      ClientReply reply = operation.reply();
+      // A malformed request is refused before its sessions are read.
+      if (reply == null || reply.getStatus() != Status.INVALID_ARGUMENT) {
+        return reply == null || reply.getStatus() == Status.LOCK_LOST ? this : null;
+      }
+    }
+    ModelNode changed = ModelStep.applyOperation(root, operation, acknowledgedIds);
+    return changed == null ? null : changed == root ? this : new ModelState(changed, locks);
+  }
+
+  @Override
+  public String toString() {
+    return root + "\n" + locks;
+  }
+}
