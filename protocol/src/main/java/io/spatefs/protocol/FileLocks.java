@@ -18,7 +18,7 @@ public final class FileLocks {
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(15);
 
   /** How long an announced release makes contenders wait for it. */
-  public static final Duration RELEASE_TIMEOUT = Duration.ofMillis(250);
+  public static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds the size of an entry. */
   public static final int MAX_LOCKS_PER_FILE = 4096;

@@ -70,7 +70,8 @@ final class LockRequestGenerator {
             .setEnd(Long.MAX_VALUE);
     if (!lock.getFlock()) {
       lock.setStart(scheduler.getRandom().nextInt(4));
-      lock.setEnd(scheduler.drawElement(List.of(lock.getStart(), lock.getStart() + 1, Long.MAX_VALUE)));
+      lock.setEnd(
+          scheduler.drawElement(List.of(lock.getStart(), lock.getStart() + 1, Long.MAX_VALUE)));
     }
     return LockRequest.newBuilder()
         .setLock(lock)

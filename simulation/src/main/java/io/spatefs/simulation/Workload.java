@@ -1,6 +1,5 @@
 package io.spatefs.simulation;
 
-import org.jspecify.annotations.Nullable;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -12,6 +11,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Clients that each run one random operation after another. */
 final class Workload {
@@ -27,7 +27,7 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RequestGenerator generator;
-private final @Nullable LockRequestGenerator lockGenerator;
+  private final @Nullable LockRequestGenerator lockGenerator;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
@@ -40,7 +40,7 @@ private final @Nullable LockRequestGenerator lockGenerator;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
-lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler) : null;
+    lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler) : null;
     users = USERS.subList(0, scheduler.getRandom().nextInt(1, USERS.size() + 1));
     roundNanos = scheduler.drawNanos(8 * Scheduler.MILLISECOND, 60 * Scheduler.MILLISECOND);
     for (int index = 0; index < clientCount; index++) {
@@ -88,7 +88,10 @@ lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler
       return;
     }
     String user = client.getProcess().getPrincipal().user();
-ClientRequest.Builder request = lockGenerator == null ? generator.drawRequest() : lockGenerator.drawRequest(user, generator::drawRequest);
+    ClientRequest.Builder request =
+        lockGenerator == null
+            ? generator.drawRequest()
+            : lockGenerator.drawRequest(user, generator::drawRequest);
     if (staleAnswersAllowed) {
       DurabilityChecker.restrictRequest(request);
     }
@@ -96,7 +99,9 @@ ClientRequest.Builder request = lockGenerator == null ? generator.drawRequest() 
         request,
         reply -> {
           generator.recordReply(request.build(), reply);
-if (lockGenerator != null) { lockGenerator.recordReply(user, request.build(), reply); }
+          if (lockGenerator != null) {
+            lockGenerator.recordReply(user, request.build(), reply);
+          }
           // Clients mostly start together, so that they race even if operations are short.
           long delayNanos =
               scheduler.drawBoolean(0.4) ? 0 : roundNanos - scheduler.getNanos() % roundNanos;

@@ -84,7 +84,8 @@ class LockScenarioTest {
   @Test
   void refusesUserWhoCannotOpenFileOrDoesNotOwnSession() {
     SimulatedClient bob =
-        scenario.cluster.addClient(new Principal("bob", List.of(), false, false), ClientMode.DIRECT);
+        scenario.cluster.addClient(
+            new Principal("bob", List.of(), false, false), ClientMode.DIRECT);
     LockRequest.Builder unproven = createLock(openSession(bob, 0)).clearOpenProofs();
 
     assertThat(fetchProofs(bob)).isEmpty();
@@ -114,7 +115,11 @@ class LockScenarioTest {
             IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(
                     partition ->
-                        scenario.cluster.getStore().getContents().copyRows(partition, Table.NAMESPACE))
+                        scenario
+                            .cluster
+                            .getStore()
+                            .getContents()
+                            .copyRows(partition, Table.NAMESPACE))
                 .flatMap(rows -> rows.keySet().stream())
                 .map(key -> (char) key.byteAt(0)))
         .doesNotContain('e', 'w');
@@ -161,7 +166,8 @@ class LockScenarioTest {
   }
 
   private static long openSession(SimulatedClient client, int partition) {
-    return runLockRequest(client, LockRequests.changeSession(partition, Action.OPEN)).getSessionId();
+    return runLockRequest(client, LockRequests.changeSession(partition, Action.OPEN))
+        .getSessionId();
   }
 
   private static LockReply runLockRequest(SimulatedClient client, ClientRequest.Builder request) {

@@ -56,6 +56,8 @@ public final class HistoryChecker {
       }
     }
     return new LinearizationSearch(history, creators.keySet())
-        .findOrder(new ModelState(root, ModelLocks.EMPTY), 4L * history.size() + MAX_EXTRA_CONFIGURATION_COUNT);
+        .findOrder(
+            new ModelState(root, ModelLocks.EMPTY),
+            4L * history.size() + MAX_EXTRA_CONFIGURATION_COUNT);
   }
 }

@@ -35,7 +35,8 @@ final class ModelLocks {
   private final Map<Owner, RangeMap<Long, Mode>> modesByOwner;
   private final long fingerprint;
 
-  private ModelLocks(Map<Long, String> usersBySession, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
+  private ModelLocks(
+      Map<Long, String> usersBySession, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
     this.usersBySession = usersBySession;
     this.modesByOwner = modesByOwner;
     fingerprint =

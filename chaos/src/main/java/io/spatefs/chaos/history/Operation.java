@@ -70,8 +70,10 @@ public record Operation(
     if (attributes != null) {
       result.append(' ').append(ModelNode.fromAttributes(EntryRows.fromAttributes(attributes)));
     }
-    if (reply != null && reply.hasLock()) { result.append(' ').append(printer.printToString(reply.getLock())); }
-if (reply != null && !reply.getPage().isEmpty()) {
+    if (reply != null && reply.hasLock()) {
+      result.append(' ').append(printer.printToString(reply.getLock()));
+    }
+    if (reply != null && !reply.getPage().isEmpty()) {
       ListingPage page = Messages.parse(ListingPage.parser(), reply.getPage());
       result.append(" directory=").append(page.getDirectoryId());
       for (int index = 0; index < page.getNamesCount(); index++) {

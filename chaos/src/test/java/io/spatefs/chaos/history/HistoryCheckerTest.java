@@ -1,13 +1,9 @@
 package io.spatefs.chaos.history;
 
-import io.spatefs.client.LockRequests;
-import io.spatefs.protocol.wire.LockSessionRequest.Action;
-import io.spatefs.protocol.wire.LockRequest;
-import io.spatefs.protocol.wire.LockReply;
-import io.spatefs.protocol.wire.FileLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.client.LockRequests;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
@@ -15,7 +11,11 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.LockReply;
+import io.spatefs.protocol.wire.LockRequest;
+import io.spatefs.protocol.wire.LockSessionRequest.Action;
 import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,8 +131,16 @@ class HistoryCheckerTest {
   void rejectsTwoHoldersOfExclusiveLock() {
     addSession(0, 7);
     for (int ownerId = 1; ownerId <= 2; ownerId++) {
-      FileLock.Builder lock = FileLock.newBuilder().setSessionId(7).setOwnerId(ownerId).setMode(FileLock.Mode.EXCLUSIVE);
-      addOperation(2L * ownerId, 2L * ownerId + 1, LockRequests.setLock(9, LockRequest.newBuilder().setLock(lock)), ClientReply.newBuilder().setStatus(Status.OK).build());
+      FileLock.Builder lock =
+          FileLock.newBuilder()
+              .setSessionId(7)
+              .setOwnerId(ownerId)
+              .setMode(FileLock.Mode.EXCLUSIVE);
+      addOperation(
+          2L * ownerId,
+          2L * ownerId + 1,
+          LockRequests.setLock(9, LockRequest.newBuilder().setLock(lock)),
+          ClientReply.newBuilder().setStatus(Status.OK).build());
     }
 
     assertLastOperationIsViolation();
@@ -142,14 +150,25 @@ class HistoryCheckerTest {
   void rejectsFencedMutationThatTakesEffectAfterItsSessionEnded() {
     addSession(0, 7);
     addOperation(2, 9, Requests.mkdir(A, 0755).addLockSessionIds(7), createSuccess(2));
-    addOperation(3, 4, LockRequests.changeSession(7, Action.CLOSE), ClientReply.newBuilder().setStatus(Status.OK).build());
+    addOperation(
+        3,
+        4,
+        LockRequests.changeSession(7, Action.CLOSE),
+        ClientReply.newBuilder().setStatus(Status.OK).build());
     addOperation(5, 6, Requests.stat(A), createError(Status.NOT_FOUND));
 
     assertLastOperationIsViolation();
   }
 
   private void addSession(long startNanos, long id) {
-    addOperation(startNanos, startNanos + 1, LockRequests.changeSession(0, Action.OPEN), ClientReply.newBuilder().setStatus(Status.OK).setLock(LockReply.newBuilder().setSessionId(id)).build());
+    addOperation(
+        startNanos,
+        startNanos + 1,
+        LockRequests.changeSession(0, Action.OPEN),
+        ClientReply.newBuilder()
+            .setStatus(Status.OK)
+            .setLock(LockReply.newBuilder().setSessionId(id))
+            .build());
   }
 
   private void assertLastOperationIsViolation() {

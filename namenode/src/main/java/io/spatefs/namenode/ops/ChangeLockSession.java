@@ -40,7 +40,7 @@ final class ChangeLockSession extends ClientOperation {
       case EXPIRE -> {
         EntryRow session = LockRows.findSession(transaction, id);
         if (session != null && LockRows.isOverdue(transaction, session)) {
-reply.getLockBuilder().setExpired(true);
+          reply.getLockBuilder().setExpired(true);
           LockRows.removeRow(transaction, location);
         }
       }
