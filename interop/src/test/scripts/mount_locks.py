@@ -87,7 +87,11 @@ class LockTest(MountTest):
     def test_lock_follows_renamed_linked_and_deleted_file(self):
         local, remote = self.open_on_both_mounts()
         (self.second / "f").rename(self.second / "g")
+        fcntl.flock(remote, TRY_EXCLUSIVE)
+        remote.write(b"new")
+        fcntl.flock(remote, fcntl.LOCK_UN)
         fcntl.flock(local, TRY_EXCLUSIVE)
+        self.assertEqual(local.read(), b"new bytes")
         os.link(self.second / "g", self.second / "h")
         self.assert_errno(errno.EAGAIN, fcntl.flock, self.open_file(self.second / "h"), TRY_EXCLUSIVE)
         for name in "gh":
