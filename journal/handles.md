@@ -41,3 +41,19 @@ The mount reads `/proc` instead, with a `statx` that reaches no file system.
 A read at the end of a file returned nothing although the mount had answered the kernel's `getattr` with the new size. The same request had started an
 invalidation of the file's pages, and the kernel discards attributes that were requested before an invalidation. Only the
 periodic refresh invalidates now. It can still meet a `getattr` in flight, and then the next read has the bytes.
+
+A wrong guess was that the kernel repeats every path walk after `ESTALE`. `mkdir` does not if the error comes from the lookup of its last name, so a deleted
+directory gives `ENOENT` at once.
+
+## Cost
+
+`spate bench run pipeline --rate 5000 --duration 15s`, with two instances, on 32 cores with a load average of 35 to 60 from other work.
+The two builds ran alternately, after one run each to warm up. The noise is larger than the difference, and the peak rate was not measured.
+
+| Server CPU per operation | Runs | Mean |
+|---|---|---|
+| Without records | 778, 614, 600, 701 µs | 673 µs |
+| With records | 753, 539, 608, 743 µs | 661 µs |
+
+On that machine the first `fstat` of a directory after another mount renamed its parent took 26 ms, and the next 4 ms (medians of 50).
+Finding a file after 120 unseen renames between directories took 0.28 s.
