@@ -23,9 +23,9 @@ class EntryRowsTest {
         .filteredOn(
             field -> Attributes.getDescriptor().findFieldByNumber(field.getNumber()) == null)
         .map(FieldDescriptor::getName)
-        .as("the private fields, which the next test must cover")
+        .as("the private fields, which the next test must cover unless no reply has their rows")
         .containsExactlyInAnyOrder(
-            "content", "owner_removable", "watch_id", "inode_partition", "xattrs");
+            "content", "owner_removable", "watch_id", "inode_partition", "lock_row", "xattrs");
   }
 
   @Test
