@@ -4,7 +4,7 @@
  *
  * Property: a sharer with a valid lease has no copy but that of the last decided version.
  *
- * An expulsion is one step, with the guarantee that lease.pml checks.
+ * A revocation is one step, with the guarantee that lease.pml checks.
  */
 #define MAX_VERSION 3
 
@@ -44,7 +44,7 @@ end:
      }
   :: d_step { drop_deferred -> drop_deferred = false; drop_copy() }
   :: d_step { ack_in_flight[_pid] -> ack_in_flight[_pid] = false; registered[_pid] = false }
-  :: d_step { /* The owner expels this sharer; the invalidation or its ACK is lost. */
+  :: d_step { /* The owner revokes this sharer; the invalidation or its ACK is lost. */
        invalidating && registered[_pid] ->
        registered[_pid] = false;
        invalidation_in_flight[_pid] = false;

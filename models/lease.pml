@@ -1,8 +1,8 @@
 /*
- * One lease generation, three coordinators that may restart, and one expulsion (L1 to L4), as in
- * Generation, LeaseTable and Expulsion.
+ * One lease generation, three coordinators that may restart, and one revocation (L1 to L4), as in
+ * Generation, LeaseTable and Revocation.
  *
- * Property: once the expulsion is complete, the generation is not valid until it has dropped. A
+ * Property: once the revocation is complete, the generation is not valid until it has dropped. A
  * grant that carries the drop would satisfy that, so all such grants are lost.
  *
  * Time is abstracted to the order in which renewals expire at the holder. A coordinator's grant
@@ -13,7 +13,7 @@
 #define IS_MAJORITY(test) (test(0) + test(1) + test(2) >= 2)
 
 byte sent_renewal = 1, confirmed_renewal = 1, expired_renewal;
-bool expelled;
+bool revoked;
 byte restart_count;
 
 /* Coordinators. granted is 0 if the coordinator does not know the generation. */
@@ -27,7 +27,7 @@ byte grant_renewal[3], grant_registration[3];
 byte held_registration[3] = 1, held_renewal[3] = 1, discovery_renewal[3];
 bool enrolled[3] = true;
 
-/* The expulsion's record of each coordinator. */
+/* The revocation's record of each coordinator. */
 byte position[3], expiry[3];
 bool position_sent[3], stable[3];
 
@@ -86,8 +86,8 @@ end:
        granted[_pid] = 0;
        drop_queued[_pid] = false
      }
-  :: d_step { /* Answers the expulsion's current round. */
-       !expelled && !stable[_pid] ->
+  :: d_step { /* Answers the revocation's current round. */
+       !revoked && !stable[_pid] ->
        drop_queued[_pid] = granted[_pid] > 0;
        if
        :: position[_pid] != CURRENT_POSITION(_pid) ->
@@ -121,12 +121,12 @@ end:
   do
   :: d_step { sent_renewal < MAX_RENEWAL -> sent_renewal++ }
   :: d_step { expired_renewal < sent_renewal -> expired_renewal++ }
-  :: d_step { !expelled -> start_round(0); start_round(1); start_round(2) }
+  :: d_step { !revoked -> start_round(0); start_round(1); start_round(2) }
   :: d_step {
-       !expelled && IS_MAJORITY(HAS_EXPIRED) ->
-       expelled = true;
+       !revoked && IS_MAJORITY(HAS_EXPIRED) ->
+       revoked = true;
        clear_answer(0); clear_answer(1); clear_answer(2)
      }
-  :: d_step { expelled -> assert(confirmed_renewal <= expired_renewal) }
+  :: d_step { revoked -> assert(confirmed_renewal <= expired_renewal) }
   od
 }

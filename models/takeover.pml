@@ -5,12 +5,12 @@
  * Property: an owner's cache and the sharer's copy include every acknowledged write, and the store
  * never loses one.
  *
- * An expulsion is one step, with the guarantee that lease.pml checks, and so is an invalidation.
+ * A revocation is one step, with the guarantee that lease.pml checks, and so is an invalidation.
  */
 #define MAX_EPOCH 3
 #define MAX_VALUE 3
 
-mtype = { IDLE, EXPELLING, CLAIMING, SERVING };
+mtype = { IDLE, REVOKING, CLAIMING, SERVING };
 
 byte store_epoch, store_owner, store_value = 1, acknowledged_value = 1, shared_copy;
 mtype phase[2] = IDLE;
@@ -23,11 +23,11 @@ end:
   do
   :: d_step { phase[_pid] == IDLE -> epoch = store_epoch + 1; recorded_owner = store_owner }
   :: d_step { /* The state that was read may be stale. */
-       phase[_pid] == IDLE && epoch > 0 && epoch <= MAX_EPOCH -> phase[_pid] = EXPELLING
+       phase[_pid] == IDLE && epoch > 0 && epoch <= MAX_EPOCH -> phase[_pid] = REVOKING
      }
   :: d_step {
-       phase[_pid] == EXPELLING && claim_epoch == 0 ->
-#ifndef WITHOUT_EXPULSION
+       phase[_pid] == REVOKING && claim_epoch == 0 ->
+#ifndef WITHOUT_REVOCATION
        phase[recorded_owner] = IDLE;
 #endif
        phase[_pid] = CLAIMING;

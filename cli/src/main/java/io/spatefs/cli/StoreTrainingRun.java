@@ -7,7 +7,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.Table;
@@ -86,7 +86,7 @@ public final class StoreTrainingRun {
             store.claim(
                 partition,
                 state.getEpoch(),
-                Holder.newBuilder().setInstanceId(1).setGeneration(1).build(),
+                LeaseId.newBuilder().setInstanceId(1).setGeneration(1).build(),
                 claimed -> sendCommits(partition, claimed.getEpoch(), 1)));
   }
 

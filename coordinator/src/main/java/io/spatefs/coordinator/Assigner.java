@@ -209,7 +209,7 @@ final class Assigner {
             .setDeployment(placement.deployment())
             .setState(instance.getState())
             .setAssignedPartitionCount(placement.partitionCount())
-            .setGeneration(instance.getReportingRenewal().getHolder().getGeneration())
+            .setGeneration(instance.getReportingRenewal().getLeaseId().getGeneration())
             .setReport(instance.getReport().toBuilder().clearPartitions());
     if (instance.getState() != InstanceState.SILENT) {
       status

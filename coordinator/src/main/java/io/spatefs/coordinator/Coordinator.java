@@ -207,7 +207,7 @@ public final class Coordinator {
       return;
     }
     clockMonitor.recordRenewal(renewal);
-    Instance instance = fleet.findInstance(renewal.getHolder().getInstanceId());
+    Instance instance = fleet.findInstance(renewal.getLeaseId().getInstanceId());
     if (instance != null
         && !fleet.isLive(instance)
         && renewal.getTableVersion() < publisher.getView().getVersion()) {
@@ -231,9 +231,9 @@ public final class Coordinator {
     CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
     switch (message.getBodyCase()) {
       case RENEWAL -> handleRenewal(connection, message.getRenewal(), respond);
-      case EXPEL_REQUEST -> {
-        fleet.recordExpulsion(message.getExpelRequest().getTarget().getInstanceId());
-        respond.accept(reply.setExpelReply(leases.expel(message.getExpelRequest())));
+      case REVOKE_REQUEST -> {
+        fleet.recordRevocation(message.getRevokeRequest().getTarget().getInstanceId());
+        respond.accept(reply.setRevokeReply(leases.revoke(message.getRevokeRequest())));
       }
       case LIST_HOLDERS -> respond.accept(reply.setHolderList(leases.listHolders()));
       case TABLE -> publisher.adoptTable(message.getTable());

@@ -35,7 +35,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 settings,
                 Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
                 envelope ->
-                    envelope.getCoordinator().hasExpelRequest()
+                    envelope.getCoordinator().hasRevokeRequest()
                         || envelope.getCoordinator().hasListHolders())) {
       runtime.runAndWait(
           () -> {

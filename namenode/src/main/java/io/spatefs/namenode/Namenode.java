@@ -34,8 +34,8 @@ import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.Invalidation;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -288,7 +288,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   }
 
   @Override
-  public void onGenerationStart(Holder self) {
+  public void onGenerationStart(LeaseId self) {
     fleet.setGeneration(self);
     ownership.reconcile();
     components.executor.onLeaseValid();

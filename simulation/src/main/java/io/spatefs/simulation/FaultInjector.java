@@ -52,14 +52,14 @@ final class FaultInjector {
     holdProbability = drawProbability();
     enableFault(() -> selectNamenode(SimulatedProcess::crash));
     enableFault(() -> selectNamenode(this::freezeProcess));
-    enableFault(() -> selectNamenode(this::cutProcess));
+    enableFault(() -> selectNamenode(this::partitionProcess));
     enableFault(() -> selectNamenode(this::isolateFromServers));
     enableFault(() -> selectNamenode(this::resetConnections));
     enableFault(() -> selectNamenode(this::stallConnection));
     enableFault(() -> selectNamenode(this::startStoreOutage));
     enableFault(() -> selectCoordinators(SimulatedProcess::crash));
     enableFault(() -> selectCoordinators(this::freezeProcess));
-    enableFault(() -> selectCoordinators(this::cutProcess));
+    enableFault(() -> selectCoordinators(this::partitionProcess));
     enableFault(() -> routing.resizeFleet(scheduler.getRandom().nextInt(1, 8)));
     enableFault(routing::publishRandomTable);
     enableFault(routing::publishRandomTable);
@@ -193,18 +193,18 @@ final class FaultInjector {
     pauses.pauseProcess(process, drawDurationNanos());
   }
 
-  private void cutProcess(SimulatedProcess process) {
-    cutBetween(List.of(process), drawSubset(cluster.getProcesses()));
+  private void partitionProcess(SimulatedProcess process) {
+    partitionBetween(List.of(process), drawSubset(cluster.getProcesses()));
   }
 
   /** Leaves a namenode that clients still reach, with its cache and without its lease. */
   private void isolateFromServers(SimulatedProcess process) {
     long durationNanos = drawDurationNanos();
     scheduler.traceEvent(() -> "FAULT " + process + " is cut off from all servers");
-    network.cutLinks(
+    network.partitionLinks(
         FaultInjector::isServer, process::equals, durationNanos, scheduler.drawBoolean(0.5));
     if (scheduler.drawBoolean(0.7)) {
-      network.cutLinks(
+      network.partitionLinks(
           process::equals, FaultInjector::isServer, durationNanos, scheduler.drawBoolean(0.5));
     }
   }
@@ -223,32 +223,33 @@ final class FaultInjector {
   private void delayGrants(SimulatedProcess process) {
     long delayNanos = scheduler.drawNanos(100 * MILLISECOND, SECOND);
     scheduler.traceEvent(() -> "FAULT grants to " + process + " are delayed");
-    network.cutLinks(cluster.getCoordinators()::contains, process::equals, delayNanos, false);
-    network.cutLinks(FaultInjector::isServer, process::equals, 2 * delayNanos, true);
+    network.partitionLinks(cluster.getCoordinators()::contains, process::equals, delayNanos, false);
+    network.partitionLinks(FaultInjector::isServer, process::equals, 2 * delayNanos, true);
     scheduler.schedule(
         50 * MILLISECOND,
-        () -> network.cutLinks(process::equals, FaultInjector::isServer, 2 * delayNanos, true));
+        () ->
+            network.partitionLinks(process::equals, FaultInjector::isServer, 2 * delayNanos, true));
   }
 
   private void partitionNetwork() {
     List<SimulatedProcess> side = drawSubset(cluster.getProcesses());
-    cutBetween(
+    partitionBetween(
         side, cluster.getProcesses().stream().filter(process -> !side.contains(process)).toList());
   }
 
-  private void cutBetween(List<SimulatedProcess> left, List<SimulatedProcess> right) {
+  private void partitionBetween(List<SimulatedProcess> left, List<SimulatedProcess> right) {
     long durationNanos = drawDurationNanos();
     boolean lossy = scheduler.drawBoolean(0.5);
     String direction = scheduler.drawElement(List.of("->", "<-", "<->", "<->"));
     scheduler.traceEvent(
         () ->
-            "FAULT cut %s %s %s for %d ms"
+            "FAULT network partition %s %s %s for %d ms"
                 .formatted(left, direction, right, durationNanos / MILLISECOND));
     if (direction.endsWith(">")) {
-      network.cutLinks(left::contains, right::contains, durationNanos, lossy);
+      network.partitionLinks(left::contains, right::contains, durationNanos, lossy);
     }
     if (direction.startsWith("<")) {
-      network.cutLinks(right::contains, left::contains, durationNanos, lossy);
+      network.partitionLinks(right::contains, left::contains, durationNanos, lossy);
     }
   }
 

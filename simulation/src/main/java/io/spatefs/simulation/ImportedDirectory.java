@@ -6,7 +6,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
@@ -42,7 +42,7 @@ final class ImportedDirectory {
     int partition = parent.getChildPartition();
     SimulatedStore store = cluster.getStore();
     PartitionState state =
-        store.applyWrite(replica -> replica.applyClaim(partition, 0, Holder.getDefaultInstance()));
+        store.applyWrite(replica -> replica.applyClaim(partition, 0, LeaseId.getDefaultInstance()));
     long idCount = state.getSequence() + 1;
     EntryRow attributes = entry.setId(RecordKeys.composeId(partition, idCount)).build();
     Commit commit =

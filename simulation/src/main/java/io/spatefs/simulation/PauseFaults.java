@@ -93,7 +93,7 @@ final class PauseFaults {
   private void isolateZombie(SimulatedProcess zombie, long pauseNanos) {
     cluster
         .getNetwork()
-        .cutLinks(
+        .partitionLinks(
             cluster.getCoordinators()::contains,
             zombie::equals,
             pauseNanos + AFTER_PAUSE_NANOS,
@@ -102,7 +102,7 @@ final class PauseFaults {
       // Otherwise the invalidations that wait in its sockets clean its cache.
       cluster
           .getNetwork()
-          .cutLinks(cluster.getNamenodes()::contains, zombie::equals, pauseNanos, true);
+          .partitionLinks(cluster.getNamenodes()::contains, zombie::equals, pauseNanos, true);
     }
   }
 

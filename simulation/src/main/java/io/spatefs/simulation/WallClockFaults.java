@@ -7,7 +7,7 @@ import io.spatefs.chaos.history.Operation;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Table;
@@ -111,7 +111,7 @@ final class WallClockFaults {
   private long claimPartition(int partition) {
     SimulatedStore store = cluster.getStore();
     long epoch = store.getContents().getState(partition).getEpoch();
-    Holder claimant = Holder.newBuilder().setInstanceId(1).setGeneration(1).build();
+    LeaseId claimant = LeaseId.newBuilder().setInstanceId(1).setGeneration(1).build();
     store.applyWrite(replica -> replica.applyClaim(partition, epoch, claimant));
     return epoch + 1;
   }

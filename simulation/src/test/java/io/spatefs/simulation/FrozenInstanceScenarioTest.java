@@ -47,7 +47,7 @@ class FrozenInstanceScenarioTest {
     scenario
         .cluster
         .getNetwork()
-        .cutLinks(
+        .partitionLinks(
             sender -> sender.getPrincipal().server(),
             zombie::equals,
             FREEZE_NANOS + Scheduler.SECOND / 10,

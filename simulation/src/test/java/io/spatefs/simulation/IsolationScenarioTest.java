@@ -38,7 +38,7 @@ class IsolationScenarioTest {
 
   @ParameterizedTest(name = "instanceCount={0}, allShards={1}")
   @CsvSource({"2,true", "4,true", "4,false", "8,false"})
-  void ownerCutOffFromStoreLosesItsPartitions(int instanceCount, boolean allShards) {
+  void ownerIsolatedFromStoreLosesItsPartitions(int instanceCount, boolean allShards) {
     Scenario scenario = createScenario(instanceCount);
     SimulatedProcess isolated = scenario.getOwner(SpatePath.ROOT);
     scenario
@@ -54,15 +54,15 @@ class IsolationScenarioTest {
 
   @ParameterizedTest(name = "instanceCount={0}, bothDirections={1}")
   @CsvSource({"3,true", "4,true", "4,false", "8,true"})
-  void ownerCutOffFromPeersLosesItsPartitions(int instanceCount, boolean bothDirections) {
+  void ownerIsolatedFromPeersLosesItsPartitions(int instanceCount, boolean bothDirections) {
     Scenario scenario = createScenario(instanceCount);
     SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
     SimulatedProcess isolated = scenario.getOwner(SpatePath.ROOT);
     Predicate<SimulatedProcess> namenodes =
         process -> scenario.cluster.getNamenodes().contains(process);
-    scenario.cluster.getNetwork().cutLinks(namenodes, isolated::equals, FAULT_NANOS, true);
+    scenario.cluster.getNetwork().partitionLinks(namenodes, isolated::equals, FAULT_NANOS, true);
     if (bothDirections) {
-      scenario.cluster.getNetwork().cutLinks(isolated::equals, namenodes, FAULT_NANOS, true);
+      scenario.cluster.getNetwork().partitionLinks(isolated::equals, namenodes, FAULT_NANOS, true);
     }
 
     assertRootMoves(scenario, directory.resolve("f"));
@@ -106,7 +106,7 @@ class IsolationScenarioTest {
   }
 
   @Test
-  void halfOfTheFleetCutOffFromTheStoreLosesItsPartitions() {
+  void halfOfTheFleetIsolatedFromTheStoreLosesItsPartitions() {
     Scenario scenario = createScenario(6);
     List<SimulatedProcess> isolated = scenario.cluster.getNamenodes().subList(0, 3);
     List<SpatePath> directories = makeDirectories(scenario);
@@ -119,7 +119,7 @@ class IsolationScenarioTest {
   }
 
   @Test
-  void cutBetweenTwoPeersMovesNothing() {
+  void networkPartitionBetweenTwoPeersMovesNothing() {
     Scenario scenario = createScenario(3);
     List<SimulatedProcess> pair = scenario.cluster.getNamenodes().subList(0, 2);
     assertNothingMoves(
@@ -128,16 +128,16 @@ class IsolationScenarioTest {
             scenario
                 .cluster
                 .getNetwork()
-                .cutLinks(pair::contains, pair::contains, FAULT_NANOS, true));
+                .partitionLinks(pair::contains, pair::contains, FAULT_NANOS, true));
   }
 
   @Test
-  void requestsBypassACutBetweenTwoPeers() {
+  void requestsBypassANetworkPartitionBetweenTwoPeers() {
     Scenario scenario = createScenario(4);
     SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
     List<SimulatedProcess> pair =
         List.of(scenario.getOwner(SpatePath.ROOT), scenario.getOwner(directory));
-    scenario.cluster.getNetwork().cutLinks(pair::contains, pair::contains, FAULT_NANOS, true);
+    scenario.cluster.getNetwork().partitionLinks(pair::contains, pair::contains, FAULT_NANOS, true);
 
     Duration stall =
         scenario.measureDuration(
@@ -151,7 +151,7 @@ class IsolationScenarioTest {
   }
 
   @Test
-  void takeoverDropsACopyFetchedJustBeforeTheExpulsion() {
+  void takeoverDropsACopyFetchedJustBeforeTheRevocation() {
     Scenario scenario = createScenario(8);
     SpatePath file = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("f");
     runSuccessfully(scenario.first, createFile(file));
@@ -162,7 +162,7 @@ class IsolationScenarioTest {
         .getNetwork()
         .setInterceptor(
             (sender, envelope) ->
-                envelope.getCoordinator().hasExpelRequest()
+                envelope.getCoordinator().hasRevokeRequest()
                     || (sender.getPeer().getProcess().equals(sharer)
                         && (envelope.getCoordinator().hasTable()
                             || envelope.getCoordinator().hasTableDelta())));
@@ -228,18 +228,19 @@ class IsolationScenarioTest {
     assertThat(unreachableCounts).containsOnly(RoutingView.MONITORED_PEER_COUNT);
   }
 
-  private static Scenario assertHostLosesItsPartitions(String host, Consumer<Scenario> beforeCut) {
+  private static Scenario assertHostLosesItsPartitions(
+      String host, Consumer<Scenario> beforeNetworkPartition) {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(12, 48));
     scenario.cluster.getPlatform().setHostCount(4);
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
     scenario.scheduler.runFor(INITIAL_BALANCING_NANOS);
-    beforeCut.accept(scenario);
+    beforeNetworkPartition.accept(scenario);
     Predicate<SimulatedProcess> inside = process -> process.toString().startsWith(host);
     Predicate<SimulatedProcess> outside =
         inside.negate().and(process -> process.toString().startsWith("namenode"));
 
-    scenario.cluster.getNetwork().cutLinks(inside, outside, FAULT_NANOS, true);
-    scenario.cluster.getNetwork().cutLinks(outside, inside, FAULT_NANOS, true);
+    scenario.cluster.getNetwork().partitionLinks(inside, outside, FAULT_NANOS, true);
+    scenario.cluster.getNetwork().partitionLinks(outside, inside, FAULT_NANOS, true);
     scenario.scheduler.runFor(MAX_STALL.toNanos());
 
     assertThat(IntStream.range(0, 48).mapToObj(scenario.cluster.getStore().getContents()::getState))
@@ -248,7 +249,7 @@ class IsolationScenarioTest {
   }
 
   @Test
-  void cutBetweenAllPeersMovesNothing() {
+  void networkPartitionBetweenAllPeersMovesNothing() {
     Scenario scenario = createScenario(4);
     List<SimulatedProcess> all = scenario.cluster.getNamenodes();
     assertNothingMoves(
@@ -257,7 +258,7 @@ class IsolationScenarioTest {
             scenario
                 .cluster
                 .getNetwork()
-                .cutLinks(all::contains, all::contains, FAULT_NANOS, true));
+                .partitionLinks(all::contains, all::contains, FAULT_NANOS, true));
   }
 
   private static Scenario createScenario(int instanceCount) {

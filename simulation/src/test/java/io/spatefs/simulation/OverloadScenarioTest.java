@@ -84,7 +84,7 @@ class OverloadScenarioTest {
             (_, envelope) -> {
               if (envelope.getCoordinator().hasRenewal()) {
                 long instanceId =
-                    envelope.getCoordinator().getRenewal().getHolder().getInstanceId();
+                    envelope.getCoordinator().getRenewal().getLeaseId().getInstanceId();
                 long nowNanos = scenario.scheduler.getNanos();
                 gapsNanos.add(nowNanos - lastRenewalNanos.getOrDefault(instanceId, startNanos));
                 lastRenewalNanos.put(instanceId, nowNanos);

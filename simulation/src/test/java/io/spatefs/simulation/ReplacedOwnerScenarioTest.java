@@ -9,7 +9,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PeerMessage;
@@ -44,7 +44,8 @@ class ReplacedOwnerScenarioTest {
         .cluster
         .getStore()
         .applyWrite(
-            store -> store.applyClaim(partition, replaced.getEpoch(), Holder.getDefaultInstance()));
+            store ->
+                store.applyClaim(partition, replaced.getEpoch(), LeaseId.getDefaultInstance()));
     return scenario
         .callServer(
             replaced.getOwner().getAddress(),

@@ -13,7 +13,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
@@ -150,7 +150,7 @@ final class Scenario {
 
   private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
     int partition = Partitioning.hashDirectory(directory, cluster.getPartitionCount());
-    Holder owner = cluster.getStore().getContents().getState(partition).getOwner();
+    LeaseId owner = cluster.getStore().getContents().getState(partition).getOwner();
     return cluster.getPlatform().findInstance(owner.getInstanceId());
   }
 

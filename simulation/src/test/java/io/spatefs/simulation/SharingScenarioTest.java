@@ -103,7 +103,7 @@ class SharingScenarioTest {
   }
 
   @Test
-  void lostSharerIsExpelledOnceAndInvalidatedAgainAfterItReturns() {
+  void lostSharerIsRevokedOnceAndInvalidatedAgainAfterItReturns() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 64));
     List<SpatePath> directories = scenario.makeDirectories(SpatePath.ROOT, "s", 120);
     assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
@@ -111,14 +111,14 @@ class SharingScenarioTest {
         .getOwner(scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT))
         .freeze(900 * Scheduler.MILLISECOND, StoppedClocks.NONE);
     scenario.scheduler.runFor(400 * Scheduler.MILLISECOND);
-    List<Envelope> expulsions = new ArrayList<>();
+    List<Envelope> revocations = new ArrayList<>();
     scenario
         .cluster
         .getNetwork()
         .setInterceptor(
             (_, envelope) -> {
-              if (envelope.getCoordinator().hasExpelRequest()) {
-                expulsions.add(envelope);
+              if (envelope.getCoordinator().hasRevokeRequest()) {
+                revocations.add(envelope);
               }
               return false;
             });
@@ -131,7 +131,7 @@ class SharingScenarioTest {
                     scenario.second, Requests.setAttributes(path, update -> update.setMode(0750))));
 
     // A third of these writes have the lost sharer, and one query is six requests.
-    assertThat(expulsions).hasSizeBetween(1, 24);
+    assertThat(revocations).hasSizeBetween(1, 24);
     scenario.scheduler.runFor(10 * Scheduler.SECOND);
     assertThat(listEach(scenario, directories)).containsOnly(Status.OK);
     directories.forEach(path -> runSuccessfully(scenario.second, Requests.delete(path, false)));

@@ -3,7 +3,7 @@ package io.spatefs.store;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
@@ -48,7 +48,7 @@ public final class InMemoryStore {
 
       @Override
       public void claim(
-          int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+          int partition, long expectedEpoch, LeaseId claimant, Consumer<PartitionState> callback) {
         submitCall(() -> applyClaim(partition, expectedEpoch, claimant), callback);
       }
 
@@ -82,7 +82,7 @@ public final class InMemoryStore {
   }
 
   public synchronized PartitionState applyClaim(
-      int partition, long expectedEpoch, Holder claimant) {
+      int partition, long expectedEpoch, LeaseId claimant) {
     PartitionState state = PartitionRules.applyClaim(getState(partition), expectedEpoch, claimant);
     states.put(partition, state);
     return state;

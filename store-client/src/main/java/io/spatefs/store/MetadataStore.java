@@ -1,7 +1,7 @@
 package io.spatefs.store;
 
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -27,7 +27,8 @@ public interface MetadataStore {
    * and records {@code claimant}. Returns the current state in either case: the claim is granted if
    * and only if that has epoch {@code expectedEpoch + 1} and owner {@code claimant}.
    */
-  void claim(int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback);
+  void claim(
+      int partition, long expectedEpoch, LeaseId claimant, Consumer<PartitionState> callback);
 
   /**
    * Returns rows of a committed state that has the read's epoch and at least its {@code

@@ -2,7 +2,7 @@ package io.spatefs.store;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -34,7 +34,7 @@ public final class PartitionRules {
 
   /** Returns the state after a claim, which is {@code state} if the claim is refused. */
   public static PartitionState applyClaim(
-      PartitionState state, long expectedEpoch, Holder claimant) {
+      PartitionState state, long expectedEpoch, LeaseId claimant) {
     if (state.getEpoch() != expectedEpoch) {
       return state;
     }

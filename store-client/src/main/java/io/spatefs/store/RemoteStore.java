@@ -4,7 +4,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -42,7 +42,7 @@ public final class RemoteStore implements MetadataStore {
 
   @Override
   public void claim(
-      int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+      int partition, long expectedEpoch, LeaseId claimant, Consumer<PartitionState> callback) {
     var claim =
         StoreOperation.Claim.newBuilder().setExpectedEpoch(expectedEpoch).setClaimant(claimant);
     submitOperation(

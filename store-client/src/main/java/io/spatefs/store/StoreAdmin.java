@@ -73,8 +73,8 @@ public final class StoreAdmin implements AutoCloseable {
   }
 
   /** Lets the recovering replicas of a node trust their disk. An old copy would lose commits. */
-  public void vouchForDisk(String address) {
-    sendRequiredRequest(address, StoreAdminRequest.newBuilder().setVouch(true).build());
+  public void forceRecovery(String address) {
+    sendRequiredRequest(address, StoreAdminRequest.newBuilder().setForceRecovery(true).build());
   }
 
   /**

@@ -98,7 +98,7 @@ final class BenchmarkClient {
             store.claim(
                 partition,
                 state.getEpoch(),
-                BlockingStore.createHolder(1),
+                BlockingStore.createLeaseId(1),
                 claimed -> {
                   epochs[partition - firstPartition] = claimed.getEpoch();
                   idlePartitions.add(partition);
@@ -161,7 +161,7 @@ final class BenchmarkClient {
             .setHeader(
                 PartitionHeader.newBuilder()
                     .setIdCount(sequence)
-                    .setBirthWatermarkMicros(nowMicros)
+                    .setCreationWatermarkMicros(nowMicros)
                     .build()
                     .toByteString())
             .addMutations(Mutation.newBuilder().setKey(entryKey).setValue(attributes))

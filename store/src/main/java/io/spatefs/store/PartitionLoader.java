@@ -2,7 +2,7 @@ package io.spatefs.store;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreOperation;
@@ -56,8 +56,8 @@ public final class PartitionLoader implements AutoCloseable {
   private PartitionLoader(StoreAdmin admin, int partition, long expectedEpoch) {
     this.admin = admin;
     this.partition = partition;
-    Holder claimant =
-        Holder.newBuilder()
+    LeaseId claimant =
+        LeaseId.newBuilder()
             .setInstanceId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE))
             .setGeneration(1)
             .build();

@@ -104,12 +104,12 @@ public final class StoreCommand {
         "Let a restarted node serve without hearing from a lost replica.",
         "If its disk is an old copy, acknowledged writes can be lost."
       })
-  void vouchForDisk(
+  void forceRecovery(
       @Mixin ConfigOptions config,
       @Parameters(paramLabel = "NODE", description = "HOST:PORT of the recovering node.")
           String address) {
     try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
-      admin.vouchForDisk(address);
+      admin.forceRecovery(address);
     }
   }
 

@@ -3,7 +3,7 @@ package io.spatefs.store;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
@@ -20,8 +20,8 @@ public record BlockingStore(EventLoop loop, MetadataStore store) {
     return ByteString.copyFromUtf8(text);
   }
 
-  public static Holder createHolder(long instanceId) {
-    return Holder.newBuilder().setInstanceId(instanceId).setGeneration(1).build();
+  public static LeaseId createLeaseId(long instanceId) {
+    return LeaseId.newBuilder().setInstanceId(instanceId).setGeneration(1).build();
   }
 
   public static Mutation createPut(String key, String value) {
@@ -59,7 +59,7 @@ public record BlockingStore(EventLoop loop, MetadataStore store) {
 
   public PartitionState claim(int partition, long expectedEpoch, long instanceId) {
     return this.<PartitionState>submitCall(
-            callback -> store.claim(partition, expectedEpoch, createHolder(instanceId), callback))
+            callback -> store.claim(partition, expectedEpoch, createLeaseId(instanceId), callback))
         .join();
   }
 

@@ -2,7 +2,7 @@ package io.spatefs.store;
 
 import static io.spatefs.store.BlockingStore.createCommit;
 import static io.spatefs.store.BlockingStore.createGet;
-import static io.spatefs.store.BlockingStore.createHolder;
+import static io.spatefs.store.BlockingStore.createLeaseId;
 import static io.spatefs.store.BlockingStore.createPut;
 import static io.spatefs.store.BlockingStore.createScan;
 import static io.spatefs.store.BlockingStore.toBytes;
@@ -53,11 +53,11 @@ public abstract class MetadataStoreConformance {
   void claimIsCompareAndSetAndKeepsTheHeader() {
     BlockingStore store = claimPartition();
     store.commit(partition, 1, 1);
-    assertThat(store.claim(partition, 0, 2).getOwner()).isEqualTo(createHolder(1));
+    assertThat(store.claim(partition, 0, 2).getOwner()).isEqualTo(createLeaseId(1));
     PartitionState expected =
         PartitionState.newBuilder()
             .setEpoch(2)
-            .setOwner(createHolder(2))
+            .setOwner(createLeaseId(2))
             .setHeader(toBytes("header 1"))
             .build();
     assertThat(store.claim(partition, 1, 2)).isEqualTo(expected);
@@ -204,7 +204,7 @@ public abstract class MetadataStoreConformance {
         .map(
             target ->
                 store.<PartitionState>submitCall(
-                    callback -> store.store().claim(target, 0, createHolder(1), callback)))
+                    callback -> store.store().claim(target, 0, createLeaseId(1), callback)))
         .toList()
         .forEach(CompletableFuture::join);
     Mutation put = createPut("a", "x".repeat(20_000));

@@ -90,9 +90,9 @@ class StoreFaultTest {
     commitWithoutNode2AndWipeNode1();
     assertShardsWaitForNode0();
     // Node 0 has restarted, and the only other copy of its last commits is gone.
-    cluster.waitUntilVouchIsRequested(0);
+    cluster.waitUntilForcedRecoveryIsRequested(0);
     assertThat(cluster.getAdmin().getStatus().isAvailable()).isFalse();
-    cluster.getAdmin().vouchForDisk(cluster.getAddress(0));
+    cluster.getAdmin().forceRecovery(cluster.getAddress(0));
     load.verifyReplicas();
   }
 
@@ -135,12 +135,12 @@ class StoreFaultTest {
   }
 
   @Test
-  void vouchedDiskServesAndTheDeadNodeIsReplaced() throws IOException {
+  void forceRecoveredDiskServesAndTheDeadNodeIsReplaced() throws IOException {
     cluster.stopNodes(0, 1);
     cluster.startProcesses(1, 3);
-    cluster.waitUntilVouchIsRequested(1);
+    cluster.waitUntilForcedRecoveryIsRequested(1);
     assertStoreWaits();
-    cluster.getAdmin().vouchForDisk(cluster.getAddress(1));
+    cluster.getAdmin().forceRecovery(cluster.getAddress(1));
     load.awaitCommits(5);
 
     new ReplicaMover(cluster.getAdmin(), _ -> {})

@@ -268,7 +268,7 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
-  void waitUntilVouchIsRequested(int node) {
+  void waitUntilForcedRecoveryIsRequested(int node) {
     waitUntil(
         status ->
             status.describeProblems().toString().contains("spate store vouch " + getAddress(node)));

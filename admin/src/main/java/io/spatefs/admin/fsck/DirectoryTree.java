@@ -81,18 +81,19 @@ final class DirectoryTree {
   private void linkDirectories(DirectoryGraph graph) {
     long directory = 0;
     long parent = 0;
-    long birthMicros = 0;
+    long creationTimeMicros = 0;
     for (int index = 0; index < graph.getDirectoryDeltasCount(); index++) {
       directory += graph.getDirectoryDeltas(index);
       parent += graph.getParentDeltas(index);
-      birthMicros += graph.getBirthDeltas(index);
+      creationTimeMicros += graph.getCreationTimeDeltas(index);
       int rank = directoryIds.findRank(directory);
       int parentRank = directoryIds.findRank(parent);
       int childPartition = graph.getChildPartitions(index);
       parents[rank] = parentRank >= 0 ? parentRank : getAnchorOfMissing(parent).getCode();
       childPartitions[rank] = (char) childPartition;
       removableOwners[rank] = (char) graph.getRemovableOwners(index);
-      assumedEmpty[rank] = birthMicros > headers.apply(childPartition).getBirthWatermarkMicros();
+      assumedEmpty[rank] =
+          creationTimeMicros > headers.apply(childPartition).getCreationWatermarkMicros();
     }
   }
 
@@ -171,7 +172,7 @@ final class DirectoryTree {
           ProblemKind.WRONG_PARTITION, "whose child partition is " + (int) childPartitions[rank]);
     } else if (assumedEmpty[rank]) {
       reporter.accept(
-          ProblemKind.HEADER_MISMATCH, "which was created after birth_watermark_micros");
+          ProblemKind.HEADER_MISMATCH, "which was created after creation_watermark_micros");
     }
     return Anchor.fromCode(parents[rank]);
   }

@@ -18,7 +18,7 @@ final class SummaryWriter {
   private ScanSummary.Builder summary;
   private long previousDirectory;
   private long previousParent;
-  private long previousBirthMicros;
+  private long previousCreationTimeMicros;
   private long previousPopulated;
 
   SummaryWriter(int partition, Consumer<ScanSummary> output) {
@@ -72,10 +72,10 @@ final class SummaryWriter {
           .addParentDeltas(parent - previousParent)
           .addChildPartitions(attributes.getChildPartition())
           .addRemovableOwners(attributes.getOwnerRemovable() ? hashOwner(attributes) : 0)
-          .addBirthDeltas(attributes.getBirthMicros() - previousBirthMicros);
+          .addCreationTimeDeltas(attributes.getCreationTimeMicros() - previousCreationTimeMicros);
       previousDirectory = position;
       previousParent = parent;
-      previousBirthMicros = attributes.getBirthMicros();
+      previousCreationTimeMicros = attributes.getCreationTimeMicros();
     }
   }
 
@@ -107,7 +107,7 @@ final class SummaryWriter {
     positions.clear();
     previousDirectory = 0;
     previousParent = 0;
-    previousBirthMicros = 0;
+    previousCreationTimeMicros = 0;
     previousPopulated = 0;
   }
 }

@@ -227,8 +227,8 @@ public final class BulkImport {
         throw new IllegalStateException(destination.path() + " changed during the import");
       }
       PartitionHeader header = Messages.parse(PartitionHeader.parser(), loader.getHeader());
-      long birthWatermarkMicros =
-          Math.max(header.getBirthWatermarkMicros(), current.parent().getBirthMicros());
+      long creationWatermarkMicros =
+          Math.max(header.getCreationWatermarkMicros(), current.parent().getCreationTimeMicros());
       ByteString changeKey = RecordKeys.encodeChildChangeKey(plan.getParentId());
       ByteString lastChange = current.rows().readRow(destination.getPartition(), changeKey);
       long changeMicros =
@@ -240,7 +240,10 @@ public final class BulkImport {
       loader.addRow(Table.NAMESPACE, destination.getEntryKey(), plan.getTop().toByteString());
       addPlanRow(loader, plan.toBuilder().setPublished(true).build());
       loader.commitHeader(
-          header.toBuilder().setBirthWatermarkMicros(birthWatermarkMicros).build().toByteString());
+          header.toBuilder()
+              .setCreationWatermarkMicros(creationWatermarkMicros)
+              .build()
+              .toByteString());
     }
   }
 

@@ -47,7 +47,7 @@ public final class PartitionRepair {
         .setOutcomeHorizonMicros(Math.min(header.getOutcomeHorizonMicros(), plan.getNowMicros()))
         .setNewestOutcomeMicros(Math.min(header.getNewestOutcomeMicros(), plan.getNowMicros()))
         .setRetryWatermarkMicros(Math.min(header.getRetryWatermarkMicros(), plan.getNowMicros()))
-        .setBirthWatermarkMicros(limitTime(header.getBirthWatermarkMicros()))
+        .setCreationWatermarkMicros(limitTime(header.getCreationWatermarkMicros()))
         .setFleetTimeMicros(plan.getTargetEndMicros())
         .build();
   }

@@ -75,7 +75,7 @@ public final class RepairPlanner {
   private static long getLastMicros(PartitionHeader header) {
     return Math.max(
         header.getFleetTimeMicros(),
-        Math.max(header.getBirthWatermarkMicros(), header.getOutcomeHorizonMicros()));
+        Math.max(header.getCreationWatermarkMicros(), header.getOutcomeHorizonMicros()));
   }
 
   private long recordTime(long micros) {

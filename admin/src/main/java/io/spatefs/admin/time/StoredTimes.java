@@ -75,7 +75,7 @@ final class StoredTimes {
     EntryRow.Builder mapped =
         entry.toBuilder()
             .setCtimeMicros(mapper.applyAsLong(entry.getCtimeMicros()))
-            .setBirthMicros(mapper.applyAsLong(entry.getBirthMicros()))
+            .setCreationTimeMicros(mapper.applyAsLong(entry.getCreationTimeMicros()))
             .setMtimeSetMicros(mapper.applyAsLong(entry.getMtimeSetMicros()));
     // An mtime or atime after the ctime was chosen by a user.
     if (entry.getMtimeMicros() <= entry.getCtimeMicros()) {

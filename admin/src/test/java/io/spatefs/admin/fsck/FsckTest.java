@@ -165,8 +165,8 @@ class FsckTest {
   }
 
   @Test
-  void detectsChildrenHiddenByBirthWatermark() {
-    putEntry(outer, "inner", inner.toBuilder().setBirthMicros(5).build());
+  void detectsChildrenHiddenByCreationWatermark() {
+    putEntry(outer, "inner", inner.toBuilder().setCreationTimeMicros(5).build());
     assertProblems(ProblemKind.HEADER_MISMATCH);
   }
 

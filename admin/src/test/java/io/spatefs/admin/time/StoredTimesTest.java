@@ -38,7 +38,7 @@ class StoredTimesTest {
             .setMtimeMicros(timestampMicros)
             .setCtimeMicros(timestampMicros)
             .setAtimeMicros(timestampMicros)
-            .setBirthMicros(timestampMicros)
+            .setCreationTimeMicros(timestampMicros)
             .setMtimeSetMicros(timestampMicros)
             .setLockRow(
                 LockRow.newBuilder()

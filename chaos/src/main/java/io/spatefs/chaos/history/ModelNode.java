@@ -29,7 +29,7 @@ record ModelNode(
     EntryRow.Builder visible =
         attributes.toBuilder()
             .clearChildPartition()
-            .clearBirthMicros()
+            .clearCreationTimeMicros()
             .clearMtimeSetMicros()
             .clearXattrs()
             .setLinkCount(Math.max(1, attributes.getLinkCount()));
@@ -65,11 +65,11 @@ record ModelNode(
 
   /** Returns what all names of a file that has been linked have in common, or else 0. */
   long getLinkKey() {
-    return attributes.getBirthMicros();
+    return attributes.getCreationTimeMicros();
   }
 
   ModelNode withLinkKey(long key) {
-    return withAttributes(attributes.toBuilder().setBirthMicros(key).build());
+    return withAttributes(attributes.toBuilder().setCreationTimeMicros(key).build());
   }
 
   int countNames(long linkKey) {

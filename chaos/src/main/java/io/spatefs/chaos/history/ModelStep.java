@@ -428,7 +428,7 @@ final class ModelStep {
     EntryRow observed =
         ModelNode.fromAttributes(reported).attributes().toBuilder()
             .addAllXattrs(node.attributes().getXattrsList())
-            .setBirthMicros(node.getLinkKey())
+            .setCreationTimeMicros(node.getLinkKey())
             .build();
     if (observed.equals(node.attributes())) {
       return node;

@@ -17,9 +17,9 @@ final class LightRouter implements Router {
 
   private final ClientCore core;
   private @Nullable Link primary;
-  private @Nullable Link standby;
+  private @Nullable Link fallback;
 
-  /** The standby is where a namenode asked this session to move. */
+  /** The fallback is where a namenode asked this session to move. */
   private boolean moving;
 
   /** Named by the latest reply, and so more likely to be running than one of an old sample. */
@@ -35,31 +35,31 @@ final class LightRouter implements Router {
 
   @Override
   public @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink) {
-    if (moving && standby != null && standby.isEstablished()) {
+    if (moving && fallback != null && fallback.isEstablished()) {
       swapLinks();
-      closeStandby();
+      closeFallback();
     }
     if (primary != null && primary.isHealthy() && primary != failedLink) {
       return primary;
     }
-    if (standby != null && isUnreachable(standby)) {
-      core.discovery.removeAddress(standby.getAddress());
-      closeStandby();
+    if (fallback != null && isUnreachable(fallback)) {
+      core.discovery.removeAddress(fallback.getAddress());
+      closeFallback();
     } else if (recordFailure()) {
-      if (standby != null && selectEstablishedLink() == standby) {
+      if (fallback != null && selectEstablishedLink() == fallback) {
         // The only link that answers must not be the one that is replaced.
         swapLinks();
       }
-      if (standby != null && !standby.hasAnswered()) {
-        core.discovery.removeAddress(standby.getAddress());
+      if (fallback != null && !fallback.hasAnswered()) {
+        core.discovery.removeAddress(fallback.getAddress());
       }
-      closeStandby();
+      closeFallback();
     }
-    if (standby == null) {
+    if (fallback == null) {
       String address = selectAddress();
-      standby = address == null ? null : new Link(core, address);
+      fallback = address == null ? null : new Link(core, address);
     }
-    if (standby != null || (primary != null && primary.isClosed())) {
+    if (fallback != null || (primary != null && primary.isClosed())) {
       swapLinks();
     }
     return primary;
@@ -122,7 +122,7 @@ final class LightRouter implements Router {
     if (primary != null && primary.isEstablished()) {
       return primary;
     }
-    return standby != null && standby.isEstablished() ? standby : null;
+    return fallback != null && fallback.isEstablished() ? fallback : null;
   }
 
   @Override
@@ -133,40 +133,40 @@ final class LightRouter implements Router {
   @Override
   public void applyAdvice(Link link, ClientReply reply) {
     failing &= Statuses.isRetryable(reply.getStatus());
-    if (!reply.getStandbyAddress().isEmpty()) {
-      advisedAddress = reply.getStandbyAddress();
+    if (!reply.getFallbackAddress().isEmpty()) {
+      advisedAddress = reply.getFallbackAddress();
     }
     String address = reply.getReconnectAddress();
     if (address.isEmpty() || link != primary || address.equals(link.getAddress())) {
       return;
     }
-    if (!moving || standby == null || standby.isClosed()) {
+    if (!moving || fallback == null || fallback.isClosed()) {
       // Requests stay here until the new connection answers, so none waits for a handshake.
-      closeStandby();
-      standby = new Link(core, address);
-      standby.probe();
+      closeFallback();
+      fallback = new Link(core, address);
+      fallback.probe();
       moving = true;
     }
   }
 
   private void swapLinks() {
     Link previousPrimary = primary;
-    primary = standby;
-    standby = previousPrimary;
+    primary = fallback;
+    fallback = previousPrimary;
     moving = false;
   }
 
-  private void closeStandby() {
-    if (standby != null) {
-      standby.closeWhenIdle();
-      standby = null;
+  private void closeFallback() {
+    if (fallback != null) {
+      fallback.closeWhenIdle();
+      fallback = null;
     }
   }
 
   @Override
   public void close() {
-    closeStandby();
+    closeFallback();
     swapLinks();
-    closeStandby();
+    closeFallback();
   }
 }

@@ -73,15 +73,15 @@ final class Assignment {
   }
 
   /**
-   * Gives members that the base table omits their partitions of {@code earlier}. An expelled one
-   * has lost them already, and interrupting their takeover would stall them twice.
+   * Gives members that the base table omits their partitions of {@code earlier}. A revoked one has
+   * lost them already, and interrupting their takeover would stall them twice.
    */
   void restoreAddedOwners(RoutingView earlier) {
     int firstAddedIndex = getFirstAddedIndex();
     for (int partition = 0; partition < owners.length; partition++) {
       RoutedInstance owner = earlier.getOwner(partition);
       int index = owner == null ? Balancer.UNASSIGNED : getIndex(owner.getInstanceId());
-      if (index >= firstAddedIndex && !instances.get(index).isExpelled()) {
+      if (index >= firstAddedIndex && !instances.get(index).isRevoked()) {
         owners[partition] = index;
       }
     }

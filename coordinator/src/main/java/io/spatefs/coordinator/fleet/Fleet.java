@@ -3,8 +3,8 @@ package io.spatefs.coordinator.fleet;
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.lease.LeaseTable;
 import io.spatefs.protocol.runtime.Connection;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutingTable;
@@ -48,9 +48,9 @@ public final class Fleet {
   }
 
   public void recordRenewal(Connection source, Renewal renewal) {
-    Holder holder = renewal.getHolder();
+    LeaseId leaseId = renewal.getLeaseId();
     Instance instance =
-        instances.computeIfAbsent(holder.getInstanceId(), _ -> new Instance(holder));
+        instances.computeIfAbsent(leaseId.getInstanceId(), _ -> new Instance(leaseId));
     instance.recordRenewal(source, clock.getNanos());
     Renewal previous = instance.getReportingRenewal();
     if (renewal.hasReport()
@@ -112,10 +112,10 @@ public final class Fleet {
     }
   }
 
-  public void recordExpulsion(long instanceId) {
+  public void recordRevocation(long instanceId) {
     Instance instance = instances.get(instanceId);
     if (instance != null) {
-      instance.recordExpulsion();
+      instance.recordRevocation();
     }
   }
 

@@ -1,8 +1,8 @@
 package io.spatefs.coordinator.fleet;
 
 import io.spatefs.protocol.runtime.Connection;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutedInstance;
@@ -23,7 +23,7 @@ public final class Instance {
   private InstanceLoad load = InstanceLoad.NONE;
   private long lastRenewalNanos;
   private boolean exited;
-  private boolean expelled;
+  private boolean revoked;
   private long preparationNanos;
   private long warmUpDelayNanos;
   private InstanceState state = InstanceState.SILENT;
@@ -35,11 +35,11 @@ public final class Instance {
   private long lastLapseNanos;
   private OptionalLong rejoinNanos = OptionalLong.empty();
 
-  Instance(Holder holder) {
+  Instance(LeaseId leaseId) {
     route =
         RoutedInstance.newBuilder()
-            .setInstanceId(holder.getInstanceId())
-            .setAddress(holder.getAddress())
+            .setInstanceId(leaseId.getInstanceId())
+            .setAddress(leaseId.getAddress())
             .build();
   }
 
@@ -119,7 +119,7 @@ public final class Instance {
       recentLapseCount =
           nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount + 1 : 1;
       lastLapseNanos = nowNanos;
-      expelled = false;
+      revoked = false;
     }
     if (newState == InstanceState.ACTIVE
         && (state == InstanceState.SILENT || state == InstanceState.PROBATION)
@@ -146,13 +146,13 @@ public final class Instance {
     }
   }
 
-  /** Returns whether a peer has asked for its expulsion since it last became silent. */
-  public boolean isExpelled() {
-    return expelled;
+  /** Returns whether a peer has asked for its revocation since it last became silent. */
+  public boolean isRevoked() {
+    return revoked;
   }
 
-  void recordExpulsion() {
-    expelled = true;
+  void recordRevocation() {
+    revoked = true;
   }
 
   boolean hasExited() {

@@ -3,12 +3,12 @@ package io.spatefs.coordinator.lease;
 import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.DropPosition;
-import io.spatefs.protocol.wire.ExpelReply;
-import io.spatefs.protocol.wire.ExpelRequest;
 import io.spatefs.protocol.wire.Grant;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.HolderList;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Renewal;
+import io.spatefs.protocol.wire.RevokeReply;
+import io.spatefs.protocol.wire.RevokeRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,7 +28,7 @@ public final class LeaseTable {
   private static final int MIN_RENEWALS_PER_LEASE = 3;
 
   private static final class Registration {
-    final Holder holder;
+    final LeaseId leaseId;
     final long id;
 
     /** Maps a partition to the sequence of its last unacknowledged drop. */
@@ -39,8 +39,8 @@ public final class LeaseTable {
     long expiryNanos;
     boolean exited;
 
-    Registration(Holder holder, long id) {
-      this.holder = holder;
+    Registration(LeaseId leaseId, long id) {
+      this.leaseId = leaseId;
       this.id = id;
     }
   }
@@ -63,16 +63,16 @@ public final class LeaseTable {
 
   /** Returns null if the instance has exited, or a later generation of it has renewed. */
   public Grant.@Nullable Builder renew(Renewal renewal) {
-    Holder holder = renewal.getHolder();
-    Registration registration = registrations.get(holder.getInstanceId());
+    LeaseId leaseId = renewal.getLeaseId();
+    Registration registration = registrations.get(leaseId.getInstanceId());
     if (registration != null && registration.exited) {
       return null;
     }
-    if (registration == null || registration.holder.getGeneration() < holder.getGeneration()) {
-      registration = new Registration(holder, registrationId);
-      registrations.put(holder.getInstanceId(), registration);
+    if (registration == null || registration.leaseId.getGeneration() < leaseId.getGeneration()) {
+      registration = new Registration(leaseId, registrationId);
+      registrations.put(leaseId.getInstanceId(), registration);
       holderList = null;
-    } else if (registration.holder.getGeneration() > holder.getGeneration()) {
+    } else if (registration.leaseId.getGeneration() > leaseId.getGeneration()) {
       return null;
     }
     DropPosition acknowledged = renewal.getAcknowledged();
@@ -97,14 +97,14 @@ public final class LeaseTable {
         durationNanos / MIN_RENEWALS_PER_LEASE);
   }
 
-  public ExpelReply expel(ExpelRequest request) {
-    Holder target = request.getTarget();
+  public RevokeReply revoke(RevokeRequest request) {
+    LeaseId target = request.getTarget();
     Registration registration = registrations.get(target.getInstanceId());
-    if (registration == null || registration.holder.getGeneration() < target.getGeneration()) {
-      return ExpelReply.newBuilder().setPosition(createPosition(registrationId, 0)).build();
+    if (registration == null || registration.leaseId.getGeneration() < target.getGeneration()) {
+      return RevokeReply.newBuilder().setPosition(createPosition(registrationId, 0)).build();
     }
-    if (registration.exited || registration.holder.getGeneration() > target.getGeneration()) {
-      return ExpelReply.newBuilder().setCompleted(true).build();
+    if (registration.exited || registration.leaseId.getGeneration() > target.getGeneration()) {
+      return RevokeReply.newBuilder().setCompleted(true).build();
     }
     DropPosition position = request.getPosition();
     if (position.getRegistrationId() != registration.id || position.getSequence() == 0) {
@@ -114,7 +114,7 @@ public final class LeaseTable {
       }
     }
     long remainingNanos = Math.max(0, registration.expiryNanos - loop.getMonotonicNanos());
-    return ExpelReply.newBuilder()
+    return RevokeReply.newBuilder()
         .setPosition(position)
         .setRemainingMicros((int) Math.ceilDiv(remainingNanos, 1_000))
         .setCompleted(registration.acknowledgedSequence >= position.getSequence())
@@ -125,8 +125,8 @@ public final class LeaseTable {
     if (holderList == null) {
       HolderList.Builder list = HolderList.newBuilder().setRegistrationId(registrationId);
       registrations.values().stream()
-          .filter(registration -> !registration.exited && registration.holder.getGeneration() > 0)
-          .forEach(registration -> list.addHolders(registration.holder));
+          .filter(registration -> !registration.exited && registration.leaseId.getGeneration() > 0)
+          .forEach(registration -> list.addHolders(registration.leaseId));
       holderList = list.build();
     }
     return holderList;

@@ -57,7 +57,7 @@ public final class ClockMonitor {
       return;
     }
     recordClock(
-        new Key(Source.INSTANCE, renewal.getHolder().getAddress()), renewal.getWallClockMicros());
+        new Key(Source.INSTANCE, renewal.getLeaseId().getAddress()), renewal.getWallClockMicros());
     for (ClockOffset client : renewal.getReport().getClientClocksList()) {
       Key key = new Key(Source.CLIENT, client.getAddress());
       if (outliers.containsKey(key) || countClients() < MAX_CLIENT_COUNT) {

@@ -41,7 +41,7 @@ public final class CachedDirectory {
 
   private int encodedEntryCount;
   private Name trimCursor = Name.MIN;
-  private long birthMicros;
+  private long creationTimeMicros;
   private long childChangeMicros = UNKNOWN_TIME;
   private long requiredSequence;
   private long storedSequence;
@@ -66,8 +66,8 @@ public final class CachedDirectory {
     return id;
   }
 
-  public long getBirthMicros() {
-    return birthMicros;
+  public long getCreationTimeMicros() {
+    return creationTimeMicros;
   }
 
   int getPathHash() {
@@ -285,10 +285,10 @@ public final class CachedDirectory {
     pinCount--;
   }
 
-  void touch(long knownBirthMicros, int nowSeconds) {
+  void touch(long knownCreationTimeMicros, int nowSeconds) {
     lastUseSeconds = nowSeconds;
     referenced = true;
-    birthMicros = Math.max(birthMicros, knownBirthMicros);
+    creationTimeMicros = Math.max(creationTimeMicros, knownCreationTimeMicros);
   }
 
   /** Returns whether the directory was used since the previous call. */
@@ -373,7 +373,7 @@ public final class CachedDirectory {
     var snapshot =
         DirectorySnapshot.newBuilder()
             .setEntries(page)
-            .setBirthMicros(birthMicros)
+            .setCreationTimeMicros(creationTimeMicros)
             .setPathHash(pathHash);
     if (filter != null) {
       filter.exportSegments(snapshot, maxFilterBytes);

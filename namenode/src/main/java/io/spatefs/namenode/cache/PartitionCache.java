@@ -43,8 +43,8 @@ public final class PartitionCache {
 
   private @Nullable Prefetches prefetches;
 
-  /** If owned: a directory that was born later and is not cached has never had a child. */
-  private long uncachedBirthMicros;
+  /** If owned: a directory that was created later and is not cached has never had a child. */
+  private long uncachedCreationTimeMicros;
 
   PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
     this.cache = cache;
@@ -56,14 +56,14 @@ public final class PartitionCache {
    *
    * @param neverWritten whether the directory is known to have no stored child
    */
-  public CachedDirectory openDirectory(long id, long birthMicros, boolean neverWritten) {
+  public CachedDirectory openDirectory(long id, long creationTimeMicros, boolean neverWritten) {
     CachedDirectory directory = directories.get(id);
     if (directory == null) {
       directory = new CachedDirectory(this, id, neverWritten);
       directories.put(id, directory);
       cache.onAdd(directory);
     }
-    directory.touch(birthMicros, cache.getSeconds());
+    directory.touch(creationTimeMicros, cache.getSeconds());
     return directory;
   }
 
@@ -125,11 +125,11 @@ public final class PartitionCache {
     }
     handoff
         .addAllDirectories(snapshots.reversed())
-        .setUncachedBirthMicros(
+        .setUncachedCreationTimeMicros(
             directories.values().stream()
                 .filter(directory -> !selected.contains(directory))
-                .mapToLong(CachedDirectory::getBirthMicros)
-                .reduce(uncachedBirthMicros, Math::max));
+                .mapToLong(CachedDirectory::getCreationTimeMicros)
+                .reduce(uncachedCreationTimeMicros, Math::max));
   }
 
   private SequencedSet<CachedDirectory> selectForSnapshot() {
@@ -154,15 +154,18 @@ public final class PartitionCache {
   }
 
   /**
-   * Starts the cache of an owned partition, whose stored header has {@code birthWatermarkMicros}.
+   * Starts the cache of an owned partition, whose stored header has {@code
+   * creationWatermarkMicros}.
    */
-  public void restoreSnapshot(PartitionHandoff handoff, long birthWatermarkMicros) {
-    uncachedBirthMicros =
-        handoff.hasUncachedBirthMicros() ? handoff.getUncachedBirthMicros() : birthWatermarkMicros;
+  public void restoreSnapshot(PartitionHandoff handoff, long creationWatermarkMicros) {
+    uncachedCreationTimeMicros =
+        handoff.hasUncachedCreationTimeMicros()
+            ? handoff.getUncachedCreationTimeMicros()
+            : creationWatermarkMicros;
     for (DirectorySnapshot snapshot : handoff.getDirectoriesList()) {
       ListingPage page = snapshot.getEntries();
       CachedDirectory directory =
-          openDirectory(page.getDirectoryId(), snapshot.getBirthMicros(), false);
+          openDirectory(page.getDirectoryId(), snapshot.getCreationTimeMicros(), false);
       directory.setPathHash(snapshot.getPathHash());
       directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
       if (snapshot.getFiltersCount() > 0) {
@@ -171,8 +174,8 @@ public final class PartitionCache {
     }
   }
 
-  public long getUncachedBirthMicros() {
-    return uncachedBirthMicros;
+  public long getUncachedCreationTimeMicros() {
+    return uncachedCreationTimeMicros;
   }
 
   MetadataCache getCache() {
@@ -205,14 +208,15 @@ public final class PartitionCache {
     CachedDirectory directory = directories.get(id);
     if (directory != null && directory.isEvictable()) {
       // It has no stored child, so it need not raise the watermark.
-      long watermarkMicros = uncachedBirthMicros;
+      long watermarkMicros = uncachedCreationTimeMicros;
       directory.drop();
-      uncachedBirthMicros = watermarkMicros;
+      uncachedCreationTimeMicros = watermarkMicros;
     }
   }
 
   void remove(CachedDirectory directory) {
-    uncachedBirthMicros = Math.max(uncachedBirthMicros, directory.getBirthMicros());
+    uncachedCreationTimeMicros =
+        Math.max(uncachedCreationTimeMicros, directory.getCreationTimeMicros());
     directories.remove(directory.getId());
     cache.onRemove(directory);
   }

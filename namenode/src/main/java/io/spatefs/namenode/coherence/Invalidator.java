@@ -7,8 +7,8 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.GroupInvalidation;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.Invalidation;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PeerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,15 +25,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends invalidations, batched per sharer, and has silent sharers expelled (L2). A message for many
+ * Sends invalidations, batched per sharer, and has silent sharers revoked (L2). A message for many
  * sharers goes through one relay per group, because one loop needs tens of milliseconds to exchange
  * a packet with each of hundreds of instances.
  */
 public final class Invalidator {
-  /** An earlier expulsion would still wait for the lease, and costs a slow sharer its copies. */
+  /** An earlier revocation would still wait for the lease, and costs a slow sharer its copies. */
   private static final Duration ACK_TIMEOUT = Duration.ofMillis(180);
 
-  /** An ACK still counts after the expulsion has begun. */
+  /** An ACK still counts after the revocation has begun. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration GROUP_TIMEOUT = InvalidationRelay.TIMEOUT.plusMillis(30);
@@ -46,26 +46,26 @@ public final class Invalidator {
   private final LongPredicate listedInstances;
   private final int maxDirectCount;
 
-  /** Sharers that were expelled before they replied. The next expulsion starts at once. */
-  private final SequencedSet<Holder> suspects = new LinkedHashSet<>();
+  /** Sharers that were revoked before they replied. The next revocation starts at once. */
+  private final SequencedSet<LeaseId> suspects = new LinkedHashSet<>();
 
-  private Map<Holder, List<Broadcast>> unsent = new LinkedHashMap<>();
+  private Map<LeaseId, List<Broadcast>> unsent = new LinkedHashMap<>();
 
   /** One key, partition or ping. {@code countDown} runs once per sharer. Compared by identity. */
   private static final class Broadcast {
     final int partition;
     final Consumer<Invalidation.Builder> content;
     final Runnable countDown;
-    final List<Holder> expelled = new ArrayList<>(0);
+    final List<LeaseId> revoked = new ArrayList<>(0);
 
     Broadcast(
         int partition,
         Consumer<Invalidation.Builder> content,
         int sharerCount,
-        Consumer<List<Holder>> callback) {
+        Consumer<List<LeaseId>> callback) {
       this.partition = partition;
       this.content = content;
-      this.countDown = Waiter.createCountDown(sharerCount, () -> callback.accept(expelled));
+      this.countDown = Waiter.createCountDown(sharerCount, () -> callback.accept(revoked));
     }
   }
 
@@ -84,16 +84,16 @@ public final class Invalidator {
     this.maxDirectCount = maxDirectCount;
   }
 
-  boolean isListed(Holder sharer) {
+  boolean isListed(LeaseId sharer) {
     return listedInstances.test(sharer.getInstanceId());
   }
 
-  void expel(Holder sharer, int partition, Runnable callback) {
-    lease.expel(sharer, partition, callback);
+  void revoke(LeaseId sharer, int partition, Runnable callback) {
+    lease.revoke(sharer, partition, callback);
   }
 
   /** Runs {@code callback} once each of {@code sharers} has dropped {@code key} or is gone. */
-  void invalidate(List<Holder> sharers, int partition, EntryKey key, Runnable callback) {
+  void invalidate(List<LeaseId> sharers, int partition, EntryKey key, Runnable callback) {
     broadcast(
         sharers,
         partition,
@@ -106,10 +106,9 @@ public final class Invalidator {
   }
 
   /**
-   * Passes {@code callback} the expelled ones of {@code sharers}, once all others have replied
-   * (C4).
+   * Passes {@code callback} the revoked ones of {@code sharers}, once all others have replied (C4).
    */
-  void ping(List<Holder> sharers, int partition, Consumer<List<Holder>> callback) {
+  void ping(List<LeaseId> sharers, int partition, Consumer<List<LeaseId>> callback) {
     broadcast(sharers, partition, callback, _ -> {});
   }
 
@@ -117,7 +116,7 @@ public final class Invalidator {
    * Runs {@code callback} once no other instance, {@code omitted} aside, has a copy from before
    * this call.
    */
-  void invalidateEverywhere(int partition, @Nullable Holder omitted, Runnable callback) {
+  void invalidateEverywhere(int partition, @Nullable LeaseId omitted, Runnable callback) {
     lease.listHolders(
         holders ->
             broadcast(
@@ -131,9 +130,9 @@ public final class Invalidator {
   }
 
   private void broadcast(
-      List<Holder> sharers,
+      List<LeaseId> sharers,
       int partition,
-      Consumer<List<Holder>> callback,
+      Consumer<List<LeaseId>> callback,
       Consumer<Invalidation.Builder> content) {
     if (sharers.isEmpty()) {
       loop.execute(() -> callback.accept(List.of()));
@@ -148,7 +147,7 @@ public final class Invalidator {
   }
 
   private void sendAll() {
-    Map<List<Broadcast>, List<Holder>> recipients = new LinkedHashMap<>();
+    Map<List<Broadcast>, List<LeaseId>> recipients = new LinkedHashMap<>();
     unsent.forEach(
         (sharer, broadcasts) ->
             recipients.computeIfAbsent(broadcasts, _ -> new ArrayList<>()).add(sharer));
@@ -156,14 +155,14 @@ public final class Invalidator {
     recipients.forEach(this::send);
   }
 
-  private void send(List<Broadcast> broadcasts, List<Holder> sharers) {
+  private void send(List<Broadcast> broadcasts, List<LeaseId> sharers) {
     Invalidation.Builder builder = Invalidation.newBuilder();
     broadcasts.forEach(broadcast -> broadcast.content.accept(builder));
     Invalidation message = builder.build();
     // Groups follow from the ids alone, so that successive messages reuse the same connections.
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
-    for (Holder sharer : sharers) {
+    for (LeaseId sharer : sharers) {
       boolean responsive = isListed(sharer) && !suspects.contains(sharer);
       var delivery =
           new Delivery(sharer, broadcasts, message, responsive ? ACK_TIMEOUT : Duration.ZERO);
@@ -204,20 +203,20 @@ public final class Invalidator {
         });
   }
 
-  /** One message to one sharer. Its ACK and its expulsion may both arrive. */
+  /** One message to one sharer. Its ACK and its revocation may both arrive. */
   private final class Delivery {
-    final Holder sharer;
+    final LeaseId sharer;
     private final List<Broadcast> broadcasts;
     private final Invalidation message;
     private final BitSet completed = new BitSet();
-    private final Waiter expulsion = new Waiter(this::expel);
+    private final Waiter revocation = new Waiter(this::revoke);
     private final EventLoop.Timer timer;
 
-    Delivery(Holder sharer, List<Broadcast> broadcasts, Invalidation message, Duration timeout) {
+    Delivery(LeaseId sharer, List<Broadcast> broadcasts, Invalidation message, Duration timeout) {
       this.sharer = sharer;
       this.broadcasts = broadcasts;
       this.message = message;
-      this.timer = loop.schedule(timeout, expulsion::wake);
+      this.timer = loop.schedule(timeout, revocation::wake);
     }
 
     void sendDirectly() {
@@ -230,7 +229,7 @@ public final class Invalidator {
               acknowledge();
             } else {
               timer.cancel();
-              expulsion.wake();
+              revocation.wake();
             }
           });
     }
@@ -241,21 +240,21 @@ public final class Invalidator {
       IntStream.range(0, broadcasts.size()).forEach(this::complete);
     }
 
-    private void expel() {
+    private void revoke() {
       IntStream.range(0, broadcasts.size())
           .forEach(
               index ->
-                  lease.expel(sharer, broadcasts.get(index).partition, () -> onExpelled(index)));
+                  lease.revoke(sharer, broadcasts.get(index).partition, () -> onRevoked(index)));
     }
 
-    private void onExpelled(int index) {
+    private void onRevoked(int index) {
       if (completed.get(index)) {
         return;
       }
       if (suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
         suspects.removeFirst();
       }
-      broadcasts.get(index).expelled.add(sharer);
+      broadcasts.get(index).revoked.add(sharer);
       complete(index);
     }
 

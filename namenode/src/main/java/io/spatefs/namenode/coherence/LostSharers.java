@@ -1,48 +1,48 @@
 package io.spatefs.namenode.coherence;
 
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The instances that were expelled from one partition and have fetched nothing from it since the
- * expulsion began. They have no copy, so their remaining registrations need no invalidation.
+ * The instances that were revoked from one partition and have fetched nothing from it since the
+ * revocation began. They have no copy, so their remaining registrations need no invalidation.
  */
 final class LostSharers {
-  /** A forgotten one is only expelled again. */
+  /** A forgotten one is only revoked again. */
   private static final int MAX_COUNT = 256;
 
-  private final SequencedMap<Holder, Expulsion> expulsions = new LinkedHashMap<>(0);
+  private final SequencedMap<LeaseId, Revocation> revocations = new LinkedHashMap<>(0);
 
-  private static final class Expulsion {
+  private static final class Revocation {
     boolean completed;
   }
 
-  /** Returns what to run when the expulsion completes, or null if one has already begun. */
-  @Nullable Runnable beginExpulsion(Holder sharer) {
-    Expulsion expulsion = new Expulsion();
-    if (expulsions.putIfAbsent(sharer, expulsion) != null) {
+  /** Returns what to run when the revocation completes, or null if one has already begun. */
+  @Nullable Runnable beginRevocation(LeaseId sharer) {
+    Revocation revocation = new Revocation();
+    if (revocations.putIfAbsent(sharer, revocation) != null) {
       return null;
     }
-    if (expulsions.size() > MAX_COUNT) {
-      expulsions.pollFirstEntry();
+    if (revocations.size() > MAX_COUNT) {
+      revocations.pollFirstEntry();
     }
-    return () -> expulsion.completed = true;
+    return () -> revocation.completed = true;
   }
 
-  void recordFetch(Holder sharer) {
-    if (!expulsions.isEmpty()) {
-      expulsions.remove(sharer);
+  void recordFetch(LeaseId sharer) {
+    if (!revocations.isEmpty()) {
+      revocations.remove(sharer);
     }
   }
 
-  boolean hasExpulsionBegun(Holder sharer) {
-    return expulsions.containsKey(sharer);
+  boolean hasRevocationBegun(LeaseId sharer) {
+    return revocations.containsKey(sharer);
   }
 
-  boolean isExpelled(Holder sharer) {
-    Expulsion expulsion = expulsions.get(sharer);
-    return expulsion != null && expulsion.completed;
+  boolean isRevoked(LeaseId sharer) {
+    Revocation revocation = revocations.get(sharer);
+    return revocation != null && revocation.completed;
   }
 }

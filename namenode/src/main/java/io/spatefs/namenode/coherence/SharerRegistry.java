@@ -4,7 +4,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -24,7 +24,7 @@ public final class SharerRegistry {
   private final Invalidator invalidator;
   private final LoadMeter meter;
   private final long maxBytes;
-  private final Interner<Holder> holders = Interners.newWeakInterner();
+  private final Interner<LeaseId> holders = Interners.newWeakInterner();
   private final SequencedSet<SharerTable> tables = new LinkedHashSet<>();
   private long byteCount;
   private boolean evictionScheduled;
@@ -56,8 +56,8 @@ public final class SharerRegistry {
     return loop.getMonotonicNanos();
   }
 
-  Holder intern(Holder holder) {
-    return holders.intern(holder);
+  LeaseId intern(LeaseId leaseId) {
+    return holders.intern(leaseId);
   }
 
   boolean mayEvict(long registrationNanos) {
@@ -66,8 +66,8 @@ public final class SharerRegistry {
   }
 
   /** One query of the coordinators replaces one for each later write of a key that it shared. */
-  void expelFromAllTables(Holder sharer) {
-    tables.forEach(table -> table.expel(sharer));
+  void revokeFromAllTables(LeaseId sharer) {
+    tables.forEach(table -> table.revoke(sharer));
   }
 
   void remove(SharerTable table) {

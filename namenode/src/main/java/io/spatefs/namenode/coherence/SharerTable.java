@@ -3,7 +3,7 @@ package io.spatefs.namenode.coherence;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.wait.WaitList;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.SharedKey;
 import java.time.Duration;
@@ -39,7 +39,7 @@ public final class SharerTable {
    * end the registration for which it was requested (C3).
    */
   private static final class Registration {
-    final List<Holder> sharers = new ArrayList<>(1);
+    final List<LeaseId> sharers = new ArrayList<>(1);
     @Nullable Round invalidation;
     @Nullable WaitList pingWaiters;
     boolean pinged;
@@ -67,7 +67,7 @@ public final class SharerTable {
   }
 
   /** Requires that {@link #findFetchQueue} returned null. */
-  public void register(EntryKey key, Holder sharer, Duration pinDuration) {
+  public void register(EntryKey key, LeaseId sharer, Duration pinDuration) {
     long pinEndNanos = registry.getNanos() + pinDuration.toNanos();
     Registration registration = registrations.get(key);
     if (registration == null) {
@@ -79,9 +79,9 @@ public final class SharerTable {
       registration.registrationNanos = pinEndNanos;
     }
     registration.sharedDuringPing = true;
-    Holder interned = registry.intern(sharer);
+    LeaseId interned = registry.intern(sharer);
     lostSharers.recordFetch(interned);
-    for (Holder existing : registration.sharers) {
+    for (LeaseId existing : registration.sharers) {
       if (existing == interned) {
         return;
       }
@@ -115,8 +115,8 @@ public final class SharerTable {
           .ping(
               registration.sharers,
               partition,
-              expelled -> {
-                removeExpelledSharers(key, registration, expelled);
+              revoked -> {
+                removeRevokedSharers(key, registration, revoked);
                 registration.pingWaiters = null;
                 registration.pinged = true;
                 registration.pingNanos = registry.getNanos();
@@ -133,17 +133,17 @@ public final class SharerTable {
       return registration;
     }
     for (int index = registration.sharers.size() - 1; index >= 0; index--) {
-      Holder sharer = registration.sharers.get(index);
+      LeaseId sharer = registration.sharers.get(index);
       if (registry.getInvalidator().isListed(sharer)) {
         continue;
       }
-      if (lostSharers.isExpelled(sharer)) {
+      if (lostSharers.isRevoked(sharer)) {
         long previousBytes = measure(key, registration);
         registration.sharers.remove(index);
         addBytes(measure(key, registration) - previousBytes);
-      } else if (!lostSharers.hasExpulsionBegun(sharer)) {
-        expel(sharer);
-        registry.expelFromAllTables(sharer);
+      } else if (!lostSharers.hasRevocationBegun(sharer)) {
+        revoke(sharer);
+        registry.revokeFromAllTables(sharer);
       }
     }
     if (registration.sharers.isEmpty()) {
@@ -153,21 +153,24 @@ public final class SharerTable {
     return registration;
   }
 
-  void expel(Holder sharer) {
-    Runnable onCompletion = lostSharers.beginExpulsion(sharer);
+  void revoke(LeaseId sharer) {
+    Runnable onCompletion = lostSharers.beginRevocation(sharer);
     if (onCompletion != null) {
-      registry.getInvalidator().expel(sharer, partition, onCompletion);
+      registry.getInvalidator().revoke(sharer, partition, onCompletion);
     }
   }
 
-  /** Saves their second expulsion. One that has fetched the key since may have a new copy. */
-  private void removeExpelledSharers(
-      EntryKey key, Registration registration, List<Holder> expelled) {
+  /**
+   * Removes sharers revoked during the ping, so that the invalidation need not wait for them.
+   * Skipped if the key was fetched meanwhile.
+   */
+  private void removeRevokedSharers(
+      EntryKey key, Registration registration, List<LeaseId> revoked) {
     if (!registration.sharedDuringPing
         && registrations.get(key) == registration
-        && expelled.size() < registration.sharers.size()) {
+        && revoked.size() < registration.sharers.size()) {
       long previousBytes = measure(key, registration);
-      registration.sharers.removeAll(expelled);
+      registration.sharers.removeAll(revoked);
       addBytes(measure(key, registration) - previousBytes);
     }
   }
@@ -236,13 +239,13 @@ public final class SharerTable {
     if (findTakeoverQueue() != null || registrations.size() > maxKeyCount) {
       return;
     }
-    Map<Holder, Integer> indexes = new LinkedHashMap<>();
+    Map<LeaseId, Integer> indexes = new LinkedHashMap<>();
     registrations.forEach(
         (key, registration) -> {
           var shared =
               SharedKey.newBuilder().setDirectoryId(key.directoryId()).setName(key.name().encode());
-          for (Holder sharer : registration.sharers) {
-            if (!lostSharers.isExpelled(sharer)) {
+          for (LeaseId sharer : registration.sharers) {
+            if (!lostSharers.isRevoked(sharer)) {
               shared.addHolderIndexes(indexes.computeIfAbsent(sharer, _ -> indexes.size()));
             }
           }

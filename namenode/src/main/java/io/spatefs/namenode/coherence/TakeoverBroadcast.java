@@ -1,7 +1,7 @@
 package io.spatefs.namenode.coherence;
 
 import io.spatefs.namenode.wait.WaitList;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import org.jspecify.annotations.Nullable;
 
 /** Has every lease holder drop its copies from a partition whose sharers are unknown (C5). */
@@ -14,16 +14,16 @@ public final class TakeoverBroadcast {
   /**
    * Requires that no earlier owner of {@code partition} can still share an entry.
    *
-   * @param expelled a holder whose expulsion has just dropped its copies, or null
+   * @param revoked a holder whose revocation has just dropped its copies, or null
    */
   public static TakeoverBroadcast start(
-      SharerRegistry registry, int partition, @Nullable Holder expelled) {
+      SharerRegistry registry, int partition, @Nullable LeaseId revoked) {
     TakeoverBroadcast broadcast = new TakeoverBroadcast();
     registry
         .getInvalidator()
         .invalidateEverywhere(
             partition,
-            expelled,
+            revoked,
             () -> {
               broadcast.completed = true;
               broadcast.waiters.wakeAll();

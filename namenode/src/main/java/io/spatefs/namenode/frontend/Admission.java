@@ -30,7 +30,7 @@ public final class Admission {
   private static final long ITERATION_NANOS = Duration.ofMillis(3).toNanos();
 
   /**
-   * While requests are queued, the sockets are read this often, to find light sessions' requests.
+   * While requests are queued, the sockets are read this often, to find idle sessions' requests.
    */
   private static final long MIN_SLICE_NANOS = 500_000;
 
@@ -53,8 +53,8 @@ public final class Admission {
   private long iterationEndNanos;
   private long queuedBytes;
 
-  /** A light session's request of this iteration waits for the store or a peer. */
-  private boolean lightRequestPending;
+  /** An idle session's request of this iteration waits for the store or a peer. */
+  private boolean idleSessionRequestPending;
 
   /** The delay of the last dequeued request of a heavy sender, or 0 if the queues are empty. */
   private long queueDelayMillis;
@@ -184,25 +184,25 @@ public final class Admission {
     // Requests get half as much time as the sockets took, or reading alone could fill the loop.
     iterationEndNanos =
         nowNanos + Math.clamp((nowNanos - iterationEndNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-    lightRequestPending = false;
+    idleSessionRequestPending = false;
     do {
       (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
     } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !executor.isBacklogged()))
         && environment.loop().getMonotonicNanos() - iterationEndNanos < 0);
-    if (queue.size() > 0 && !lightRequestPending) {
+    if (queue.size() > 0 && !idleSessionRequestPending) {
       environment.loop().deferSends();
     }
     endIteration();
   }
 
-  /** The messages that a light session's request causes are not deferred with the others. */
+  /** The messages that an idle session's request causes are not deferred with the others. */
   private final class QueuedRequest implements Runnable {
     private final Connection connection;
     private final ClientRequest request;
     private final Principal principal;
     private final Consumer<ClientReply.Builder> responder;
     private final long startNanos;
-    private final boolean light;
+    private final boolean sessionIdle;
     private boolean answered;
 
     QueuedRequest(
@@ -216,21 +216,21 @@ public final class Admission {
       this.principal = principal;
       this.responder = responder;
       this.startNanos = startNanos;
-      light = queue.isLight(connection, request.getSessionId());
+      sessionIdle = queue.isIdle(connection, request.getSessionId());
     }
 
     @Override
     public void run() {
       queuedBytes -= request.getSerializedSize();
       long delayMillis = (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
-      if (!light) {
+      if (!sessionIdle) {
         queueDelayMillis = delayMillis;
       }
       if (delayMillis >= MAX_QUEUE_DELAY_MILLIS) {
         responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
-      } else if (light) {
+      } else if (sessionIdle) {
         submit(request, principal, this::replyAndFlush);
-        lightRequestPending |= !answered;
+        idleSessionRequestPending |= !answered;
       } else {
         submit(request, principal, responder);
       }

@@ -93,7 +93,7 @@ public final class ClientConnections {
     if (reply.getRoutingVersion() != 0 && activeAddresses.size() > 1) {
       String address =
           activeAddresses.get(environment.loop().getRandom().nextInt(activeAddresses.size() - 1));
-      reply.setStandbyAddress(
+      reply.setFallbackAddress(
           address.equals(fleet.getAddress()) ? activeAddresses.getLast() : address);
     }
     Move move = pendingMoves.isEmpty() ? null : pendingMoves.get(connection);

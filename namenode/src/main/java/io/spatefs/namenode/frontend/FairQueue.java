@@ -29,7 +29,7 @@ final class FairQueue<T> {
   }
 
   /** Returns whether a session has no item, while the sessions with items have many each. */
-  boolean isLight(Object connection, long sessionId) {
+  boolean isIdle(Object connection, long sessionId) {
     if (size <= MIN_HEAVY_ITEM_COUNT * sessionCount) {
       return false;
     }

@@ -1,7 +1,7 @@
 package io.spatefs.namenode.instance;
 
 import io.spatefs.protocol.RoutingView;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
@@ -21,7 +21,7 @@ public final class FleetState implements FleetView {
   private final BitSet replicatedPartitions = new BitSet();
   private Map<Long, String> listedAddresses = Map.of();
   private @Nullable List<RoutedInstance> monitoredPeers;
-  private @Nullable Holder generation;
+  private @Nullable LeaseId generation;
 
   public FleetState(Environment environment, long id, String address) {
     this.environment = environment;
@@ -40,11 +40,11 @@ public final class FleetState implements FleetView {
   }
 
   @Override
-  public @Nullable Holder getGeneration() {
+  public @Nullable LeaseId getGeneration() {
     return generation;
   }
 
-  public void setGeneration(@Nullable Holder generation) {
+  public void setGeneration(@Nullable LeaseId generation) {
     this.generation = generation;
   }
 

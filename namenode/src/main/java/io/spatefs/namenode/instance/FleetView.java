@@ -1,7 +1,7 @@
 package io.spatefs.namenode.instance;
 
 import io.spatefs.protocol.RoutingView;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ public interface FleetView {
   String getAddress();
 
   /** Returns the current lease generation, which may be suspended, or null between two. */
-  @Nullable Holder getGeneration();
+  @Nullable LeaseId getGeneration();
 
   boolean hasValidLease();
 

@@ -10,7 +10,7 @@ import io.spatefs.protocol.runtime.ProcessUsage;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Grant;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
@@ -73,8 +73,8 @@ public final class CoordinatorLease implements Lease {
     queries = new QuorumQueries(loop, links);
     verifier = new SendTimeVerifier(loop, links.size());
     lastRenewalNanos = startNanos;
-    Holder holder = Holder.newBuilder().setInstanceId(instanceId).setAddress(address).build();
-    generation = new Generation(loop, holder, links.size());
+    LeaseId leaseId = LeaseId.newBuilder().setInstanceId(instanceId).setAddress(address).build();
+    generation = new Generation(loop, leaseId, links.size());
   }
 
   @Override
@@ -86,7 +86,7 @@ public final class CoordinatorLease implements Lease {
 
   @Override
   public void activate() {
-    if (generation.getHolder().getGeneration() == 0) {
+    if (generation.getLeaseId().getGeneration() == 0) {
       verifier.startEnforcing();
       advanceGeneration();
     }
@@ -108,12 +108,12 @@ public final class CoordinatorLease implements Lease {
   }
 
   @Override
-  public void expel(Holder target, int partition, Runnable callback) {
-    queries.expel(target, partition, () -> confirm(callback));
+  public void revoke(LeaseId target, int partition, Runnable callback) {
+    queries.revoke(target, partition, () -> confirm(callback));
   }
 
   @Override
-  public void listHolders(Consumer<List<Holder>> callback) {
+  public void listHolders(Consumer<List<LeaseId>> callback) {
     queries.listHolders(holders -> confirm(() -> callback.accept(holders)));
   }
 
@@ -200,7 +200,7 @@ public final class CoordinatorLease implements Lease {
       requestedRenewal = null;
     }
     common
-        .setHolder(sender.getHolder())
+        .setLeaseId(sender.getLeaseId())
         .setFleetTimeMicros(fleetClock.getMaxSampleMicros())
         .setWallClockMicros(sent.wallClockMicros())
         .setTableVersion(table.getVersion());
@@ -251,7 +251,7 @@ public final class CoordinatorLease implements Lease {
       grant.getDropPartitionsList().forEach(getListener()::onDropPartition);
       scheduleExtraRenewal();
     }
-    if (generation.getHolder().getGeneration() == 0) {
+    if (generation.getLeaseId().getGeneration() == 0) {
       return;
     }
     boolean wasStarted = generation.isStarted();
@@ -262,7 +262,7 @@ public final class CoordinatorLease implements Lease {
       verifier.recordConfirmation(generation.getConfirmedRenewal(), generation.getExpiryNanos());
     }
     if (!wasStarted && generation.isStarted()) {
-      getListener().onGenerationStart(generation.getHolder());
+      getListener().onGenerationStart(generation.getLeaseId());
     } else if (!wasValid && generation.isValid()) {
       getListener().onResume();
     } else if (generation.mustEnd(renewal, grant)) {
@@ -276,7 +276,7 @@ public final class CoordinatorLease implements Lease {
   }
 
   private void advanceGeneration() {
-    Holder ended = generation.getHolder();
+    LeaseId ended = generation.getLeaseId();
     generation =
         new Generation(
             loop, ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(), links.size());
@@ -302,7 +302,7 @@ public final class CoordinatorLease implements Lease {
             : message.getTable();
     if (received.getVersion() > table.getVersion()) {
       table = received;
-      // The table may follow the report of an exit, which completes expulsions.
+      // The table may follow the report of an exit, which completes revocations.
       queries.repeatQueries();
       getListener().onRoutingTable(received);
     }

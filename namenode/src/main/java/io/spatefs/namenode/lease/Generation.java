@@ -3,7 +3,7 @@ package io.spatefs.namenode.lease;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.DropPosition;
 import io.spatefs.protocol.wire.Grant;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -34,7 +34,7 @@ final class Generation {
   }
 
   private final EventLoop loop;
-  private final Holder holder;
+  private final LeaseId leaseId;
   private final Registration[] registrations;
   private final int majority;
   private boolean started;
@@ -46,16 +46,16 @@ final class Generation {
   /** The first of consecutive renewals that a majority granted without making this valid. */
   private @Nullable SentRenewal unconfirmedSince;
 
-  Generation(EventLoop loop, Holder holder, int coordinatorCount) {
+  Generation(EventLoop loop, LeaseId leaseId, int coordinatorCount) {
     this.loop = loop;
-    this.holder = holder;
+    this.leaseId = leaseId;
     registrations = new Registration[coordinatorCount];
     Arrays.setAll(registrations, _ -> new Registration());
     majority = coordinatorCount / 2 + 1;
   }
 
-  Holder getHolder() {
-    return holder;
+  LeaseId getLeaseId() {
+    return leaseId;
   }
 
   boolean isStarted() {

@@ -1,8 +1,8 @@
 package io.spatefs.namenode.lease;
 
 import io.spatefs.protocol.wire.CoordinatorMessage;
-import io.spatefs.protocol.wire.Holder;
 import io.spatefs.protocol.wire.HolderList;
+import io.spatefs.protocol.wire.LeaseId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,10 +16,12 @@ final class HolderListing extends QuorumQuery {
   /** Per coordinator, the last HolderList.registration_id. Shared by all listings. */
   private final long[] registrationIds;
 
-  private final List<Consumer<List<Holder>>> callbacks;
+  private final List<Consumer<List<LeaseId>>> callbacks;
 
   HolderListing(
-      List<CoordinatorLink> links, long[] registrationIds, List<Consumer<List<Holder>>> callbacks) {
+      List<CoordinatorLink> links,
+      long[] registrationIds,
+      List<Consumer<List<LeaseId>>> callbacks) {
     super(links);
     this.registrationIds = registrationIds;
     this.callbacks = callbacks;
@@ -32,7 +34,7 @@ final class HolderListing extends QuorumQuery {
 
   private final class ListingRound implements Round {
     private final long[] expectedIds = registrationIds.clone();
-    private final Set<Holder> holders = new LinkedHashSet<>();
+    private final Set<LeaseId> holders = new LinkedHashSet<>();
     private int stableCount;
 
     @Override
@@ -46,7 +48,7 @@ final class HolderListing extends QuorumQuery {
       registrationIds[index] = reply.getRegistrationId();
       holders.addAll(reply.getHoldersList());
       if (reply.getRegistrationId() == expectedIds[index] && ++stableCount == majority) {
-        List<Holder> result = List.copyOf(holders);
+        List<LeaseId> result = List.copyOf(holders);
         complete(() -> callbacks.forEach(callback -> callback.accept(result)));
       }
     }

@@ -1,6 +1,6 @@
 package io.spatefs.namenode.lease;
 
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.util.List;
@@ -41,14 +41,14 @@ public interface Lease {
    * before it is valid again. Calls are batched per target. The callback waits for a renewal,
    * because the target may have acted after this instance's lease expired (L5).
    */
-  void expel(Holder target, int partition, Runnable callback);
+  void revoke(LeaseId target, int partition, Runnable callback);
 
   /**
    * Returns at least every generation that started before this call and may be valid at any time
-   * after the callback. Concurrent calls are batched. As in {@link #expel}, the callback waits for
+   * after the callback. Concurrent calls are batched. As in {@link #revoke}, the callback waits for
    * a renewal.
    */
-  void listHolders(Consumer<List<Holder>> callback);
+  void listHolders(Consumer<List<LeaseId>> callback);
 
   /** Runs {@code callback} once a majority granted a renewal sent after this call. */
   void confirm(Runnable callback);
@@ -67,7 +67,7 @@ public interface Lease {
   /** The namenode's side. */
   interface Listener {
     /** {@code self} is valid for the first time. The previous generation, if any, has ended. */
-    void onGenerationStart(Holder self);
+    void onGenerationStart(LeaseId self);
 
     /** Called after every renewal at whose completion the generation had been suspended. */
     void onResume();

@@ -1,7 +1,7 @@
 package io.spatefs.namenode.lease;
 
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,19 +10,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches expulsions and holder listings, and repeats unanswered ones. Only a bounded number run at
- * once, and they are repeated no faster than the coordinators answer, so an overload cannot feed
+ * Batches revocations and holder listings, and repeats unanswered ones. Only a bounded number run
+ * at once, and they are repeated no faster than the coordinators answer, so an overload cannot feed
  * itself.
  */
 final class QuorumQueries {
-  private static final int MAX_RUNNING_EXPULSIONS = 24;
+  private static final int MAX_RUNNING_REVOCATIONS = 24;
 
   private final EventLoop loop;
   private final List<CoordinatorLink> links;
   private final long[] registrationIds;
-  private final Map<Holder, Expulsion> newExpulsions = new LinkedHashMap<>();
-  private final List<Consumer<List<Holder>>> newListingCallbacks = new ArrayList<>();
-  private final Map<Holder, Expulsion> runningExpulsions = new LinkedHashMap<>();
+  private final Map<LeaseId, Revocation> newRevocations = new LinkedHashMap<>();
+  private final List<Consumer<List<LeaseId>>> newListingCallbacks = new ArrayList<>();
+  private final Map<LeaseId, Revocation> runningRevocations = new LinkedHashMap<>();
   private @Nullable HolderListing runningListing;
   private boolean batchScheduled;
   private long lastRepeatNanos;
@@ -34,10 +34,10 @@ final class QuorumQueries {
     lastRepeatNanos = loop.getMonotonicNanos();
   }
 
-  void expel(Holder target, int partition, Runnable callback) {
+  void revoke(LeaseId target, int partition, Runnable callback) {
     scheduleBatch();
-    newExpulsions
-        .computeIfAbsent(target, _ -> new Expulsion(loop, links, target))
+    newRevocations
+        .computeIfAbsent(target, _ -> new Revocation(loop, links, target))
         .addPartition(
             partition,
             () -> {
@@ -46,7 +46,7 @@ final class QuorumQueries {
             });
   }
 
-  void listHolders(Consumer<List<Holder>> callback) {
+  void listHolders(Consumer<List<LeaseId>> callback) {
     scheduleBatch();
     newListingCallbacks.add(callback);
   }
@@ -56,7 +56,7 @@ final class QuorumQueries {
     if (links.stream().filter(link -> link.hasAnsweredSince(lastRepeatNanos)).count()
         > links.size() / 2) {
       lastRepeatNanos = loop.getMonotonicNanos();
-      runningExpulsions.values().forEach(QuorumQuery::sendRound);
+      runningRevocations.values().forEach(QuorumQuery::sendRound);
       if (runningListing != null) {
         runningListing.sendRound();
       }
@@ -72,11 +72,11 @@ final class QuorumQueries {
 
   private void startBatch() {
     batchScheduled = false;
-    runningExpulsions.values().removeIf(QuorumQuery::isCompleted);
-    for (var iterator = newExpulsions.entrySet().iterator();
-        iterator.hasNext() && runningExpulsions.size() < MAX_RUNNING_EXPULSIONS; ) {
+    runningRevocations.values().removeIf(QuorumQuery::isCompleted);
+    for (var iterator = newRevocations.entrySet().iterator();
+        iterator.hasNext() && runningRevocations.size() < MAX_RUNNING_REVOCATIONS; ) {
       var next = iterator.next();
-      if (runningExpulsions.putIfAbsent(next.getKey(), next.getValue()) == null) {
+      if (runningRevocations.putIfAbsent(next.getKey(), next.getValue()) == null) {
         next.getValue().sendRound();
         iterator.remove();
       }

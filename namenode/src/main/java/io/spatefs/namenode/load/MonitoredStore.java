@@ -1,7 +1,7 @@
 package io.spatefs.namenode.load;
 
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -41,7 +41,7 @@ public final class MonitoredStore implements MetadataStore {
    * nothing. A read would prove less, because a replica without a leader answers it.
    */
   public void probeShard(int partition, Runnable callback) {
-    store.claim(partition, IMPOSSIBLE_EPOCH, Holder.getDefaultInstance(), _ -> callback.run());
+    store.claim(partition, IMPOSSIBLE_EPOCH, LeaseId.getDefaultInstance(), _ -> callback.run());
   }
 
   @Override
@@ -51,7 +51,7 @@ public final class MonitoredStore implements MetadataStore {
 
   @Override
   public void claim(
-      int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+      int partition, long expectedEpoch, LeaseId claimant, Consumer<PartitionState> callback) {
     store.claim(partition, expectedEpoch, claimant, trackCall(partition, callback));
   }
 

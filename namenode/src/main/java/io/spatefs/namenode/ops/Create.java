@@ -171,7 +171,7 @@ final class Create extends ClientOperation {
     return switch (type) {
       case DIRECTORY ->
           entry
-              .setBirthMicros(nowMicros)
+              .setCreationTimeMicros(nowMicros)
               .setChildPartition(Partitioning.hashDirectory(path, transaction.getPartitionCount()))
               .setOwnerRemovable(RemovableSubtrees.isEligible(entry));
       case SYMLINK ->

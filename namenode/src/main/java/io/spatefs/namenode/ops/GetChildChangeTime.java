@@ -17,7 +17,9 @@ final class GetChildChangeTime extends ClientOperation {
     EntryRow directory = resolveDirectory(transaction);
     long micros = transaction.readChildChangeMicros(directory);
     long creationMicros =
-        directory.getBirthMicros() != 0 ? directory.getBirthMicros() : directory.getMtimeMicros();
+        directory.getCreationTimeMicros() != 0
+            ? directory.getCreationTimeMicros()
+            : directory.getMtimeMicros();
     return createReply(directory.toByteString())
         .setChildChangeMicros(micros != 0 ? micros : creationMicros);
   }

@@ -105,7 +105,7 @@ final class SubtreeGuard {
     }
     if (kind == SubtreeChange.Kind.CREATE) {
       // The time differs from run to run, and an equal request must find the earlier reply.
-      change.getEntriesBuilder(change.getEntriesCount() - 1).clearBirthMicros();
+      change.getEntriesBuilder(change.getEntriesCount() - 1).clearCreationTimeMicros();
     }
     PartitionRequest request =
         PeerClient.createRequest(
@@ -125,7 +125,7 @@ final class SubtreeGuard {
         .setOwner(entry.getOwner())
         .setGroup(entry.getGroup())
         .setChildPartition(entry.getChildPartition())
-        .setBirthMicros(entry.getBirthMicros())
+        .setCreationTimeMicros(entry.getCreationTimeMicros())
         .setOwnerRemovable(entry.getOwnerRemovable());
   }
 }

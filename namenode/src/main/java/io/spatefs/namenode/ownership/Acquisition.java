@@ -8,7 +8,7 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes this instance the owner of one partition: reads the recorded owner, obtains its release by
- * handoff (C6) or by expelling it (C5), claims the next epoch, and loads the pending records.
+ * handoff (C6) or by revoking it (C5), claims the next epoch, and loads the pending records.
  */
 final class Acquisition {
   private static final int RECORDS_PER_READ = 1000;
@@ -36,7 +36,7 @@ final class Acquisition {
   private final Ownership ownership;
   private final HandoffReceiver handoffs;
   private final int partition;
-  private final Holder generation;
+  private final LeaseId generation;
   private PartitionState recorded = PartitionState.getDefaultInstance();
 
   /** Belongs to the latest claim. */
@@ -51,7 +51,7 @@ final class Acquisition {
       Ownership ownership,
       HandoffReceiver handoffs,
       int partition,
-      Holder generation) {
+      LeaseId generation) {
     this.environment = environment;
     this.fleet = fleet;
     this.sharers = sharers;
@@ -105,15 +105,15 @@ final class Acquisition {
   /** Claims the partition without the recorded owner's help. */
   void takeOver() {
     markTransferring();
-    Holder owner = recorded.getOwner();
+    LeaseId owner = recorded.getOwner();
     environment
         .lease()
-        .expel(
+        .revoke(
             owner,
             partition,
             () -> {
               if (!isCancelled()) {
-                // If the claim succeeds, no instance has shared an entry since the expulsion.
+                // If the claim succeeds, no instance has shared an entry since the revocation.
                 claim(
                     PartitionHandoff.getDefaultInstance(),
                     TakeoverBroadcast.start(sharers, partition, owner));

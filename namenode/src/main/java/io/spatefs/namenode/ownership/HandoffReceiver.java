@@ -5,7 +5,7 @@ import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandoffReply;
 import io.spatefs.protocol.wire.HandoffRequest;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.PeerMessage;
 import java.time.Duration;
@@ -35,7 +35,7 @@ final class HandoffReceiver {
 
   private final Environment environment;
   private final FleetView fleet;
-  private final Map<Holder, Deque<Acquisition>> queues = new HashMap<>();
+  private final Map<LeaseId, Deque<Acquisition>> queues = new HashMap<>();
 
   private long nextRequestNanos;
 
@@ -45,7 +45,7 @@ final class HandoffReceiver {
     nextRequestNanos = environment.loop().getMonotonicNanos();
   }
 
-  void request(Holder owner, Acquisition acquisition) {
+  void request(LeaseId owner, Acquisition acquisition) {
     // An owner that the routing table omits has exited, is silent or is isolated.
     if (!fleet.isListed(owner.getInstanceId()) || owner.getAddress().equals(fleet.getAddress())) {
       acquisition.takeOver();
@@ -71,7 +71,7 @@ final class HandoffReceiver {
     }
   }
 
-  private void sendRequest(Holder owner, Deque<Acquisition> queue, int maxPartitionCount) {
+  private void sendRequest(LeaseId owner, Deque<Acquisition> queue, int maxPartitionCount) {
     queue.removeIf(Acquisition::isCancelled);
     if (queue.isEmpty()) {
       queues.remove(owner);
@@ -112,7 +112,7 @@ final class HandoffReceiver {
   }
 
   private void onReply(
-      Holder owner,
+      LeaseId owner,
       Deque<Acquisition> queue,
       Map<Integer, Acquisition> requested,
       HandoffReply reply) {

@@ -22,7 +22,7 @@ import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.wire.HandoffRequest;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -253,7 +253,7 @@ public final class Ownership implements OwnedPartitions {
     environment.lease().advanceFleetTime(commits.getHeader().getFleetTimeMicros());
     environment.clock().observeTimeEpoch(commits.getHeader().getTimeEpoch());
     PartitionCache cached = cache.resetPartition(index, commits::getDurableSequence);
-    cached.restoreSnapshot(handoff, commits.getHeader().getBirthWatermarkMicros());
+    cached.restoreSnapshot(handoff, commits.getHeader().getCreationWatermarkMicros());
     OwnedPartition partition =
         new OwnedPartition(index, commits, cached, sharers.createTable(index), this, listener);
     partition.getSharers().restore(handoff, fleet.getInstanceId(), acquisition.getBroadcast());
@@ -263,7 +263,7 @@ public final class Ownership implements OwnedPartitions {
   }
 
   private void acquireIfAssigned(int partition) {
-    Holder generation = fleet.getGeneration();
+    LeaseId generation = fleet.getGeneration();
     if (states[partition] instanceof Unowned && generation != null && fleet.isAssigned(partition)) {
       Acquisition acquisition =
           new Acquisition(environment, fleet, sharers, this, handoffs, partition, generation);

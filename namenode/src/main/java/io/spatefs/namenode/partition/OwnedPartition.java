@@ -76,17 +76,19 @@ public final class OwnedPartition {
 
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
   public CachedDirectory openDirectory(EntryRow directory) {
-    long birthMicros = directory.getBirthMicros();
+    long creationTimeMicros = directory.getCreationTimeMicros();
     long watermarkMicros =
-        Math.min(cache.getUncachedBirthMicros(), log.getHeader().getBirthWatermarkMicros());
-    return cache.openDirectory(directory.getId(), birthMicros, birthMicros > watermarkMicros);
+        Math.min(
+            cache.getUncachedCreationTimeMicros(), log.getHeader().getCreationWatermarkMicros());
+    return cache.openDirectory(
+        directory.getId(), creationTimeMicros, creationTimeMicros > watermarkMicros);
   }
 
   /** Records that {@code directory} can no longer be assumed empty on a cache miss. */
   public void markWritten(EntryRow directory) {
     PartitionHeader.Builder header = log.getHeader();
-    header.setBirthWatermarkMicros(
-        Math.max(header.getBirthWatermarkMicros(), directory.getBirthMicros()));
+    header.setCreationWatermarkMicros(
+        Math.max(header.getCreationWatermarkMicros(), directory.getCreationTimeMicros()));
   }
 
   /**

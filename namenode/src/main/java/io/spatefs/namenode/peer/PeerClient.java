@@ -31,6 +31,6 @@ public interface PeerClient {
     return EntryRow.newBuilder()
         .setId(directory.getId())
         .setChildPartition(directory.getChildPartition())
-        .setBirthMicros(directory.getBirthMicros());
+        .setCreationTimeMicros(directory.getCreationTimeMicros());
   }
 }

@@ -13,7 +13,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
@@ -96,7 +96,7 @@ final class SharingRequests {
 
   /** Records that {@code sharer} has {@code key}, once no invalidation of it is in progress. */
   private void registerSharer(
-      OwnerTransaction transaction, EntryKey key, Holder sharer, int pinMillis) {
+      OwnerTransaction transaction, EntryKey key, LeaseId sharer, int pinMillis) {
     SharerTable sharers = transaction.getPartition().getSharers();
     transaction.awaitIfPresent(sharers.findFetchQueue(key));
     // This instance's own fetch was voided when it became the owner.

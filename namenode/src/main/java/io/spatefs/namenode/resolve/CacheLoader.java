@@ -18,7 +18,7 @@ import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
@@ -108,7 +108,7 @@ public final class CacheLoader {
         key.limit() == 0
             && !key.equals(CHILD_CHANGE_TIME)
             && directory.getId() != RecordKeys.ROOT_PARENT_ID
-            && cached.countMiss() == (directory.getBirthMicros() == 0 ? 1 : 0);
+            && cached.countMiss() == (directory.getCreationTimeMicros() == 0 ? 1 : 0);
     return scan
         ? new Fetch.Key(
             Name.MIN, Math.min(SPECULATIVE_SCAN_LIMIT, environment.options().nameScanSize()))
@@ -172,7 +172,7 @@ public final class CacheLoader {
     Waiter waiter = reader.createWaiter();
     Fetch fetch = cached.joinFetch(key, waiter);
     if (fetch != null) {
-      Holder self = Objects.requireNonNull(fleet.getGeneration());
+      LeaseId self = Objects.requireNonNull(fleet.getGeneration());
       PartitionRequest.Builder request =
           PeerClient.createRequest(directory, key.name())
               .setLimit(key.limit())

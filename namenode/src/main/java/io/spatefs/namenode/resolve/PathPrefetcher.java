@@ -58,7 +58,7 @@ public final class PathPrefetcher {
         metadata.getPartition(directory.getChildPartition()).getPrefetches().find(key);
     // Below an imported directory that is cold here, the owners most likely have nothing cached.
     if (waiters == null
-        && directory.getBirthMicros() != 0
+        && directory.getCreationTimeMicros() != 0
         && !cached.isFetching(key.name())
         && reads.recordPrefetch(path)) {
       int endIndex = Math.min(path.getDepth(), index + 1 + MAX_NAME_COUNT);

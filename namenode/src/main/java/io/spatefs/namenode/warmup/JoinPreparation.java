@@ -5,7 +5,7 @@ import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RoutedInstance;
 import java.time.Duration;
@@ -58,7 +58,7 @@ public final class JoinPreparation {
   private void start() {
     // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
     environment.lease().listHolders(_ -> {});
-    environment.lease().expel(Holder.getDefaultInstance(), 0, () -> {});
+    environment.lease().revoke(LeaseId.getDefaultInstance(), 0, () -> {});
     String host = RoutingView.getHost(fleet.getAddress());
     for (RoutedInstance peer : fleet.getRouting().getTable().getInstancesList()) {
       // A connection within the machine opens quickly, and may never be needed.

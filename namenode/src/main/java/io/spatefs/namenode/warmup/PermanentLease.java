@@ -3,23 +3,23 @@ package io.spatefs.namenode.warmup;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The lease of a warm-up namenode, whose peers never fail. */
 final class PermanentLease implements Lease {
   private final EventLoop loop;
-  private final Holder holder;
+  private final LeaseId leaseId;
 
-  PermanentLease(EventLoop loop, Holder holder) {
+  PermanentLease(EventLoop loop, LeaseId leaseId) {
     this.loop = loop;
-    this.holder = holder;
+    this.leaseId = leaseId;
   }
 
   @Override
   public void start(Listener listener) {
-    listener.onGenerationStart(holder);
+    listener.onGenerationStart(leaseId);
   }
 
   @Override
@@ -39,17 +39,17 @@ final class PermanentLease implements Lease {
   public void advanceFleetTime(long micros) {}
 
   @Override
-  public void expel(Holder target, int partition, Runnable callback) {
+  public void revoke(LeaseId target, int partition, Runnable callback) {
     loop.execute(callback);
   }
 
   @Override
-  public void listHolders(Consumer<List<Holder>> callback) {
-    // The second holder never acknowledges, so a broadcast also runs its expulsion.
+  public void listHolders(Consumer<List<LeaseId>> callback) {
+    // The second holder never acknowledges, so a broadcast also runs its revocation.
     loop.execute(
         () ->
             callback.accept(
-                List.of(holder, Holder.newBuilder().setAddress(holder.getAddress()).build())));
+                List.of(leaseId, LeaseId.newBuilder().setAddress(leaseId.getAddress()).build())));
   }
 
   @Override

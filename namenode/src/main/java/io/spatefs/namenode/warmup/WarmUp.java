@@ -15,7 +15,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.ListRequest;
 import io.spatefs.protocol.wire.MkdirRequest;
 import io.spatefs.protocol.wire.NoArguments;
@@ -56,7 +56,7 @@ public final class WarmUp {
       long id = namenodes.size() + 1L;
       Lease lease =
           new PermanentLease(
-              loop, Holder.newBuilder().setInstanceId(id).setAddress(address).build());
+              loop, LeaseId.newBuilder().setInstanceId(id).setAddress(address).build());
       namenodes.add(
           new Namenode(loop, network, store.createView(loop), lease, options, id, address));
       table

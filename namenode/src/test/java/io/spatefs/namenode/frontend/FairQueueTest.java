@@ -12,16 +12,16 @@ class FairQueueTest {
   void servesConnectionsAndTheirSessionsInTurn() {
     queue.offer("shared", 1, "heavy 1", 10);
     queue.offer("shared", 1, "heavy 2", 10);
-    queue.offer("shared", 2, "light session", 10);
-    queue.offer("own", 3, "light connection", 10);
+    queue.offer("shared", 2, "idle session", 10);
+    queue.offer("own", 3, "idle connection", 10);
 
     assertThat(List.of(queue.remove(), queue.remove(), queue.remove(), queue.remove()))
-        .containsExactly("heavy 1", "light connection", "light session", "heavy 2");
+        .containsExactly("heavy 1", "idle connection", "idle session", "heavy 2");
     assertThat(queue.size()).isZero();
   }
 
   @Test
-  void fullQueueAcceptsConcurrentItemsOfLightSenders() {
+  void fullQueueAcceptsConcurrentItemsOfIdleSenders() {
     for (int index = 0; index < 20; index++) {
       queue.offer("relay", 1, "", 20);
     }
@@ -33,22 +33,22 @@ class FairQueueTest {
   }
 
   @Test
-  void sessionIsLightOnlyBesideSessionsWithManyItems() {
+  void sessionIsIdleOnlyBesideSessionsWithManyItems() {
     for (int index = 0; index < 40; index++) {
       queue.offer("relay", 1, "", 100);
     }
-    assertThat(queue.isLight("relay", 1)).isFalse();
-    assertThat(queue.isLight("relay", 2)).isTrue();
-    assertThat(queue.isLight("own", 3)).isTrue();
+    assertThat(queue.isIdle("relay", 1)).isFalse();
+    assertThat(queue.isIdle("relay", 2)).isTrue();
+    assertThat(queue.isIdle("own", 3)).isTrue();
 
     for (int sessionId = 10; sessionId < 20; sessionId++) {
       queue.offer("relay", sessionId, "", 100);
     }
-    assertThat(queue.isLight("own", 3)).isFalse();
+    assertThat(queue.isIdle("own", 3)).isFalse();
     for (int index = 0; index < 11; index++) {
       queue.remove();
     }
-    assertThat(queue.isLight("own", 3)).isTrue();
+    assertThat(queue.isIdle("own", 3)).isTrue();
   }
 
   @Test
@@ -57,8 +57,8 @@ class FairQueueTest {
     assertThat(queue.offer("heavy", 1, "", 2)).isTrue();
 
     assertThat(queue.offer("heavy", 1, "", 2)).isFalse();
-    assertThat(queue.offer("light 1", 2, "", 2)).isTrue();
-    assertThat(queue.offer("light 2", 3, "", 2)).isTrue();
-    assertThat(queue.offer("light 3", 4, "", 2)).isFalse();
+    assertThat(queue.offer("idle 1", 2, "", 2)).isTrue();
+    assertThat(queue.offer("idle 2", 3, "", 2)).isTrue();
+    assertThat(queue.offer("idle 3", 4, "", 2)).isFalse();
   }
 }

@@ -18,7 +18,7 @@ public final class SimulatedNetwork {
   private final Scheduler scheduler;
   private final Map<String, Listener> listeners = new HashMap<>();
   private final Map<SimulatedProcess, Set<SimulatedConnection>> connections = new HashMap<>();
-  private final List<Cut> cuts = new ArrayList<>();
+  private final List<NetworkPartition> networkPartitions = new ArrayList<>();
   private LinkFaults faults;
   private Interceptor interceptor = (_, _) -> false;
 
@@ -30,7 +30,7 @@ public final class SimulatedNetwork {
 
   private record Listener(SimulatedProcess process, Network.Handler handler) {}
 
-  private record Cut(
+  private record NetworkPartition(
       Predicate<SimulatedProcess> senders,
       Predicate<SimulatedProcess> receivers,
       long endNanos,
@@ -74,15 +74,19 @@ public final class SimulatedNetwork {
     this.interceptor = interceptor;
   }
 
-  /** Cuts one direction. Messages are lost if {@code lossy}, else they arrive after the cut. */
-  public void cutLinks(
+  /**
+   * Partitions one direction. Messages are lost if {@code lossy}, else they arrive after the
+   * network partition.
+   */
+  public void partitionLinks(
       Predicate<SimulatedProcess> senders,
       Predicate<SimulatedProcess> receivers,
       long durationNanos,
       boolean lossy) {
-    Cut cut = new Cut(senders, receivers, scheduler.getNanos() + durationNanos, lossy);
-    cuts.add(cut);
-    scheduler.schedule(durationNanos, () -> cuts.remove(cut));
+    NetworkPartition networkPartition =
+        new NetworkPartition(senders, receivers, scheduler.getNanos() + durationNanos, lossy);
+    networkPartitions.add(networkPartition);
+    scheduler.schedule(durationNanos, () -> networkPartitions.remove(networkPartition));
   }
 
   /** Returns the open, accepted connections of {@code process}. */
@@ -96,9 +100,10 @@ public final class SimulatedNetwork {
 
   void transmitMessage(SimulatedConnection sender, Envelope envelope) {
     SimulatedConnection receiver = sender.getPeer();
-    Cut cut = findCut(sender.getProcess(), receiver.getProcess());
+    NetworkPartition networkPartition =
+        findNetworkPartition(sender.getProcess(), receiver.getProcess());
     if (interceptor.interceptMessage(sender, envelope)
-        || (cut != null && cut.lossy)
+        || (networkPartition != null && networkPartition.lossy)
         || scheduler.drawBoolean(faults.lossProbability())) {
       scheduler.traceEvent(
           () ->
@@ -124,15 +129,16 @@ public final class SimulatedNetwork {
   }
 
   long drawDelayNanos(SimulatedProcess sender, SimulatedProcess receiver) {
-    Cut cut = findCut(sender, receiver);
+    NetworkPartition networkPartition = findNetworkPartition(sender, receiver);
     return faults.drawDelayNanos(scheduler)
-        + (cut == null ? 0 : cut.endNanos - scheduler.getNanos());
+        + (networkPartition == null ? 0 : networkPartition.endNanos - scheduler.getNanos());
   }
 
-  private @Nullable Cut findCut(SimulatedProcess sender, SimulatedProcess receiver) {
-    for (Cut cut : cuts) {
-      if (cut.senders.test(sender) && cut.receivers.test(receiver)) {
-        return cut;
+  private @Nullable NetworkPartition findNetworkPartition(
+      SimulatedProcess sender, SimulatedProcess receiver) {
+    for (NetworkPartition networkPartition : networkPartitions) {
+      if (networkPartition.senders.test(sender) && networkPartition.receivers.test(receiver)) {
+        return networkPartition;
       }
     }
     return null;

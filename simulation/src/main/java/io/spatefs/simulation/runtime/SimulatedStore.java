@@ -1,7 +1,7 @@
 package io.spatefs.simulation.runtime;
 
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -119,7 +119,7 @@ public final class SimulatedStore {
 
     @Override
     public void claim(
-        int partition, long expectedEpoch, Holder claimant, Consumer<PartitionState> callback) {
+        int partition, long expectedEpoch, LeaseId claimant, Consumer<PartitionState> callback) {
       sendWrite(
           partition,
           "claim",

@@ -87,7 +87,7 @@ class FleetTest {
     LeaseHolder holder = plane.holders.getFirst();
     long version = holder.view.getVersion();
 
-    plane.network.cutLinks(
+    plane.network.partitionLinks(
         holder.process::equals,
         plane.coordinators[plane.getAssignerIndex()]::equals,
         700 * MILLISECOND,

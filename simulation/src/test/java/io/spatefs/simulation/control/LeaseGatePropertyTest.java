@@ -100,14 +100,14 @@ class LeaseGatePropertyTest {
             scheduler.getRandom().nextLong(100 * MILLISECOND),
             () -> process.freeze(pauseNanos, StoppedClocks.BOTH));
       }
-      double cutProbability = scheduler.drawElement(List.of(0.0, 0.4, 1.0));
+      double networkPartitionProbability = scheduler.drawElement(List.of(0.0, 0.4, 1.0));
       for (SimulatedProcess coordinator : plane.coordinators) {
         String name = coordinator.toString();
-        if (scheduler.drawBoolean(cutProbability)) {
+        if (scheduler.drawBoolean(networkPartitionProbability)) {
           scheduler.schedule(
               scheduler.getRandom().nextLong(100 * MILLISECOND),
               () ->
-                  plane.network.cutLinks(
+                  plane.network.partitionLinks(
                       sender -> sender.toString().equals(name),
                       process::equals,
                       pauseNanos + scheduler.drawNanos(50 * MILLISECOND, SECOND),

@@ -29,7 +29,7 @@ class LeaseGateTest {
   private static final long PAUSE_MILLIS = 1_000;
 
   /** How long the zombie hears no coordinator after its pause. Less than its lease has left. */
-  private static final long CUT_MILLIS = 150;
+  private static final long NETWORK_PARTITION_MILLIS = 150;
 
   private final ControlPlane plane = new ControlPlane(1, ControlPlane.createSettings(3));
   private final GatedHolder zombie = new GatedHolder(plane.holders.get(0));
@@ -123,9 +123,9 @@ class LeaseGateTest {
     zombie.holder.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
     plane.runForMillis(PAUSE_MILLIS);
 
-    zombie.holder.lease.expel(peer.holder.generation, 7, () -> completed.add("expulsion"));
+    zombie.holder.lease.revoke(peer.holder.generation, 7, () -> completed.add("revocation"));
     zombie.holder.lease.listHolders(_ -> completed.add("listing"));
-    plane.runForMillis(CUT_MILLIS);
+    plane.runForMillis(NETWORK_PARTITION_MILLIS);
 
     assertThat(peer.holder.droppedPartitions).containsOnly(7);
     assertThat(completed).isEmpty();
@@ -176,7 +176,7 @@ class LeaseGateTest {
 
   @Test
   void instanceWithoutALeaseRefusesRequestsAndStillDropsState() {
-    cutZombieFromCoordinators(10_000);
+    partitionZombieFromCoordinators(10_000);
     plane.runForMillis(500);
     ClientRequest request =
         ClientRequest.newBuilder().setPath(ByteString.copyFrom(new byte[1 << 20])).build();
@@ -219,12 +219,12 @@ class LeaseGateTest {
     for (SimulatedProcess process : others) {
       process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
     }
-    cutZombieFromCoordinators(PAUSE_MILLIS + CUT_MILLIS);
+    partitionZombieFromCoordinators(PAUSE_MILLIS + NETWORK_PARTITION_MILLIS);
     plane.runForMillis(PAUSE_MILLIS);
   }
 
-  private void cutZombieFromCoordinators(long durationMillis) {
-    plane.network.cutLinks(
+  private void partitionZombieFromCoordinators(long durationMillis) {
+    plane.network.partitionLinks(
         List.of(plane.coordinators)::contains,
         zombie.holder.process::equals,
         durationMillis * MILLISECOND,
@@ -240,6 +240,7 @@ class LeaseGateTest {
     assertThat(zombie.holder.lease.isValid()).as("the lease by the zombie's clocks").isTrue();
     assertThat(zombie.consumedCount).isEqualTo(consumedCount);
     assertThat(zombie.gate.getHeldCount()).isEqualTo(1);
-    plane.assertWithinMillis(CUT_MILLIS + 100, () -> zombie.consumedCount > consumedCount);
+    plane.assertWithinMillis(
+        NETWORK_PARTITION_MILLIS + 100, () -> zombie.consumedCount > consumedCount);
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Network;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionLoad;
 import io.spatefs.protocol.wire.RoutedInstance;
@@ -24,7 +24,7 @@ final class LeaseHolder implements Lease.Listener {
   /** Operations per second, by partition. */
   record Load(IntToDoubleFunction readRates, IntToDoubleFunction writeRates) {}
 
-  private record Obligation(Holder generation, BooleanSupplier fulfilled, String description) {}
+  private record Obligation(LeaseId generation, BooleanSupplier fulfilled, String description) {}
 
   final long id;
   final SimulatedProcess process;
@@ -34,7 +34,7 @@ final class LeaseHolder implements Lease.Listener {
   RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
 
   /** The last generation that started. */
-  Holder generation = Holder.getDefaultInstance();
+  LeaseId generation = LeaseId.getDefaultInstance();
 
   int pendingQueryCount;
   int pendingOperationCount;
@@ -53,22 +53,22 @@ final class LeaseHolder implements Lease.Listener {
     this.load = load;
   }
 
-  void expelHolder(LeaseHolder target, int partition) {
-    Holder expelled = target.generation;
+  void revokeLease(LeaseHolder target, int partition) {
+    LeaseId revoked = target.generation;
     int dropCount = target.droppedPartitions.size();
     BooleanSupplier dropped = () -> target.droppedPartitions.lastIndexOf(partition) >= dropCount;
     pendingQueryCount++;
-    lease.expel(
-        expelled,
+    lease.revoke(
+        revoked,
         partition,
         () -> {
           pendingQueryCount--;
-          target.addObligation(new Obligation(expelled, dropped, "without dropping " + partition));
+          target.addObligation(new Obligation(revoked, dropped, "without dropping " + partition));
         });
   }
 
   void listHolders(List<LeaseHolder> all) {
-    List<Holder> started = all.stream().map(holder -> holder.generation).toList();
+    List<LeaseId> started = all.stream().map(holder -> holder.generation).toList();
     pendingQueryCount++;
     lease.listHolders(
         listed -> {
@@ -101,7 +101,7 @@ final class LeaseHolder implements Lease.Listener {
   }
 
   @Override
-  public void onGenerationStart(Holder self) {
+  public void onGenerationStart(LeaseId self) {
     generation = self;
   }
 

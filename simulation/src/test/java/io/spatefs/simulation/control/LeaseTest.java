@@ -4,7 +4,7 @@ import static io.spatefs.simulation.runtime.Scheduler.MILLISECOND;
 import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
@@ -25,7 +25,7 @@ class LeaseTest {
 
   @Test
   void renewingTargetDropsThePartitionsAndStaysValid() {
-    IntStream.range(0, 5_000).forEach(partition -> owner.expelHolder(sharer, partition));
+    IntStream.range(0, 5_000).forEach(partition -> owner.revokeLease(sharer, partition));
 
     plane.assertWithinMillis(120, () -> owner.pendingQueryCount == 0 || !sharer.lease.isValid());
 
@@ -34,10 +34,10 @@ class LeaseTest {
   }
 
   @Test
-  void frozenTargetIsExpelledWithinOneLeaseAndResumesAfterTheDrop() {
+  void frozenTargetIsRevokedWithinOneLeaseAndResumesAfterTheDrop() {
     sharer.process.freeze(20 * SECOND, StoppedClocks.NONE);
     plane.runForMillis(50);
-    owner.expelHolder(sharer, 7);
+    owner.revokeLease(sharer, 7);
 
     plane.assertWithinMillis(215, () -> owner.pendingQueryCount == 0);
     plane.assertWithinMillis(20_000, sharer.lease::isValid);
@@ -47,12 +47,12 @@ class LeaseTest {
   }
 
   @Test
-  void deadGenerationIsForgottenAndExpelledAtOnce() {
+  void deadGenerationIsForgottenAndRevokedAtOnce() {
     sharer.process.crash();
     plane.runForMillis(15_000);
-    List<Holder> listed = new ArrayList<>();
+    List<LeaseId> listed = new ArrayList<>();
 
-    owner.expelHolder(sharer, 7);
+    owner.revokeLease(sharer, 7);
     owner.lease.listHolders(listed::addAll);
 
     plane.assertWithinMillis(10, () -> owner.pendingQueryCount == 0 && !listed.isEmpty());
@@ -109,15 +109,15 @@ class LeaseTest {
   /** The two answers are a majority, but the first has been forgotten when the second is given. */
   @Test
   void answersFromBeforeAndAfterARestartAreNoMajority() {
-    cutLink(owner.process, plane.coordinators[1], 800, false);
-    cutLink(owner.process, plane.coordinators[2], 3_000, true);
-    owner.expelHolder(sharer, 7);
-    cutLink(plane.coordinators[0], sharer.process, 10, true);
+    partitionLink(owner.process, plane.coordinators[1], 800, false);
+    partitionLink(owner.process, plane.coordinators[2], 3_000, true);
+    owner.revokeLease(sharer, 7);
+    partitionLink(plane.coordinators[0], sharer.process, 10, true);
     plane.runForMillis(5);
     plane.restartCoordinator(0);
-    cutLink(owner.process, plane.coordinators[0], 3_000, true);
+    partitionLink(owner.process, plane.coordinators[0], 3_000, true);
     plane.runForMillis(700);
-    cutLink(plane.coordinators[1], sharer.process, 3_000, true);
+    partitionLink(plane.coordinators[1], sharer.process, 3_000, true);
 
     plane.runForMillis(2_000);
 
@@ -170,19 +170,19 @@ class LeaseTest {
       case 1 -> coordinator.freeze(durationNanos, StoppedClocks.NONE);
       case 2 -> holder.process.freeze(durationNanos, StoppedClocks.NONE);
       case 3, 4, 5 ->
-          faulty.network.cutLinks(
+          faulty.network.partitionLinks(
               holder.process::equals, coordinator::equals, durationNanos, lossy);
       case 6, 7 ->
-          faulty.network.cutLinks(
+          faulty.network.partitionLinks(
               coordinator::equals, holder.process::equals, durationNanos, lossy);
       case 8, 9 -> holder.listHolders(List.copyOf(faulty.holders));
-      default -> holder.expelHolder(target, scheduler.getRandom().nextInt(8));
+      default -> holder.revokeLease(target, scheduler.getRandom().nextInt(8));
     }
   }
 
-  private void cutLink(
+  private void partitionLink(
       SimulatedProcess sender, SimulatedProcess receiver, long millis, boolean lossy) {
-    plane.network.cutLinks(sender::equals, receiver::equals, millis * MILLISECOND, lossy);
+    plane.network.partitionLinks(sender::equals, receiver::equals, millis * MILLISECOND, lossy);
   }
 
   private void assertAllStayValid() {

@@ -262,7 +262,7 @@ public final class RaftNode implements AutoCloseable {
 
   /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
   public void forceVoters(List<StoreMember> voters) {
-    gate.vouchForDisk();
+    gate.forceRecovery();
     Configuration configuration = new Configuration(RaftCodec.toPeers(voters));
     LOG.warn(
         "Shard {}: forced the voters to {}: {}",
@@ -271,8 +271,8 @@ public final class RaftNode implements AutoCloseable {
         node.resetPeers(configuration));
   }
 
-  public void vouchForDisk() {
-    gate.vouchForDisk();
+  public void forceRecovery() {
+    gate.forceRecovery();
   }
 
   /** Is true from the election on, so before the log has been applied. Takes no lock. */

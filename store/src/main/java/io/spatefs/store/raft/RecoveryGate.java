@@ -107,7 +107,7 @@ public final class RecoveryGate {
   }
 
   /** Accepts the operator's assertion that the disk has lost nothing. */
-  public synchronized void vouchForDisk() {
+  public synchronized void forceRecovery() {
     if (!recovered) {
       lowerFloor(new Floor(0, EMPTY_LOG, 0));
     }

@@ -114,8 +114,8 @@ public final class NodeSupervisor implements AutoCloseable {
     if (!request.getSenderAddress().isEmpty()) {
       announcedAddresses.add(request.getSenderAddress());
     }
-    if (request.hasVouch()) {
-      replicas.vouchForDisk();
+    if (request.hasForceRecovery()) {
+      replicas.forceRecovery();
     } else if (request.hasSalvage()) {
       salvageRequested.set(true);
     } else if (request.hasMoveReplica()) {

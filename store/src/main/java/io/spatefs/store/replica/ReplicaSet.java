@@ -53,9 +53,9 @@ public final class ReplicaSet implements AutoCloseable {
     return List.copyOf(statuses.values());
   }
 
-  void vouchForDisk() {
+  void forceRecovery() {
     LOG.warn("An operator vouched for this disk");
-    replicas.values().forEach(replica -> replica.getRaftNode().vouchForDisk());
+    replicas.values().forEach(replica -> replica.getRaftNode().forceRecovery());
   }
 
   /** Opens every replica of the data directory, in parallel, and returns them by shard. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
@@ -111,7 +111,7 @@ class ShardStateTest {
     PartitionState state = model.getState(partition);
     StoreOperation.Builder operation = StoreOperation.newBuilder().setPartition(partition);
     if (random.nextInt(20) == 0) {
-      Holder claimant = BlockingStore.createHolder(random.nextLong());
+      LeaseId claimant = BlockingStore.createLeaseId(random.nextLong());
       model.applyClaim(partition, state.getEpoch(), claimant);
       return operation.setClaim(
           StoreOperation.Claim.newBuilder()

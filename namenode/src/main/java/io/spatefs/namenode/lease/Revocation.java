@@ -3,9 +3,9 @@ package io.spatefs.namenode.lease;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.DropPosition;
-import io.spatefs.protocol.wire.ExpelReply;
-import io.spatefs.protocol.wire.ExpelRequest;
-import io.spatefs.protocol.wire.Holder;
+import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.RevokeReply;
+import io.spatefs.protocol.wire.RevokeRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +19,9 @@ import java.util.TreeSet;
  * later grants. So it is complete when the target acknowledges the drop, or when the earlier grants
  * of a majority have expired.
  */
-final class Expulsion extends QuorumQuery {
+final class Revocation extends QuorumQuery {
   private final EventLoop loop;
-  private final Holder target;
+  private final LeaseId target;
   private final Set<Integer> partitions = new TreeSet<>();
   private final List<Runnable> callbacks = new ArrayList<>();
 
@@ -30,7 +30,7 @@ final class Expulsion extends QuorumQuery {
 
   private final long[] expiryNanos;
 
-  Expulsion(EventLoop loop, List<CoordinatorLink> links, Holder target) {
+  Revocation(EventLoop loop, List<CoordinatorLink> links, LeaseId target) {
     super(links);
     this.loop = loop;
     this.target = target;
@@ -47,22 +47,22 @@ final class Expulsion extends QuorumQuery {
 
   @Override
   Round createRound() {
-    return new ExpelRound();
+    return new RevokeRound();
   }
 
   private void runCallbacks() {
     complete(() -> callbacks.forEach(Runnable::run));
   }
 
-  private final class ExpelRound implements Round {
+  private final class RevokeRound implements Round {
     private final DropPosition[] sentPositions = positions.clone();
     private final List<Long> stableExpiryNanos = new ArrayList<>();
 
     @Override
     public CoordinatorMessage.Builder createRequest(int index) {
       return CoordinatorMessage.newBuilder()
-          .setExpelRequest(
-              ExpelRequest.newBuilder()
+          .setRevokeRequest(
+              RevokeRequest.newBuilder()
                   .setTarget(target)
                   .addAllPartitions(partitions)
                   .setPosition(sentPositions[index]));
@@ -70,7 +70,7 @@ final class Expulsion extends QuorumQuery {
 
     @Override
     public void handleReply(int index, CoordinatorMessage message) {
-      ExpelReply reply = message.getExpelReply();
+      RevokeReply reply = message.getRevokeReply();
       if (reply.getCompleted()) {
         runCallbacks();
         return;
@@ -85,7 +85,7 @@ final class Expulsion extends QuorumQuery {
         if (stableExpiryNanos.size() >= majority) {
           stableExpiryNanos.sort(Comparator.comparingLong(expiry -> expiry - nowNanos));
           long delayNanos = Math.max(0, stableExpiryNanos.get(majority - 1) - nowNanos);
-          loop.schedule(Duration.ofNanos(delayNanos), Expulsion.this::runCallbacks);
+          loop.schedule(Duration.ofNanos(delayNanos), Revocation.this::runCallbacks);
         }
       }
     }
