@@ -32,7 +32,7 @@ public final class WorkloadOptions {
   @Parameters(
       paramLabel = "WORKLOAD",
       description =
-          "pipeline, write-heavy, spotify, or one operation: stat, stat-missing, list, create, mkdir, mkdirs, rename, rename-across, rename-directory, delete, setattr.")
+          "pipeline, write-heavy, spotify, spark-v1, spark-v2, cromwell, snakemake, python, archival, random, or one operation: stat, stat-missing, list, create, mkdir, mkdirs, rename, rename-across, rename-directory, delete, setattr.")
   private String workloadName = "";
 
   @Option(
@@ -66,8 +66,9 @@ public final class WorkloadOptions {
   @Option(
       names = "--directories",
       paramLabel = "N",
-      description = "Shared directories; 1 for a hot directory. Default: ${DEFAULT-VALUE}.")
-  private int directoryCount = Layout.DEFAULT_DIRECTORY_COUNT;
+      description =
+          "Shared directories; 1 for a hot directory. Default: 1000; for an engine 16; for random, by the seed.")
+  private @Nullable Integer directoryCount;
 
   @Option(
       names = "--files",
@@ -85,7 +86,7 @@ public final class WorkloadOptions {
       names = "--zipf",
       paramLabel = "EXPONENT",
       description =
-          "Skew of the shared directories. Default: 0.99; for one operation 0, which is uniform.")
+          "Skew of the shared directories. Default: 0.99; for archival and one operation 0, which is uniform.")
   private @Nullable Double zipfExponent;
 
   @Option(
@@ -105,7 +106,16 @@ public final class WorkloadOptions {
       description = "Adds one light session at this rate and reports its latency apart.")
   private int probeRate;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--path-walk",
+      description =
+          "Stats every ancestor before each operation, as a mount does. For cromwell, snakemake and python.")
+  private boolean pathWalk;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Also selects the shape of random. Default: ${DEFAULT-VALUE}.")
   private long seed = 1;
 
   public BuiltInWorkload createWorkload(ClientPlan clientPlan) {
@@ -114,19 +124,27 @@ public final class WorkloadOptions {
         "--shard needs --start-at");
     checkArgument(!skipSetup || root != null, "--skip-setup needs --root");
     WorkloadType type = WorkloadType.parse(workloadName);
+    checkArgument(
+        !skipSetup || type != WorkloadType.ARCHIVAL,
+        "archival deletes its trees, so it excludes --skip-setup");
     SpatePath rootPath =
         root == null
             ? Layout.createRoot(Objects.requireNonNullElse(clientPlan.startTime(), Instant.now()))
             : SpatePath.parse(root);
-    return new BuiltInWorkload(
-        type,
-        new Layout(
-            rootPath,
-            directoryCount,
-            filesPerDirectory,
-            depth,
-            Objects.requireNonNullElse(
-                zipfExponent, type.isMixed() ? Layout.DEFAULT_ZIPF_EXPONENT : 0)));
+    BuiltInWorkload workload =
+        new BuiltInWorkload(
+            type,
+            new Layout(
+                rootPath,
+                Objects.requireNonNullElse(directoryCount, type.getDefaultDirectoryCount(seed)),
+                filesPerDirectory,
+                depth,
+                Objects.requireNonNullElse(zipfExponent, type.getDefaultZipfExponent())),
+            seed);
+    if (pathWalk) {
+      workload.enablePathWalk();
+    }
+    return workload;
   }
 
   public LoadPlan createPlan(Workload workload, ClientPlan clientPlan) {

@@ -2,6 +2,8 @@ package io.spatefs.bench.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ticker;
+import com.google.common.collect.Streams;
 import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.target.Operation;
@@ -10,11 +12,14 @@ import io.spatefs.protocol.wire.EntryType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link WorkloadType} on a {@link Layout}. */
 public final class BuiltInWorkload implements Workload {
@@ -23,6 +28,8 @@ public final class BuiltInWorkload implements Workload {
   private final InputFiles inputFiles;
   private final SharedDirectories workDirectories;
   private final SharedDirectories resultDirectories;
+  private final @Nullable TaskScript script;
+  private final List<RetiredTree> retiredTrees;
 
   /** Keeps the names of runs that reuse a root apart. */
   private final String runId =
@@ -31,14 +38,36 @@ public final class BuiltInWorkload implements Workload {
   private ReadSource reads;
   private double coldFraction;
   private long coldEntryCount;
+  private boolean pathWalk;
 
   public BuiltInWorkload(WorkloadType type, Layout layout) {
+    this(type, layout, 1);
+  }
+
+  /** Creates a workload. {@code seed} selects the shape of {@link WorkloadType#RANDOM}. */
+  public BuiltInWorkload(WorkloadType type, Layout layout, long seed) {
     this.type = type;
     this.layout = layout;
     inputFiles = new InputFiles(layout);
     workDirectories = new SharedDirectories(layout, "work");
     resultDirectories = new SharedDirectories(layout, "results");
+    script = type.createScript(seed);
+    retiredTrees =
+        IntStream.range(0, type == WorkloadType.ARCHIVAL ? ArchivalWorker.TREE_COUNT : 0)
+            .mapToObj(index -> new RetiredTree(layout, index))
+            .toList();
     reads = inputFiles;
+  }
+
+  /** Precedes each operation with a stat of every ancestor, as a mount without a cache does. */
+  public void enablePathWalk() {
+    checkArgument(
+        type == WorkloadType.CROMWELL
+            || type == WorkloadType.SNAKEMAKE
+            || type == WorkloadType.PYTHON,
+        "--path-walk needs the workload cromwell, snakemake or python, not %s",
+        type);
+    pathWalk = true;
   }
 
   /**
@@ -46,13 +75,15 @@ public final class BuiltInWorkload implements Workload {
    * operations.
    */
   public void addColdReads(ImportedNamespace source, double fraction) {
+    checkArgument(!pathWalk, "--path-walk excludes --cold-fraction");
+    double inputFraction = script == null ? type.getInputFraction() : script.inputFraction();
     checkArgument(
-        fraction > 0 && fraction <= type.getInputFraction(),
+        fraction > 0 && fraction <= inputFraction,
         "--cold-fraction is %s; expected 0 to %s for workload %s",
         fraction,
-        Math.floor(type.getInputFraction() * 100) / 100,
+        Math.floor(inputFraction * 100) / 100,
         type);
-    reads = inputFiles.mixWith(source, fraction / type.getInputFraction());
+    reads = inputFiles.mixWith(source, fraction / inputFraction);
     coldFraction = fraction;
     coldEntryCount = source.namespace().getEntryCount();
   }
@@ -60,11 +91,15 @@ public final class BuiltInWorkload implements Workload {
   @Override
   public Stream<Operation> createSetup(Shard shard) {
     Stream<Operation> directories =
-        type.isMixed()
+        type.usesWorkDirectories()
             ? Stream.concat(
                 workDirectories.createSetup(shard), resultDirectories.createSetup(shard))
             : Stream.empty();
-    return Stream.concat(directories, inputFiles.createSetup(shard));
+    return Streams.concat(
+        directories,
+        script == null ? Stream.empty() : script.createSetup(workDirectories, shard),
+        retiredTrees.stream().flatMap(tree -> tree.createSetup(shard)),
+        inputFiles.createSetup(shard));
   }
 
   @Override
@@ -92,11 +127,16 @@ public final class BuiltInWorkload implements Workload {
       int id, int workerCount, PipelineTask.Context context, RandomGenerator random) {
     AtomicLong nameCount = new AtomicLong();
     Supplier<String> names = () -> "task-" + runId + "-" + id + "-" + nameCount.incrementAndGet();
-    SharedDirectories parents = type.isMixed() ? workDirectories : inputFiles.getDirectories();
+    SharedDirectories parents =
+        type.usesWorkDirectories() ? workDirectories : inputFiles.getDirectories();
     Supplier<SpatePath> newPaths = () -> parents.drawPath(random).resolve(names.get());
     return switch (type) {
       case PIPELINE, WRITE_HEAVY -> new PipelineWorker(context, names, random);
       case SPOTIFY -> new SpotifyWorker(reads, newPaths, random);
+      case SPARK_V1, SPARK_V2, CROMWELL, SNAKEMAKE, PYTHON, RANDOM ->
+          createScriptWorker(Objects.requireNonNull(script), names, random);
+      case ARCHIVAL ->
+          new ArchivalWorker(reads, retiredTrees, id, workerCount, Ticker.systemTicker(), random);
       case STAT -> () -> reads.statFile(random);
       case STAT_MISSING -> () -> Step.expectMissing(newPaths.get());
       case LIST -> () -> reads.listDirectory(random);
@@ -117,6 +157,18 @@ public final class BuiltInWorkload implements Workload {
     };
   }
 
+  private Worker createScriptWorker(
+      TaskScript script, Supplier<String> names, RandomGenerator random) {
+    Worker worker =
+        new ScriptWorker(
+            script,
+            () ->
+                new TaskScript.Task(
+                    script, workDirectories.drawPath(random), names.get(), reads, random),
+            random);
+    return pathWalk ? new PathWalkWorker(worker) : worker;
+  }
+
   @Override
   public Map<String, Object> getConditions() {
     return Map.of(
@@ -135,6 +187,8 @@ public final class BuiltInWorkload implements Workload {
         "cold_fraction",
         coldFraction,
         "cold_entry_count",
-        coldEntryCount);
+        coldEntryCount,
+        "path_walk",
+        pathWalk);
   }
 }
