@@ -55,7 +55,7 @@ Each task also reads the time of `OUT`, which all tasks change.
 3. The script makes a glob directory, links the outputs into it, writes its listing to a file, renames `rc.tmp` to `rc` and deletes the FIFOs.
 4. The engine reads `rc`, the glob's list and `stdout`, and checks each output. The next call links them.
 
-One shard made 6 directories, 16 files and 8 links, and renamed once. Only the mkdir of `shard-N` writes a shared directory. The four directories from the working directory to the
+One shard made 6 directories, 16 files and 5 links, and renamed once. Only the mkdir of `shard-N` writes a shared directory. The four directories from the working directory to the
 workflow's get 11 to 13% of all requests each, and the call's directory 7%. We expected polling for `rc`, and the shard that we examined had none: its only absent lookup of `rc` came before the rename. Grid backends were not recorded.
 
 ### Snakemake
