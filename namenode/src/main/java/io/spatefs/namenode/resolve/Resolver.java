@@ -79,8 +79,7 @@ public final class Resolver {
   }
 
   public EntryRow resolveDirectory(Reader reader, Principal principal, SpatePath path) {
-    // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
-    CachedEntry[] entries = reader.getReadSet().hasMissedCache() ? null : memo.find(path);
+    CachedEntry[] entries = findMemoizedEntries(reader, path);
     if (entries == null) {
       return walk(reader, principal, path);
     }
@@ -101,9 +100,20 @@ public final class Resolver {
   public List<EntryRow> resolveAncestors(Reader reader, SpatePath path) {
     List<CachedEntry> entries = reader.getReadSet().getEntries();
     int firstIndex = entries.size();
-    walk(reader, Principal.SERVER, path.getParent());
+    SpatePath parent = path.getParent();
+    CachedEntry[] memoized = findMemoizedEntries(reader, parent);
+    if (memoized == null) {
+      walk(reader, Principal.SERVER, parent);
+    } else {
+      Collections.addAll(entries, memoized);
+    }
     return new ArrayList<>(
         Lists.transform(entries.subList(firstIndex, entries.size()), CachedEntry::getAttributes));
+  }
+
+  private CachedEntry @Nullable [] findMemoizedEntries(Reader reader, SpatePath path) {
+    // Only a walk pins its directories. Without that, a rename's two paths can evict each other.
+    return reader.getReadSet().hasMissedCache() ? null : memo.find(path);
   }
 
   private EntryRow walk(Reader reader, Principal principal, SpatePath path) {
