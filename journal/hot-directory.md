@@ -72,7 +72,33 @@ alternated at load 43 to 69. The p99 of their first second does not separate the
 | No filter | 344, 424, 219, 133 |
 | The old code with a budget that does not bind | 123, 330, 377, 148 |
 
-Six more runs, on dc5a15e at load 46 to 89, had worst windows of 159 to 938 ms, again from their first seconds. The goal of 100 ms needs a run on a quiet machine.
+Six more runs, on dc5a15e at load 46 to 89, had worst windows of 159 to 938 ms, again from their first seconds.
+
+The trace then ran on idle 8-core AMD EPYC virtual machines, whose speeds differ widely, with the namenodes' AOT cache in place. Figures are worst-window read p99 in ms.
+
+| Machine | 7fcc23b, default budget | 2e86f16 | | Machine | 2e86f16 | The same after 8 s of `pipeline` |
+|---|---|---|---|---|---|---|
+| A | 115, 94 | 889, 319, 506 | | C | 512, 639, 481 | 31, 45 |
+| B | 48, 39, 26 | 455, 236, 202 | | H | 594, 385, 455 | 39, 17 |
+| F | 446, 205 | 494, 383, 465 | | | | |
+
+So the miss is that of cold JVMs: the directory is just as cold in the last column. But the new code suffers more from them than the release did with a budget that does not bind. With temporary switches, on a later commit:
+
+| Machine | Unchanged | No filter | No window | No filter, window or thread limit |
+|---|---|---|---|---|
+| A | 475, 958 | 376, 325 | 237 | 229 |
+| B | 214 | 70, 260 | 101, 325 | 104, 73 |
+| C | 403, 233 | 169, 232 | 192 | 112 |
+| D | 581 | 143 | 266, 180 | 101, 121 |
+| E | 11, 33 | 7, 12 | 16, 23 | 16, 22 |
+| F | 76 | 67, 40 | 78, 83 | 197, 51 |
+| G | 634, 397 | 585, 460 | 417 | 226 |
+| H | 733 | 274 | 200, 235 | 151, 387 |
+
+On slow machines the filter and the window each cost about a factor of two in the first two seconds. Our reading is that an interpreted store node reports long delays, so the window stays at its minimum, and the scans compete for it.
+Removing both does not reach 100 ms there either, so they stay. An AOT cache for the store nodes made no difference: 461, 185, 204 ms against 465, 159, 272 on D.
+
+The first of these comparisons was wrong, by 5.8 s against 139 ms: copying the new build had invalidated its AOT cache, so its instances started without one, beside a training run.
 
 | One run each | Result |
 |---|---|
