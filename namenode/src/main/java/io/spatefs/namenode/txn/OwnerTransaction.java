@@ -9,6 +9,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.ReadSet;
 import io.spatefs.namenode.resolve.Reader;
@@ -25,6 +26,7 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
@@ -307,6 +309,9 @@ public final class OwnerTransaction implements Transaction, Reader {
         reader.accept(item);
       } catch (Suspension suspension) {
         last = suspension;
+      } catch (OperationException e) {
+        // This operation's own reads may fill the bound, so it continues when they have returned.
+        throw last != null && e.getStatus() == Status.OVERLOADED ? last : e;
       }
     }
     if (last != null) {
