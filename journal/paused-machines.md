@@ -19,8 +19,9 @@ less obvious inputs:
 | Peer requests, replies and handoffs | Yes | They carry state from after the expiry. |
 | Acknowledgements of invalidations | Yes | Until then the sharer served the old value, perhaps under a new path. A write that is decided through the old path would have to precede those reads. |
 | The end of an expulsion or of a listing of holders | It waits for a renewal | As an acknowledgement. It also precedes every takeover, so a claim returns nothing that was decided later. |
+| A takeover's broadcast | Yes | Its receivers fetch again, and must pass its horizon on. See below. |
 | Store replies | No | They show only this owner's epoch, or a fence. |
-| Invalidations, handoff requests, pings | No | They only drop state, and must work without a lease. |
+| Invalidations of keys, handoff requests, pings | No | They only drop state, and must work without a lease. |
 
 ## Clients
 
@@ -42,6 +43,14 @@ A first form of the third design required all three values to be bounds. One lat
 a receiver knows its expiry on a majority, and it checks every clock that it knows.
 
 A coordinator's clock starts at a random value, so no process id is needed: values more than 71 minutes apart are not comparable, and the message is held.
+
+## The takeover's broadcast
+
+At first all invalidations were exempt and had no horizon. Seed 23843 showed that the broadcast of a takeover needs one. A sharer with a stale routing table dropped the partition 6 ms after the owner's expiry,
+and fetched the root again from the paused owner. Its horizon was still that of its last renewal, before the expiry, so the woken owner answered. The sharer cached a copy that no owner would invalidate.
+
+The broadcast is now gated like any peer message, so every later fetch has a horizon past the expiry. Merging its horizon without gating it was rejected: a relay that never had a lease would lose the horizon, and the
+rule for restarted coordinators assumes that every consumed message precedes the receiver's own expiry. The cost is that a holder without a lease no longer acknowledges the broadcast, and is revoked after at most 180 ms, as a silent one is.
 
 ## What remains
 

@@ -9,6 +9,8 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Invalidation;
+import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -128,11 +130,23 @@ public final class LeaseGate implements Network {
     if (!envelope.hasPeer()) {
       return !envelope.hasRoutingRequest();
     }
-    return switch (envelope.getPeer().getBodyCase()) {
-      case INVALIDATION, GROUP_INVALIDATION, HANDOFF_REQUEST -> false;
-      case PING, PROBE_PARTITION, JOINING_ADDRESS, PONG, BODY_NOT_SET -> false;
+    PeerMessage message = envelope.getPeer();
+    return switch (message.getBodyCase()) {
+      case INVALIDATION -> announcesTakeover(message.getInvalidation());
+      case GROUP_INVALIDATION ->
+          announcesTakeover(message.getGroupInvalidation().getInvalidation());
+      case HANDOFF_REQUEST, PING, PROBE_PARTITION, JOINING_ADDRESS, PONG, BODY_NOT_SET -> false;
       default -> true;
     };
+  }
+
+  /**
+   * No later invalidation voids a fetch that follows a takeover's broadcast (C5), so the replaced
+   * owner must not answer it. The broadcast's horizon is past that owner's expiry, and the fetch
+   * inherits it.
+   */
+  private static boolean announcesTakeover(Invalidation invalidation) {
+    return invalidation.getWholePartitionsCount() > 0;
   }
 
   private final class GatedConnection implements Connection, Handler {

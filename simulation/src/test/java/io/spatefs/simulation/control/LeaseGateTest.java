@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.GroupAcknowledgement;
+import io.spatefs.protocol.wire.GroupInvalidation;
 import io.spatefs.protocol.wire.HandoffReply;
 import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.Invalidation;
@@ -52,6 +53,31 @@ class LeaseGateTest {
     plane.runForMillis(60);
 
     assertHeldUntilRenewal(() -> peer.sendToPeer(zombie, message));
+  }
+
+  static List<PeerMessage.Builder> listTakeoverBroadcasts() {
+    Invalidation invalidation = Invalidation.newBuilder().addWholePartitions(7).build();
+    return List.of(
+        PeerMessage.newBuilder().setInvalidation(invalidation),
+        PeerMessage.newBuilder()
+            .setGroupInvalidation(GroupInvalidation.newBuilder().setInvalidation(invalidation)));
+  }
+
+  /** The peer's last renewal precedes the zombie's expiry, and its lease outlasts the takeover. */
+  @ParameterizedTest
+  @MethodSource("listTakeoverBroadcasts")
+  void zombieHoldsAFetchThatFollowsTheTakeoverBroadcast(PeerMessage.Builder broadcast) {
+    GatedHolder successor = new GatedHolder(plane.holders.get(2));
+    plane.runForMillis(200);
+    peer.messageListener = _ -> peer.sendToPeer(zombie, listGatedMessages().getFirst());
+    successor.holder.lease.revoke(
+        zombie.holder.generation, 7, () -> successor.sendToPeer(peer, broadcast));
+    plane.scheduler.schedule(150 * MILLISECOND, () -> partitionFromCoordinators(peer, 200));
+
+    pauseZombie();
+
+    assertThat(peer.consumedCount).isEqualTo(1);
+    assertHeldUntilRenewal(() -> {});
   }
 
   @ParameterizedTest(name = "coordinatorIndex={0}")
@@ -176,7 +202,7 @@ class LeaseGateTest {
 
   @Test
   void instanceWithoutALeaseRefusesRequestsAndStillDropsState() {
-    partitionZombieFromCoordinators(10_000);
+    partitionFromCoordinators(zombie, 10_000);
     plane.runForMillis(500);
     ClientRequest request =
         ClientRequest.newBuilder().setPath(ByteString.copyFrom(new byte[1 << 20])).build();
@@ -219,14 +245,14 @@ class LeaseGateTest {
     for (SimulatedProcess process : others) {
       process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
     }
-    partitionZombieFromCoordinators(PAUSE_MILLIS + NETWORK_PARTITION_MILLIS);
+    partitionFromCoordinators(zombie, PAUSE_MILLIS + NETWORK_PARTITION_MILLIS);
     plane.runForMillis(PAUSE_MILLIS);
   }
 
-  private void partitionZombieFromCoordinators(long durationMillis) {
+  private void partitionFromCoordinators(GatedHolder target, long durationMillis) {
     plane.network.partitionLinks(
         List.of(plane.coordinators)::contains,
-        zombie.holder.process::equals,
+        target.holder.process::equals,
         durationMillis * MILLISECOND,
         true);
   }
