@@ -62,6 +62,8 @@ rule for restarted coordinators assumes that every consumed message precedes the
   further, but not close it across coordinator restarts, so it was not built.
 - An instance without a lease no longer relays requests. It holds them for up to 2 s, as it did with its own.
 
+A sharer that misses the broadcast drops the partition on one coordinator's grant, which advances its horizon on that clock alone. It therefore sends no horizon until its next renewal is confirmed. That case was found by reasoning, not by a seed.
+
 ## Cost
 
 `pipeline` on a 32-core AMD EPYC machine with 11 instances, b71f50c against 64b8983, alternately, after one discarded pair (399k against 374k). Saturation had 25 s of warm-up and 20 s of measurement, the other rows 2 s and 10 s.

@@ -248,6 +248,7 @@ public final class CoordinatorLease implements Lease {
     }
     if (grant.getDropPartitionsCount() > 0
         && !grant.getPosition().equals(generation.getPosition(coordinatorIndex))) {
+      verifier.suspendHorizon();
       grant.getDropPartitionsList().forEach(getListener()::onDropPartition);
       scheduleExtraRenewal();
     }

@@ -21,6 +21,7 @@ public final class SendTimeVerifier {
   private boolean enforcing;
   private long sentSequence;
   private long confirmedSequence;
+  private long firstHorizonSequence = 1;
   private long expiryNanos;
 
   /** On the local clock, an upper bound of the send time of every consumed client request. */
@@ -132,9 +133,17 @@ public final class SendTimeVerifier {
     return expiryCount > clocks.length / 2;
   }
 
+  /**
+   * Omits the horizon until a later renewal is confirmed. One grant's order to drop a partition
+   * advances only that coordinator's clock, which a paused former owner may be unable to check.
+   */
+  void suspendHorizon() {
+    firstHorizonSequence = getNextSequence();
+  }
+
   /** Adds the horizon to a message for a peer. An instance that never had a lease has none. */
   public Envelope.Builder addHorizon(Envelope.Builder message) {
-    if (confirmedSequence == 0) {
+    if (confirmedSequence < firstHorizonSequence) {
       return message;
     }
     for (CoordinatorClock clock : clocks) {

@@ -5,7 +5,9 @@ import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.GroupAcknowledgement;
 import io.spatefs.protocol.wire.GroupInvalidation;
 import io.spatefs.protocol.wire.HandoffReply;
@@ -20,6 +22,7 @@ import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,6 +90,20 @@ class LeaseGateTest {
     plane.runForMillis(60);
 
     assertHeldUntilRenewal(() -> peer.sendToPeer(zombie, listGatedMessages().getFirst()));
+  }
+
+  @Test
+  void peerHasNoHorizonBetweenADropAndItsNextRenewal() {
+    SendTimeVerifier verifier = peer.holder.lease.getSendTimeVerifier();
+    IntSupplier countValues =
+        () -> verifier.addHorizon(Envelope.newBuilder()).getHorizonMicrosCount();
+    plane.runForMillis(200);
+
+    zombie.holder.lease.revoke(peer.holder.generation, 7, () -> {});
+    plane.assertWithinMillis(100, () -> peer.holder.droppedPartitions.contains(7));
+
+    assertThat(countValues.getAsInt()).isZero();
+    plane.assertWithinMillis(100, () -> countValues.getAsInt() == 3);
   }
 
   @Test
