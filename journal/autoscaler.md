@@ -36,3 +36,14 @@ Only active instances counted toward the limit, so each silent one was replaced 
 
 If the allowance is used up, an instance that has been silent for 3 s is killed to make room. The first version counted the instances of an invoker that
 does not answer. They cannot be killed, so a lost machine would have blocked its own replacements.
+
+## A fleet with no active instance
+
+Simulation found a permanent outage. The fleet was shrinking from three instances to one when the active one exited. The two draining ones were past their lifetime, so
+neither was reused. They kept their partitions, because nothing is reassigned without an active instance, and they filled the process limit, so none could start.
+
+| Option | Verdict |
+|---|---|
+| Start a process above the limit | Rejected: the partitions wait for its start, and a full platform still deadlocks |
+| Reuse an expired instance whenever there is no room | Rejected: it undoes the drain that makes room on a full platform |
+| **Reuse one expired or isolated instance if none is active** | Chosen. It is replaced as usual once the others have drained |

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -250,13 +251,7 @@ public final class FleetController {
       return true;
     }
     int roomCount = maxProcessCount - processes.countProcesses();
-    Iterator<Instance> reusable =
-        fleet.listInstances(InstanceState.DRAINING, InstanceState.DRAINED).stream()
-            .filter(instance -> !isExpired(instance))
-            .filter(
-                instance ->
-                    !Isolation.reportsOwnIsolation(instance, RoutingView.MONITORED_PEER_COUNT))
-            .iterator();
+    Iterator<Instance> reusable = listReusableInstances().iterator();
     for (long addedCount = 0; addedCount < missingCount; addedCount++) {
       if (reusable.hasNext()) {
         fleet.changeState(reusable.next(), InstanceState.ACTIVE);
@@ -266,6 +261,23 @@ public final class FleetController {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the instances that may become active again. Without an active instance no partition is
+   * reassigned, so no draining instance exits to make room for a new one. One of them is then
+   * reused even if it is expired or isolated.
+   */
+  private List<Instance> listReusableInstances() {
+    List<Instance> candidates = fleet.listInstances(InstanceState.DRAINING, InstanceState.DRAINED);
+    Predicate<Instance> isolated =
+        instance -> Isolation.reportsOwnIsolation(instance, RoutingView.MONITORED_PEER_COUNT);
+    List<Instance> reusable =
+        candidates.stream().filter(isolated.or(this::isExpired).negate()).toList();
+    if (reusable.isEmpty() && fleet.listInstances(InstanceState.ACTIVE).isEmpty()) {
+      return candidates.stream().min(Comparator.comparing(isolated::test)).stream().toList();
+    }
+    return reusable;
   }
 
   /** Makes room for {@code count} replacements. Repeated calls select the same instances. */

@@ -102,25 +102,40 @@ final class ControlPlane implements FunctionPlatform {
     return IntStream.range(0, PARTITION_COUNT).mapToObj(newest::getOwnerId).toList();
   }
 
-  /** Asks the assigner which instances are on probation. */
   List<Long> listProbationIds() {
+    return listInstanceIds(InstanceState.PROBATION);
+  }
+
+  /** Asks the assigner which instances are in {@code state}. */
+  List<Long> listInstanceIds(InstanceState state) {
+    return callAssigner(CoordinatorMessage.newBuilder().setGetStatus(true))
+        .getStatus()
+        .getInstancesList()
+        .stream()
+        .filter(instance -> instance.getState() == state)
+        .map(InstanceStatus::getInstanceId)
+        .toList();
+  }
+
+  /** Sends an operator's {@code request} to all coordinators, and returns the assigner's reply. */
+  CoordinatorMessage callAssigner(CoordinatorMessage.Builder request) {
     SimulatedProcess operator = createProcess("operator");
     RpcClient rpc = new RpcClient(operator, network.attachProcess(operator));
-    List<InstanceStatus> instances = new ArrayList<>();
+    List<CoordinatorMessage> replies = new ArrayList<>();
     for (String address : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
       rpc.call(
           address,
-          Envelope.newBuilder().setCoordinator(CoordinatorMessage.newBuilder().setGetStatus(true)),
+          Envelope.newBuilder().setCoordinator(request),
           Duration.ofSeconds(1),
-          reply ->
-              instances.addAll(
-                  Objects.requireNonNull(reply).getCoordinator().getStatus().getInstancesList()));
+          reply -> {
+            CoordinatorMessage message = Objects.requireNonNull(reply).getCoordinator();
+            if (!message.getNotAssigner()) {
+              replies.add(message);
+            }
+          });
     }
-    assertWithinMillis(100, () -> !instances.isEmpty());
-    return instances.stream()
-        .filter(instance -> instance.getState() == InstanceState.PROBATION)
-        .map(InstanceStatus::getInstanceId)
-        .toList();
+    assertWithinMillis(100, () -> !replies.isEmpty());
+    return replies.getFirst();
   }
 
   /** Returns the coordinator that published the first instance's table. */

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.FleetLimits;
+import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.Arrays;
 import java.util.Collections;
@@ -247,6 +250,32 @@ class FleetTest {
 
     plane.assertWithinMillis(66_000, () -> !first.process.isAlive());
     assertThat(plane.holders).hasSize(1);
+  }
+
+  @Test
+  void expiredDrainingInstanceIsReusedWhenTheOnlyActiveInstanceExits() {
+    plane = new ControlPlane(1, ControlPlane.createSettings(3));
+    // Under load, draining instances keep partitions for several seconds.
+    plane.load = new LeaseHolder.Load(_ -> 10, _ -> 0);
+    plane.runForMillis(3_000);
+    plane.callAssigner(
+        CoordinatorMessage.newBuilder()
+            .setOverrideLimits(FleetLimits.newBuilder().setMinInstances(1).setMaxInstances(1)));
+    plane.runForMillis(1_000);
+    assertThat(plane.listInstanceIds(InstanceState.DRAINING)).hasSize(2);
+    List<LeaseHolder> expired = List.copyOf(plane.holders);
+    CoordinatorMessage.Builder expiry = CoordinatorMessage.newBuilder();
+    expired.forEach(holder -> expiry.getExpireBuilder().addInstanceIds(holder.id));
+    plane.callAssigner(expiry);
+    long activeId = plane.listInstanceIds(InstanceState.ACTIVE).getFirst();
+
+    plane.stopInstance(activeId);
+
+    plane.assertWithinMillis(3_000, () -> !plane.listOwnerIds().contains(activeId));
+    plane.assertWithinMillis(
+        60_000, () -> expired.stream().noneMatch(holder -> holder.process.isAlive()));
+    assertThat(plane.holders).hasSize(1);
+    assertThat(plane.listOwnerIds()).containsOnly(plane.holders.getFirst().id);
   }
 
   private void forbidStoppingOwners() {
