@@ -69,7 +69,7 @@ final class FaultInjector {
       enableFault(
           scheduler.drawBoolean(0.7)
               ? wallClocks::stepOutlyingClock
-              : wallClocks::stepMajorityThenRepair);
+              : () -> wallClocks.stepMajorityThenRepair(routing::resetVersion));
     }
     enableFault(() -> selectNamenode(this::replaceDuringCoordinatorRestart));
     enableFault(() -> selectNamenode(this::delayGrants));

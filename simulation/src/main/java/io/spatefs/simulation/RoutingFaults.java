@@ -36,6 +36,14 @@ final class RoutingFaults {
             Math.max(message.getTable().getVersion(), message.getTableDelta().getVersion()));
   }
 
+  /**
+   * A time repair ends every assigner, this one included, and table versions restart from the
+   * repaired time.
+   */
+  void resetVersion() {
+    lastVersion = 0;
+  }
+
   void resizeFleet(int instanceCount) {
     var limits =
         FleetLimits.newBuilder().setMinInstances(instanceCount).setMaxInstances(instanceCount);

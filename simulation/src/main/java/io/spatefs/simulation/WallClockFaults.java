@@ -57,14 +57,18 @@ final class WallClockFaults {
    * Moves fleet time ahead by seconds or by days, and repairs that a little later. A longer step
    * would expire writers.
    */
-  void stepMajorityThenRepair() {
+  void stepMajorityThenRepair(Runnable repairListener) {
     if (!majorityStepped) {
       majorityStepped = true;
       long stepMicros = scheduler.drawElement(List.of(3_000_000L, TimeUnit.DAYS.toMicros(10)));
       scheduler.traceEvent(() -> "FAULT the coordinators' wall clocks step by " + stepMicros);
       cluster.getCoordinators().forEach(process -> process.stepWallClock(stepMicros));
       scheduler.schedule(
-          scheduler.drawNanos(200 * Scheduler.MILLISECOND, 2 * Scheduler.SECOND), this::repairTime);
+          scheduler.drawNanos(200 * Scheduler.MILLISECOND, 2 * Scheduler.SECOND),
+          () -> {
+            repairTime();
+            repairListener.run();
+          });
     }
   }
 
