@@ -110,3 +110,58 @@ At a steady 60,000 operations/s, one run each, pacing gave 64 against 89 µs. It
 4. An unloaded create is 1.6 to 1.8 times its floor; nearly all of the excess is in the commit.
 5. One directory's writes take 7 to 8 µs of its loop, a third of that in the index, the filter and eviction once it outgrows the cache.
 6. Stats in a directory of a million files cost 6 times those in small ones. This was not profiled.
+
+## Cost of transactions and wire version 2
+
+The target was to lose at most 5% against release 0.1 (7fcc23b) on saturated `pipeline` and cached `stat`. **All three rows miss it.**
+The comparison covers every change since that release, among them transactions, wire version 2, the lease gate, hard links and departure records.
+
+Quiet, alternately, on 32 AMD EPYC cores. Each version used its own generator and a namenode AOT cache that was recorded beforehand. Neither had one for the store.
+
+```sh
+DURATION=7s WARMUP=5s JIT_WARMUP=16s bench/single-machine.sh 'pipeline|stat|core-pipelined'
+```
+
+| First series | 7fcc23b | 8f70a7d | Ratio of medians |
+|---|---|---|---|
+| `pipeline`, operations/s | 356k, 386k, 424k, 413k | 341k, 360k, 361k, 332k | 0.88 |
+| Its server CPU per operation | 50.3, 45.8, 41.4, 43.1 µs | 52.6, 49.3, 49.5, 54.3 µs | 1.15 |
+| `stat`, operations/s | 1,371k, 1,523k, 1,708k, 1,826k | 1,196k, 1,312k, 1,442k, 1,429k | 0.85 |
+| Its server CPU per operation | 6.0, 5.4, 5.0, 4.8 µs | 6.9, 7.0, 6.5, 6.3 µs | 1.29 |
+| `core-pipelined`, operations/s | 513k, 440k, 467k, 474k | 362k, 406k, 374k, 358k | 0.78 |
+| Its server CPU per operation | 2.6, 3.1, 2.8, 2.8 µs | 4.9, 4.4, 4.8, 5.1 µs | 1.73 |
+
+9030d30 takes the ancestors of a rename's destination from the path memo. The second series shows no gain from it. It also has other commits, so the change was not timed by itself.
+
+| Second series | 7fcc23b | 9030d30 | Ratio of medians |
+|---|---|---|---|
+| `pipeline`, operations/s | 358k, 408k, 436k | 346k, 305k, 357k | 0.85 |
+| Its server CPU per operation | 51.5, 42.7, 40.7 µs | 50.6, 60.0, 48.5 µs | 1.18 |
+| `stat`, operations/s | 1,280k, 1,734k, 1,816k | 1,276k, 1,370k, 1,483k | 0.79 |
+| Its server CPU per operation | 7.0, 5.0, 4.8 µs | 7.0, 6.8, 6.3 µs | 1.37 |
+| `core-pipelined`, operations/s | 542k, 432k, 538k | 404k, 374k, 429k | 0.75 |
+| Its server CPU per operation | 2.4, 3.1, 2.4 µs | 4.4, 5.0, 3.9 µs | 1.81 |
+| Of that, the namenode | 1.9, 2.3, 1.9 µs | 2.5, 2.7, 2.4 µs | 1.33 |
+| Of that, the store | 0.3, 0.4, 0.3 µs | 1.5, 1.8, 1.3 µs | 5.3 |
+
+### Causes
+
+Four clusters of one instance ran side by side, each under `bench run stat --workers 1024 --threads 3 --warmup 15s --duration 7s`. The versions alternated, and the new one had the patch of 9030d30.
+
+| Setting | 7fcc23b, stats/s | New, stats/s | New, store CPU per stat |
+|---|---|---|---|
+| Defaults | 334k, 352k, 414k | 262k, 243k, 260k | 2.1, 2.2, 2.3 µs |
+| `content.collection.interval=6000m` | 328k, 374k, 355k | 273k, 286k, 279k | 1.0, 0.9, 0.9 µs |
+| `instance.aot.cache=false` | 295k, 386k, 412k | 266k, 300k, 253k | 2.6, 2.3, 2.6 µs |
+| `-XX:MaxInlineLevel=15 -XX:FreqInlineSize=325 -XX:InlineSmallCode=2500` | 386k, 407k, 431k | 300k, 307k, 302k | 2.4, 2.2, 2.4 µs |
+
+1. **The garbage collector's requests commit.** `ListContentRecords` and `CollectGarbage` are mutations, so each stores an outcome even if it writes nothing.
+   In release 0.1 a pass over empty partitions made no commit. The store of a cluster that serves only stats now uses 0.3 to 0.5 cores more.
+   A slow pass removes about three quarters of that, and raises the rate by 7%. The commits remain because a list of pins permits the deletion of blobs, and so falls under L7.
+2. **A cached stat takes the namenode about 0.6 µs longer, and no single cause was found.** In JFR profiles of about 580 samples each, on a busy machine,
+   the two versions have the same hot methods. A stat now allocates a procedure, a task, a transaction and a read set with two lists where it allocated a task and a call,
+   and its `NoArguments` is parsed through a nested builder. Their cost was not timed separately.
+3. **A rename stores a departure record.** Building it was 6.8% of the namenode's samples under `pipeline`, 5.6 points of them for a second walk of the destination's path, which 9030d30 avoids.
+
+Wrong guesses: the AOT cache and the inlining limits. The gap stays without either. The higher limits gain 16% in both versions, although the lower ones were chosen as costing no speed.
+They were not adopted, because the lower limits halve the compiler's CPU time in a new instance ([instance-start.md](instance-start.md)), and bursts were not timed again.
