@@ -49,8 +49,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One function instance: connects the network and the lease to the operation components.executor.
- * All of its logic runs on {@code loop} and is deterministic.
+ * One function instance: connects the network and the lease to the operation executor. All of its
+ * logic runs on {@code loop} and is deterministic.
  */
 public final class Namenode implements Network.Handler, Lease.Listener {
   private final LeaseGate gate;

@@ -68,7 +68,7 @@ public final class Simulation {
     // An event, because runFor cannot return while nested freezes keep overlapping.
     scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
     scheduler.runFor(FAULT_PHASE_NANOS);
-    workload.stopClients(RECOVERY_TIMEOUT_NANOS);
+    workload.stopClients(RECOVERY_TIMEOUT_NANOS, wallClocks::maskRepairedTimes);
     // Every directory must be readable and writable again, and the caches must agree with the
     // store.
     var stored = new StoredNamespace(cluster.getStore().getContents(), cluster.getPartitionCount());

@@ -2,6 +2,7 @@ package io.spatefs.simulation;
 
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.check.DurabilityChecker;
@@ -11,6 +12,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Clients that each run one random operation after another. */
@@ -59,11 +61,11 @@ final class Workload {
   }
 
   /** Starts no further operation, and fails unless the running ones end in time. */
-  void stopClients(long timeoutNanos) {
+  void stopClients(long timeoutNanos, UnaryOperator<Attributes> mask) {
     stopped = true;
     if (!scheduler.runUntil(clients::isEmpty, timeoutNanos)) {
       if (!staleAnswersAllowed) {
-        ClusterChecker.checkHistory(cluster);
+        ClusterChecker.checkHistory(cluster, mask);
       }
       throw new AssertionError(
           "no progress: these have no outcome, %d s after the last fault: %s"

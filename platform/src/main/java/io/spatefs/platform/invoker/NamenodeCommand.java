@@ -65,7 +65,7 @@ final class NamenodeCommand implements InstanceCommand {
         // On a busy machine, compilers yield to the event loops. The value is a Linux nice level.
         "-XX:ThreadPriorityPolicy=1",
         "-XX:CompilerThreadPriority=7",
-        // Less inlining halves the compiler's CPU time, and the code is as fast.
+        // Less inlining halves the compiler's CPU time, and costs a cached stat up to 16%.
         "-XX:MaxInlineLevel=6",
         "-XX:FreqInlineSize=100",
         "-XX:InlineSmallCode=800",

@@ -31,7 +31,14 @@ public final class ClusterChecker {
 
   /** Checks the clients' history alone. */
   public static void checkHistory(SimulatedCluster cluster) {
-    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), cluster.getHistory()));
+    checkHistory(cluster, UnaryOperator.identity());
+  }
+
+  /** Like {@link #checkHistory(SimulatedCluster)}, with {@code mask} applied to all attributes. */
+  public static void checkHistory(SimulatedCluster cluster, UnaryOperator<Attributes> mask) {
+    List<Operation> history =
+        cluster.getHistory().stream().map(operation -> maskReply(operation, mask)).toList();
+    requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
   }
 
   /**
