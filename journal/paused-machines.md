@@ -52,6 +52,9 @@ and fetched the root again from the paused owner. Its horizon was still that of 
 The broadcast is now gated like any peer message, so every later fetch has a horizon past the expiry. Merging its horizon without gating it was rejected: a relay that never had a lease would lose the horizon, and the
 rule for restarted coordinators assumes that every consumed message precedes the receiver's own expiry. The cost is that a holder without a lease no longer acknowledges the broadcast, and is revoked after at most 180 ms, as a silent one is.
 
+A sharer can also miss the broadcast: it drops the partition because of one coordinator's grant, or its generation starts after the listing of holders. Only one clock of its horizon is then certain to be past the expiry,
+and the replaced owner may not check that clock. So after either event its messages carry no horizon until the next renewal, which it sends at once, is confirmed. This case was found by reading, not by a seed.
+
 ## What remains
 
 - A client that is paused together with the namenode cannot reveal the pause. The gate recognizes one with the namenode's own address, but not one in another container of the same virtual machine.
@@ -61,8 +64,6 @@ rule for restarted coordinators assumes that every consumed message precedes the
   the coordinators on waking, and the expulsion has to be under way before they are paused. No seed has produced that: 5,000 seeds with zombies and all clocks stopped passed. Putting the target's expiry into the expeller's horizon would narrow it
   further, but not close it across coordinator restarts, so it was not built.
 - An instance without a lease no longer relays requests. It holds them for up to 2 s, as it did with its own.
-
-A sharer that misses the broadcast drops the partition on one coordinator's grant, which advances its horizon on that clock alone. It therefore sends no horizon until its next renewal is confirmed. That case was found by reasoning, not by a seed.
 
 ## Cost
 

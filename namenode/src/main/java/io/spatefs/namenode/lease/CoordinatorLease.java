@@ -263,6 +263,8 @@ public final class CoordinatorLease implements Lease {
       verifier.recordConfirmation(generation.getConfirmedRenewal(), generation.getExpiryNanos());
     }
     if (!wasStarted && generation.isStarted()) {
+      verifier.suspendHorizon();
+      scheduleExtraRenewal();
       getListener().onGenerationStart(generation.getLeaseId());
     } else if (!wasValid && generation.isValid()) {
       getListener().onResume();

@@ -135,7 +135,8 @@ public final class SendTimeVerifier {
 
   /**
    * Omits the horizon until a later renewal is confirmed. One grant's order to drop a partition
-   * advances only that coordinator's clock, which a paused former owner may be unable to check.
+   * advances only that coordinator's clock, which a paused former owner may be unable to check. So
+   * may the grants that start a generation after a takeover has listed the holders.
    */
   void suspendHorizon() {
     firstHorizonSequence = getNextSequence();

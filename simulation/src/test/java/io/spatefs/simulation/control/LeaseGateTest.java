@@ -83,6 +83,49 @@ class LeaseGateTest {
     assertHeldUntilRenewal(() -> {});
   }
 
+  /** The drop comes from the one coordinator on whose clock the zombie has no expiry. */
+  @Test
+  void zombieHoldsAFetchThatFollowsADropInOneGrant() {
+    plane.network.partitionLinks(
+        plane.coordinators[0]::equals, zombie.holder.process::equals, 10 * SECOND, true);
+    plane.runForMillis(1_000);
+    zombie.holder.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH);
+    partitionFromCoordinators(zombie, PAUSE_MILLIS + NETWORK_PARTITION_MILLIS);
+    long wakeNanos = plane.scheduler.getNanos() + PAUSE_MILLIS * MILLISECOND;
+    plane.runForMillis(150);
+    plane.network.partitionLinks(
+        List.of(plane.coordinators[1], plane.coordinators[2])::contains,
+        peer.holder.process::equals,
+        200 * MILLISECOND,
+        true);
+    plane.runForMillis(110);
+    plane.holders.get(2).revokeLease(peer.holder, 7);
+    plane.assertWithinMillis(70, () -> peer.holder.droppedPartitions.contains(7));
+
+    peer.sendToPeer(zombie, listGatedMessages().getFirst());
+    plane.scheduler.runFor(wakeNanos - plane.scheduler.getNanos());
+
+    assertHeldUntilRenewal(() -> {});
+  }
+
+  @Test
+  void newGenerationHasNoHorizonUntilItsNextRenewal() {
+    plane.startInstance(99);
+    LeaseHolder holder = plane.holders.getLast();
+    IntSupplier horizonSize =
+        () ->
+            holder
+                .lease
+                .getSendTimeVerifier()
+                .addHorizon(Envelope.newBuilder())
+                .getHorizonMicrosCount();
+
+    plane.assertWithinMillis(200, () -> holder.generation.getGeneration() == 1);
+
+    assertThat(horizonSize.getAsInt()).isZero();
+    plane.assertWithinMillis(10, () -> horizonSize.getAsInt() == 3);
+  }
+
   @ParameterizedTest(name = "coordinatorIndex={0}")
   @ValueSource(ints = {0, 1, 2})
   void oneCoordinatorMayBePausedWithTheZombieAndItsPeer(int coordinatorIndex) {
