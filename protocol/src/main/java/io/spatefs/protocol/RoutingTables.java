@@ -10,7 +10,15 @@ import java.util.function.IntUnaryOperator;
 
 /** Encodes routing tables and their differences. */
 public final class RoutingTables {
+  /** A version is a fleet time in ms times this stride, plus the publishing process's offset. */
+  public static final long VERSION_STRIDE = 1 << 20;
+
   private RoutingTables() {}
+
+  /** Returns the fleet time at which a table of {@code version} was published. */
+  public static long getVersionMicros(long version) {
+    return version / VERSION_STRIDE * 1_000;
+  }
 
   /**
    * Appends the runs of all partitions to {@code table}.

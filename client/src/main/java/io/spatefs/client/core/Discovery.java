@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Envelope;
@@ -40,9 +41,6 @@ final class Discovery {
   private final Map<Long, Query> queries = new LinkedHashMap<>();
 
   private RoutingView view = new RoutingView(RoutingTable.getDefaultInstance());
-
-  /** The server time of the reply that had the table. */
-  private long viewMicros;
 
   private @Nullable Router requester;
   private boolean tableRequired;
@@ -181,15 +179,14 @@ final class Discovery {
 
     if (reply.getTimestampMicros() != 0
         && !reply.getLeaseLapsed()
-        && reply.getTimestampMicros() < viewMicros - MAX_TIME_LAG_MICROS) {
+        && reply.getTimestampMicros()
+            < RoutingTables.getVersionMicros(view.getVersion()) - MAX_TIME_LAG_MICROS) {
       // Versions follow server time. After a repair has moved that back, none would replace this
       // table.
       view = new RoutingView(RoutingTable.getDefaultInstance());
-      viewMicros = 0;
     }
     if (reply.getTable().getVersion() > view.getVersion()) {
       view = new RoutingView(reply.getTable());
-      viewMicros = reply.getTimestampMicros();
     }
     addresses.clear();
     addresses.addAll(reply.getAddressesList());

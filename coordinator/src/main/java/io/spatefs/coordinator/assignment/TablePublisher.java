@@ -40,9 +40,6 @@ public final class TablePublisher {
   private final Fleet fleet;
   private final int partitionCount;
 
-  /** A version is a sequence number times this stride, plus the publishing process's offset. */
-  private final long versionStride;
-
   /**
    * Differs between coordinators, and almost surely between two processes of one. A restarted
    * assigner may not have seen its predecessor's last table, and a delta applied to another table
@@ -66,8 +63,7 @@ public final class TablePublisher {
     this.clock = clock;
     this.time = time;
     this.fleet = fleet;
-    versionStride =
-        OFFSETS_PER_COORDINATOR * settings.getAddresses(Setting.COORDINATOR_ADDRESSES).size();
+
     versionOffset =
         OFFSETS_PER_COORDINATOR * coordinatorIndex
             + Math.floorMod(loop.getWallClockMicros(), OFFSETS_PER_COORDINATOR);
@@ -101,8 +97,10 @@ public final class TablePublisher {
   void publishDelta(RoutingDelta.Builder delta) {
     // The clock orders versions across restarts.
     long sequence =
-        Math.max(view.getVersion() / versionStride + 1, time.getFleetTimeMicros() / 1_000);
-    delta.setVersion(sequence * versionStride + versionOffset);
+        Math.max(
+            view.getVersion() / RoutingTables.VERSION_STRIDE + 1,
+            time.getFleetTimeMicros() / 1_000);
+    delta.setVersion(sequence * RoutingTables.VERSION_STRIDE + versionOffset);
     adoptTable(RoutingTables.applyDelta(view.getTable(), delta.build()));
     Envelope envelope =
         Envelope.newBuilder()

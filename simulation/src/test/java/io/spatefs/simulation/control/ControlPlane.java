@@ -6,6 +6,7 @@ import io.spatefs.coordinator.Coordinator;
 import io.spatefs.coordinator.assignment.TablePublisher;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Network;
@@ -142,8 +143,8 @@ final class ControlPlane implements FunctionPlatform {
   int getAssignerIndex() {
     return (int)
         (holders.getFirst().view.getVersion()
-            / TablePublisher.OFFSETS_PER_COORDINATOR
-            % coordinators.length);
+            % RoutingTables.VERSION_STRIDE
+            / TablePublisher.OFFSETS_PER_COORDINATOR);
   }
 
   @Override
