@@ -1,6 +1,6 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited is `2c143f8`.
+A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) has its own section.
 No answer was wrong and no acknowledged write was lost, in 29.4 million recorded operations on separate machines (up to `2336d6b`)
 and 13.8 million later ones **on one machine, in network namespaces**. In the latter, every stall and recovery target was met when faults did not overlap.
 At that commit a namenode host that was cut off from its peers during a resize stalled operations for up to 2.8 s (finding 17). Finding 16 is open.
@@ -201,7 +201,53 @@ These changes between `b0edf09` and `2c143f8` were read for a wrong answer or a 
 | `LostSharers` | Every registration cancels the sharer's expulsion record, also an unfinished one. Each expulsion queues a new drop, and a holder names its generation. |
 | Isolation, balancing, autoscaling and send pacing | They affect only assignment and timing. |
 
-## Not covered
+## Not covered in version 0.1
 
 File contents, the adapters, PostgreSQL, backup, security, fleets above 43 instances, subtrees of millions of files, and sustained overload.
 Full disks and `store add` were not repeated after `e3b9415`. Separate machines, network delay, power loss, old or empty disks and `store replace` were not repeated after `2336d6b`. Real-time order is checked among the eight clients of one machine, not between machines.
+
+## Version 0.2
+
+Another model that wrote none of the product's code ran these passes with a new recorder and checker, which are not in the repository. They found no violation.
+The recorder acts as two ordinary users and a superuser, through direct and light clients; half of them have `client.deadline=150ms`. Four workers race in each subtree.
+The checker accepts any error that was true during the call. It rejected 70 of 70 altered histories, ten for each of seven defects.
+
+| Promise | Check |
+|---|---|
+| Linearizable; atomic rename | Every status, id, mode, owner, size and listing fits one sequential order. |
+| Exactly once | Each unknown outcome is resumed through a random client of its user, and then again, with the same result. No id repeats. |
+| Durable | Every process is killed after the load. A listing of every directory after the restart ends each history. |
+| Hard links | A link count is the number of names. Names below a deleted directory may count until the final listing. Bytes stay readable under the second name after the first is removed and the collector has run. |
+| No leak | After everything is deleted, fsck finds only the root and no blob remains. |
+| Recursive delete | It is one step, and succeeds exactly if the permission rule allows it. Another user creates, moves and changes directories that forbid it, in trees of up to about 150 directories. |
+| Directory times | The child change time is not before the ctime of any earlier create in that directory. |
+
+One machine at a load average of 40 to 75, with the cluster and the recorder on 6 of its 32 cores, so no stall was measured. Each cluster had 4 namenodes.
+The faults were kills and freezes of namenodes, store nodes and coordinators, also of all store nodes at once, freezes of two coordinators, a store node's return with an empty disk, and kills of all servers.
+Namenode faults overlapped the others. Pass 11 had 24 partitions, a 1 MiB cache, relayed invalidations and a lifetime of 90 s; passes 12 and 13 had 256 partitions.
+
+| Pass | Commit | Faults | Operations | Writes | Links | Recursive deletes by ordinary users, done and denied | Resumed | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 10 | `e114604` | 104 | 109,921 | 45,778 | 5,637 | 2,951 and 1,666 | 1,374 | 0 |
+| 11 | `e114604` | 118 | 203,320 | 85,958 | 9,499 | 4,714 and 2,790 | 1,992 | 0 |
+| 12 | `9030d30` | 80 | 54,329 | 23,323 | 2,576 | 1,264 and 768 | 1,821 | 0 |
+| 13 | `8e288cd` | 59 | 72,331 | 30,836 | 3,314 | 1,665 and 989 | 1,129 | 0 |
+
+After each pass `fsck --checksums` found no damage; it counted the files whose size the load had set as an attribute. The backup of pass 11 was restored into a new cluster, where all 1,566 histories and 1,096 files matched.
+In pass 10, with 8,192 partitions and `content.collection.interval=10s`, 262 blobs remained two minutes after the delete. That was no leak: after a restart the collector removed them in about as long again.
+
+For the upgrade, `7fcc23b` wrote histories and files, and all its processes were killed. `e114604`, and in a second run `9030d30`, then read them and continued the same histories: 151,058 operations and 288 files in all, without a violation.
+
+Not covered: network partitions, power loss, stopped clocks, separate machines, large trees, file locks, mounts, the adapters and PostgreSQL.
+
+### Replaced assertions
+
+| Test | Change since `7fcc23b` | Verdict |
+|---|---|---|
+| `RecursiveDeleteScenarioTest` | More than five successes per loop became one, and a check of the last status | Weaker. `eb2df61` requires both. The lowest count was six. |
+| `CachedDirectoryTest` | The case of a new directory with evicted entries was deleted with its mechanism | Weaker. `eb2df61` adds it to `DirectoryFilterTest` with the same size and bound. |
+| `StoreFaultTest` | 35 refused pre-votes per shard replace a sleep of 2.5 s | As strict: every poll checks that there is no leader, and the node must campaign. |
+| `Scenario` | The setup waits for every instance to own a partition | As strict. No bound changed, and all scenarios also passed without that wait. |
+| `BenchIT` | A wrong answer exits with 3, not 1 | Stricter: 1 also means other failures. |
+| `mount_system_calls.py` | Closing a file that another mount deleted, and unlinking in a moved directory, no longer give `ESTALE` | As strict for the new behavior: the bytes and the directories are checked. |
+| `FaultIT`, `MembershipTest`, `NameFilterTest`, `PendingEditTest`, `ContentsIT` | Observed events replace sleeps; cases moved with their code or follow new limits | As strict. |
