@@ -54,5 +54,5 @@ They compete with the visit, which reads 30,000 to 50,000 directories a second.
 
 ## A mistake
 
-The test of a delete among steady writers required more than five successes of each writer. That number depended on how soon the delete ended, and an unrelated change broke it.
-It now requires that each writer succeeded, stayed under 100 ms, and was ended by nothing but the delete.
+The test of a delete among steady writers requires more than five successes of each writer. That number depends on how soon the delete ends, and an unrelated change once broke it.
+It was replaced by a check that nothing but the delete ended each writer. The independent review found that weaker, so the test now has both. The lowest count is six.

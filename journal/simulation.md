@@ -71,3 +71,19 @@ With that fix, at e9138fa, seeds 1 to 100,005 pass. After the changes of [takeov
 
 Seed 11,468 at 2c143f8 made no progress. An owner handed a partition to an instance with a newer table; that instance and all coordinators then exited.
 No newer table was ever published, so the old owner forwarded to the dead successor for good. It now forgets a successor after 3 s, and the same fault sequence recovers.
+
+## 100,000 seeds with stopped clocks, links and locks
+
+Runs of 10,000 to 20,000 seeds had passed after each change. 100,000 on a24bd52, which took 4 minutes on 64 cores, had 20 failures.
+
+| Seeds | Failure | Cause | Fix |
+|---:|---|---|---|
+| 3 | A stale answer | After a takeover a sharer fetched again from the paused owner; see [paused-machines.md](paused-machines.md) | b319407 |
+| 14 | No progress | A lock request read more sessions at once than may be pending, and so was refused on every attempt | 3d36e62 |
+| 2 | No progress | No instance was active, and the draining ones filled the process limit; see [autoscaler.md](autoscaler.md) | 76d5f39 |
+| 1 | No progress | The simulator's second assigner survived a time repair | cfc373b |
+
+The next 100,000, on b4ec543, had one: a client kept a routing table from the future after a time repair (seed 25,630). It was first reported as a wrong answer, because a stalled run was checked without masking the repaired times.
+70e7d2d fixes it, and passed seeds 1 to 100,000. 3d36e62 and 70e7d2d have no directed test; each was checked against its failing seeds.
+
+Each kind of failure occurred in 1 to 14 seeds of 100,000, so rarer ones may remain.
