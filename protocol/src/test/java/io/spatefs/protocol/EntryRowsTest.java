@@ -16,7 +16,7 @@ class EntryRowsTest {
   void rowHasEveryFieldOfAttributesUnderTheSameNumber() {
     for (FieldDescriptor field : Attributes.getDescriptor().getFields()) {
       FieldDescriptor stored = EntryRow.getDescriptor().findFieldByNumber(field.getNumber());
-            // The client API keeps this field's released name.
+      // The client API keeps this field's released name.
       assertThat(stored.getName())
           .isEqualTo(field.getName().replace("birth_micros", "creation_time_micros"));
       assertThat(stored.getType()).isEqualTo(field.getType());
