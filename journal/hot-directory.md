@@ -98,6 +98,8 @@ So the miss is that of cold JVMs: the directory is just as cold in the last colu
 On slow machines the filter and the window each cost about a factor of two in the first two seconds. Our reading is that an interpreted store node reports long delays, so the window stays at its minimum, and the scans compete for it.
 Removing both does not reach 100 ms there either, so they stay. An AOT cache for the store nodes made no difference: 461, 185, 204 ms against 465, 159, 272 on D.
 
+On an idle 32-core machine, alternately, 70e7d2d had 64, 82 and 55 ms, which meets the goal. 7fcc23b with its default budget had 49, 27 and 34 ms.
+
 The first of these comparisons was wrong, by 5.8 s against 139 ms: copying the new build had invalidated its AOT cache, so its instances started without one, beside a training run.
 
 | One run each | Result |

@@ -165,3 +165,13 @@ Four clusters of one instance ran side by side, each under `bench run stat --wor
 
 Wrong guesses: the AOT cache and the inlining limits. The gap stays without either. The higher limits gain 16% in both versions, although the lower ones were chosen as costing no speed.
 They were not adopted, because the lower limits halve the compiler's CPU time in a new instance ([instance-start.md](instance-start.md)), and bursts were not timed again.
+
+### In a burst
+
+The burst of [speed.md](../docs/speed.md#a-burst), alternately, on 32 cores. No answer was wrong and none was missing. The host withheld 130, 5 and 10 core-seconds from the release's runs, and 25, 4 and 1 from the others.
+
+| | 7fcc23b | 70e7d2d |
+|---|---|---|
+| Worst-window read p99, ms | 623, 328, 245 | 1,196, 463, 477 |
+| Worst-window write p99, ms | 717, 408, 291 | 1,278, 545, 549 |
+| Server CPU per operation, µs | 106, 103, 105 | 115, 114, 114 |
