@@ -138,7 +138,6 @@ Recovery from a power loss of all store nodes took at most 5.0 s.
 
 ## Findings
 
-
 | | Finding | State |
 |---|---|---|
 | 1 | One coordinator ran 8 hours ahead for 8 s. After the next restart of the cluster, writes failed as "older than the retry history", because the stored outcome horizon was in the future. | Fixed in `4071225` and `8d993bc`; retested. |
