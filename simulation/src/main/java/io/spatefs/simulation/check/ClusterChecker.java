@@ -29,12 +29,7 @@ public final class ClusterChecker {
 
   private ClusterChecker() {}
 
-  /** Checks the clients' history alone. */
-  public static void checkHistory(SimulatedCluster cluster) {
-    checkHistory(cluster, UnaryOperator.identity());
-  }
-
-  /** Like {@link #checkHistory(SimulatedCluster)}, with {@code mask} applied to all attributes. */
+  /** Checks the clients' history alone, with {@code mask} applied to all attributes. */
   public static void checkHistory(SimulatedCluster cluster, UnaryOperator<Attributes> mask) {
     List<Operation> history =
         cluster.getHistory().stream().map(operation -> maskReply(operation, mask)).toList();
