@@ -110,7 +110,7 @@ final class Create extends ClientOperation {
         throw new OperationException(Status.ALREADY_EXISTS, "content.temporary_name exists");
       }
     } else if (replaced != null) {
-      Disposal.disposeEntry(transaction.getWrites(), replaced);
+      Disposal.disposeEntry(transaction, replaced);
     }
 
     EntryRow.Builder entry = createAttributes(transaction, parent);

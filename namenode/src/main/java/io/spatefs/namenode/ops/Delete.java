@@ -44,8 +44,7 @@ final class Delete extends ClientOperation {
     }
 
     location.removeEntry(transaction.getWrites());
-    Departures.recordDeletion(transaction, entry);
-    Disposal.disposeEntry(transaction.getWrites(), entry);
+    Disposal.disposeEntry(transaction, entry);
     return createReply(entry.toByteString());
   }
 }

@@ -2,6 +2,7 @@ package io.spatefs.namenode.ops;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
@@ -41,15 +42,16 @@ final class Departures {
 
   static void recordMove(Transaction transaction, long id, SpatePath destination) {
     putRecord(
-        transaction,
+        transaction.getWrites(),
         id,
+        transaction.getTimeMicros(),
         Departure.newBuilder().setDestination(resolvePath(transaction, destination)));
   }
 
   /** Keeps the last state of {@code entry}, if it has more than a stat shows. */
-  static void recordDeletion(Transaction transaction, EntryRow entry) {
+  static void recordDeletion(WriteSet writes, EntryRow entry, long nowMicros) {
     if (entry.hasContent() || entry.getXattrsCount() > 0) {
-      putRecord(transaction, entry.getId(), Departure.newBuilder().setDeletedEntry(entry));
+      putRecord(writes, entry.getId(), nowMicros, Departure.newBuilder().setDeletedEntry(entry));
     }
   }
 
@@ -74,12 +76,10 @@ final class Departures {
     return reply;
   }
 
-  private static void putRecord(Transaction transaction, long id, Departure.Builder departure) {
-    long nowMicros = transaction.getTimeMicros();
+  private static void putRecord(
+      WriteSet writes, long id, long nowMicros, Departure.Builder departure) {
     ByteString key = RecordKeys.encodeDepartureKey(getIntervalEnd(nowMicros), id);
-    transaction
-        .getWrites()
-        .writeRow(Table.OUTCOMES, key, departure.setTimeMicros(nowMicros).build().toByteString());
+    writes.writeRow(Table.OUTCOMES, key, departure.setTimeMicros(nowMicros).build().toByteString());
   }
 
   private static long getIntervalEnd(long micros) {

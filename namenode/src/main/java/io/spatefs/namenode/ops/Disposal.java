@@ -2,6 +2,7 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -11,8 +12,16 @@ import io.spatefs.protocol.wire.Reclamation;
 final class Disposal {
   private Disposal() {}
 
-  /** Schedules the reclamation of the contents or the descendants of {@code unlinked}. */
-  static void disposeEntry(WriteSet writes, EntryRow unlinked) {
+  /**
+   * Keeps the last state of {@code unlinked} for those who hold it open (H2), and schedules the
+   * reclamation of its contents or its descendants. Every removal of an entry calls this.
+   */
+  static void disposeEntry(Transaction transaction, EntryRow unlinked) {
+    disposeEntry(transaction.getWrites(), unlinked, transaction.getTimeMicros());
+  }
+
+  static void disposeEntry(WriteSet writes, EntryRow unlinked, long nowMicros) {
+    Departures.recordDeletion(writes, unlinked, nowMicros);
     if (unlinked.hasContent()) {
       Contents.addGarbage(writes, ContentChange.collectAll(unlinked));
     } else if (unlinked.getType() == EntryType.DIRECTORY) {

@@ -97,8 +97,7 @@ final class Inodes {
       reply.setAttributes(inode.toByteString());
       if (inode.getLinkCount() == 1) {
         writes.removeEntry(location.directory(), location.name());
-        Departures.recordDeletion(transaction, inode);
-        Disposal.disposeEntry(writes, inode);
+        Disposal.disposeEntry(transaction, inode);
       } else {
         EntryRow.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
         if (step.hasChangeMicros()) {

@@ -53,7 +53,7 @@ final class MaintainContent extends ClientOperation {
     if (expired.stream()
         .anyMatch(writer -> writer.getTemporaryName().equals(location.name().encode()))) {
       location.removeEntry(writes);
-      Disposal.disposeEntry(writes, file);
+      Disposal.disposeEntry(transaction, file);
       Contents.removeMarker(writes, location);
       return createReply(file.toByteString());
     }

@@ -89,7 +89,7 @@ public final class Operations {
             EntryRow.newBuilder().setId(intent.getDirectoryId()).build(),
             Name.decode(intent.getName()))
         .addEntry(writes, intent.getAttributes());
-    Disposal.disposeEntry(writes, intent.getReplaced());
+    Disposal.disposeEntry(writes, intent.getReplaced(), intent.getAttributes().getCtimeMicros());
     return writes;
   }
 }

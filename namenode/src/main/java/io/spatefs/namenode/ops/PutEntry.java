@@ -40,8 +40,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
       if (replaced.getType() == EntryType.DIRECTORY) {
         DirectoryChecks.requireEmpty(transaction, location, replaced);
       }
-      Departures.recordDeletion(transaction, replaced);
-      Disposal.disposeEntry(transaction.getWrites(), replaced);
+      Disposal.disposeEntry(transaction, replaced);
     }
     location.addEntry(transaction.getWrites(), step.getEntry());
     return reply;

@@ -36,7 +36,7 @@ public record ReclaimDirectory(EntryRow directory, int limit)
         links.add(entry);
       }
       writes.removeUnreachableEntry(directory, cached.getName());
-      Disposal.disposeEntry(writes, entry);
+      Disposal.disposeEntry(transaction, entry);
       removedCount++;
     }
     if (!links.isEmpty()) {
