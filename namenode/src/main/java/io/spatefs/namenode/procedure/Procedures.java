@@ -126,6 +126,11 @@ public final class Procedures {
   }
 
   private PartitionReply.Builder answerQuery(OwnerTransaction transaction, TransactionId id) {
+    if (transaction.getEpoch() < id.getSourceEpoch()) {
+      // Either this owner has been replaced and cannot know of the decision (L7), or the intent
+      // comes from a backup, whose restore has restarted the epochs. The store tells which.
+      transaction.requireLatestEpoch();
+    }
     Resolution resolution = coordinator.resolveQuery(transaction.getPartition(), id);
     if (resolution.hasCommittedIntentId()) {
       transaction

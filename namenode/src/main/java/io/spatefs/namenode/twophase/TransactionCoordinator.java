@@ -3,7 +3,6 @@ package io.spatefs.namenode.twophase;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.spatefs.namenode.coherence.LockHolder;
-import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.Statuses;
@@ -110,13 +109,10 @@ public final class TransactionCoordinator {
   /**
    * Returns the outcome of {@code id}, whose source is {@code partition}. A commit counts once the
    * partition's last commit is durable. Without a decision the step is aborted for good: its
-   * transaction is wounded if it runs here, and fenced if it ran in an earlier epoch.
+   * transaction is wounded if it runs here, and fenced if it ran in an earlier epoch. If {@code id}
+   * has a later epoch, the caller must prove that this owner has not been replaced (L7).
    */
   public Resolution resolveQuery(OwnedPartition partition, TransactionId id) {
-    if (partition.getLog().getEpoch() < id.getSourceEpoch()) {
-      // This owner has been replaced, so it cannot know of the decision (L7).
-      throw new OperationException(Status.UNAVAILABLE);
-    }
     StoredDecision decision = decisions.get(id);
     if (decision != null && decision.partition == partition) {
       return Resolution.newBuilder()
