@@ -82,16 +82,20 @@ A worker keeps only its position and its entries' ids and modes. `random` draws 
 
 | Workload | Operations per task | Recorded, without directory lookups, directory times and immediate repeats |
 |---|---|---|
-| `spark-v1`, `spark-v2` | 18, 16 | Steps 2 to 4 without partitions, call for call, and one delete |
+| `spark-v1`, `spark-v2` | 21, 19 | Steps 2 to 4 without partitions, call for call, with their three directory times and one delete |
 | `cromwell` | 128 | 166 for one shard |
 | `snakemake` | 45 | 81 on average, with the scheduler's repeated checks |
 | `python` | 593 | 595 for `import numpy` |
 
 The workloads differ from the recordings in these ways:
 
-- A change of mode stands for a commit of contents, a create for a hard link or a FIFO, and a stat for an open. Directory times are omitted.
-- Lookups of ancestors are omitted unless `--path-walk` is given, which sends one request for each, not two. With it, `cromwell` is 96% stats, which would hide its writes at a given rate.
+- A change of mode stands for a commit of contents, a create for a FIFO, and a stat for an open.
+- All shards of a Cromwell scatter link one input. In the recording each linked its own, but real workflows also link a reference that all shards share.
+- Lookups of ancestors are omitted unless `--path-walk` is given, which sends both requests for each. With it, `cromwell` is over 96% reads, which would hide its writes at a given rate.
 - A task does its own share of the driver's or scheduler's work, so there is no serial phase and no dependency between tasks. A Spark task deletes its own empty directory.
 - Each read of an input draws a file anew. The number of concurrent jobs, 16, and their Zipf skew are assumptions, since each recording had one job.
+
+The first workloads replaced links by creates and omitted directory times, because the trace format has neither. That was a wrong economy: it hid the collapse of a file that every
+task [links](hard-links.md), and the cost of reading the time of a directory that all tasks rename into.
 
 `archival` is not recorded. Its readers cannot know when another machine retires a tree, so they accept the first `NOT_FOUND` at each of its two locations, and require it from then on. The tree's owner checks exact answers.

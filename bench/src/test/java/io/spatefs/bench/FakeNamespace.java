@@ -50,6 +50,7 @@ public final class FakeNamespace {
     return switch (operation.kind()) {
       case LIST -> listChildren(operation);
       case RENAME -> renameEntry(path, operation.destination(), entry);
+      case LINK -> addEntry(operation.destination(), entry);
       case DELETE ->
           operation.recursive() || getDescendants(path).isEmpty()
               ? removeTree(path)

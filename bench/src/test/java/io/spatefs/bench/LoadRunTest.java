@@ -1,6 +1,7 @@
 package io.spatefs.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.bench.load.ClientPlan;
@@ -19,6 +20,7 @@ import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class LoadRunTest {
@@ -40,6 +42,24 @@ class LoadRunTest {
 
   private static ClientPlan createClientPlan(boolean dedicatedSessions, Duration timeout) {
     return new ClientPlan(2, dedicatedSessions, Shard.WHOLE, null, timeout);
+  }
+
+  @Test
+  void shardRefusesToStartUntilAllSetupsAreComplete() {
+    try (FakeTarget target = new FakeTarget()) {
+      IntFunction<LoadRun> createShard =
+          index ->
+              createRun(
+                  target,
+                  LoadProfile.parse("1000:1s"),
+                  new ClientPlan(1, false, new Shard(index, 2), null, Duration.ofMillis(1)));
+      LoadRun first = createShard.apply(0);
+      assertThatIllegalStateException()
+          .isThrownBy(first::awaitOtherShards)
+          .withMessageContaining("shards [1] of 2 did not finish their setup");
+      createShard.apply(1).awaitOtherShards();
+      first.awaitOtherShards();
+    }
   }
 
   @Test

@@ -69,9 +69,10 @@ final class HdfsConnection implements AutoCloseable {
     String path = operation.path().toString();
     FsPermission permission = new FsPermission((short) operation.getCreationMode());
     return switch (operation.kind()) {
-      case STAT -> statEntry(path);
+      case STAT, DIRECTORY_TIME -> statEntry(path);
       case LIST -> listDirectory(path);
       case CREATE -> createFile(path, permission);
+      case LINK -> new Result(Status.INVALID_ARGUMENT, null, null, "HDFS has no hard links");
       case MKDIR, MKDIRS ->
           toResult(nameNode.mkdirs(path, permission, operation.kind() == OperationKind.MKDIRS));
       case DELETE -> toResult(nameNode.delete(path, operation.recursive()));

@@ -179,6 +179,7 @@ public final class WorkloadOptions {
   void runSetup(LoadRun run) {
     if (!skipSetup) {
       run.runSetup();
+      run.awaitOtherShards();
     }
   }
 

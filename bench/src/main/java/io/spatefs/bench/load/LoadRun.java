@@ -9,6 +9,7 @@ import io.spatefs.bench.target.ClientLoop;
 import io.spatefs.bench.target.Target;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,22 @@ public final class LoadRun {
                       }
                     }));
     setup.awaitCompletion();
+  }
+
+  /**
+   * Records that this shard's setup is complete, and waits for that of the others. Without their
+   * entries, right answers would count as wrong.
+   */
+  public void awaitOtherShards() {
+    Shard shard = clientPlan.shard();
+    if (shard.count() > 1) {
+      Instant startTime = clientPlan.startTime();
+      new SetupBarrier(loops, plan.workload().getRoot(), shard)
+          .awaitShards(
+              startTime == null
+                  ? Instant.now().plus(clientPlan.timeout())
+                  : startTime.minus(plan.warmup()));
+    }
   }
 
   /** Runs the warm-up and the load. Calls {@code listener} each second, from another thread. */

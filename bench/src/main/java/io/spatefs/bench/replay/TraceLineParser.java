@@ -32,7 +32,7 @@ final class TraceLineParser {
           "expect_count");
 
   private static final ImmutableMap<String, OperationKind> KINDS =
-      Maps.uniqueIndex(List.of(OperationKind.values()), OperationKind::getLabel);
+      Maps.uniqueIndex(OperationKind.TRACE_KINDS, OperationKind::getLabel);
   private static final ImmutableMap<String, Status> STATUSES =
       Maps.uniqueIndex(
           List.of(

@@ -1,8 +1,10 @@
 package io.spatefs.bench.report;
 
+import com.google.common.collect.ImmutableList;
+import java.util.EnumSet;
 import java.util.Locale;
 
-/** The operations of the trace format. */
+/** The operations that a load generator sends. */
 public enum OperationKind {
   STAT,
   LIST,
@@ -11,12 +13,19 @@ public enum OperationKind {
   MKDIRS,
   RENAME,
   DELETE,
-  SETATTR;
+  SETATTR,
+  LINK,
+  /** Reads a directory's mtime, which its children's owner keeps. */
+  DIRECTORY_TIME;
+
+  /** The operations of the trace format. */
+  public static final ImmutableList<OperationKind> TRACE_KINDS =
+      ImmutableList.copyOf(EnumSet.range(STAT, SETATTR));
 
   private final String label = name().toLowerCase(Locale.ROOT);
 
   public boolean isWrite() {
-    return this != STAT && this != LIST;
+    return this != STAT && this != LIST && this != DIRECTORY_TIME;
   }
 
   /** Returns the name used in traces, histories and reports. */

@@ -8,9 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One operation of the trace format.
+ * One operation of a workload or a trace.
  *
- * @param destination of a rename
+ * @param destination of a rename or a link
  * @param recursive applies to a delete
  * @param mode of a create, mkdir or setattr; null for the default or no change
  * @param size of a setattr; null for no change
@@ -35,6 +35,10 @@ public record Operation(
 
   public static Operation ofRename(SpatePath source, SpatePath destination) {
     return new Operation(OperationKind.RENAME, source, destination, false, null, null, false);
+  }
+
+  public static Operation ofLink(SpatePath existing, SpatePath destination) {
+    return new Operation(OperationKind.LINK, existing, destination, false, null, null, false);
   }
 
   public static Operation ofRecursiveDelete(SpatePath path) {

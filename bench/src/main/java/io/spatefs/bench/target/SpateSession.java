@@ -38,6 +38,10 @@ final class SpateSession implements Session {
           session.execute(
               Requests.rename(path, Objects.requireNonNull(operation.destination()), false),
               onReply);
+      case LINK ->
+          session.execute(
+              Requests.link(path, Objects.requireNonNull(operation.destination())), onReply);
+      case DIRECTORY_TIME -> session.execute(Requests.getChildChangeTime(path), onReply);
       case DELETE -> session.execute(Requests.delete(path, operation.recursive()), onReply);
       case SETATTR -> session.execute(createAttributeRequest(operation), onReply);
     }

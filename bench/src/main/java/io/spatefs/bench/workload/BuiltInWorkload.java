@@ -89,6 +89,11 @@ public final class BuiltInWorkload implements Workload {
   }
 
   @Override
+  public SpatePath getRoot() {
+    return layout.root();
+  }
+
+  @Override
   public Stream<Operation> createSetup(Shard shard) {
     Stream<Operation> directories =
         type.usesWorkDirectories()

@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges the final answer to one operation. */
 public interface Check {
+  Check DIRECTORY =
+      expectAttributes(
+          actual ->
+              actual.getType() == EntryType.DIRECTORY
+                  ? null
+                  : "expected DIRECTORY, got " + actual.getType());
+
   /** Returns how {@code result} is wrong, or null if it is right. */
   @Nullable String findError(Result result);
 

@@ -7,6 +7,10 @@ import java.util.List;
 final class CromwellScript {
   private static final String CALL =
       "cromwell-executions/scatter_counts/21e03a2a-a610-40ce-83e3-b25d6c6ff48a/call-count";
+
+  /** Every shard of a scatter links this file, as it would a reference genome. */
+  private static final String SHARED_INPUT = "inputs/x05.reads";
+
   private static final String SHARD = CALL + "/shard-#";
   private static final String EXECUTION = SHARD + "/execution";
   private static final String INPUT = SHARD + "/inputs/-2116839666/x05.reads";
@@ -24,6 +28,7 @@ final class CromwellScript {
   static TaskScript createScript() {
     CromwellScript task = new CromwellScript();
     task.script.addSharedEntry(CALL, EntryType.DIRECTORY);
+    task.script.addSharedEntry(SHARED_INPUT, EntryType.FILE);
     task.prepareShard();
     task.runCommand();
     task.collectGlob();
@@ -36,9 +41,8 @@ final class CromwellScript {
         List.of(SHARD, EXECUTION, SHARD + "/inputs", SHARD + "/inputs/-2116839666")) {
       makeDirectory(directory);
     }
-    // A create stands for each hard link, which the trace format lacks.
     script.statInput();
-    createFile(INPUT);
+    linkFile(SHARED_INPUT, INPUT);
     script.statPaths(EXECUTION + "/stdout");
     for (String name :
         List.of(
@@ -76,7 +80,7 @@ final class CromwellScript {
     script.listDirectory(EXECUTION);
     for (String name : OUTPUTS) {
       script.statPaths(EXECUTION + name);
-      createFile(GLOB + name);
+      linkFile(EXECUTION + name, GLOB + name);
     }
     writeFile(GLOB + ".list");
     script.listDirectory(GLOB);
@@ -105,6 +109,11 @@ final class CromwellScript {
   private void createFile(String template) {
     script.statPaths(template);
     script.createFile(template);
+  }
+
+  private void linkFile(String existing, String destination) {
+    script.statPaths(destination);
+    script.linkFile(existing, destination);
   }
 
   private void writeFile(String template) {

@@ -19,8 +19,12 @@ final class OwnedEntry {
   private final Check check = Check.expectAttributes(this::compareAttributes);
 
   OwnedEntry(EntryType type) {
+    this(type, type == EntryType.FILE ? 0644 : 0755);
+  }
+
+  OwnedEntry(EntryType type, int mode) {
     this.type = type;
-    mode = type == EntryType.FILE ? 0644 : 0755;
+    this.mode = mode;
   }
 
   Step createAt(SpatePath path) {
@@ -36,6 +40,10 @@ final class OwnedEntry {
 
   Step rename(SpatePath source, SpatePath destination) {
     return new Step(Operation.ofRename(source, destination), check);
+  }
+
+  Step addLink(SpatePath existing, SpatePath destination) {
+    return new Step(Operation.ofLink(existing, destination), check);
   }
 
   Step changeMode(SpatePath path, RandomGenerator random) {

@@ -2,23 +2,16 @@ package io.spatefs.bench.workload;
 
 import io.spatefs.bench.report.OperationKind;
 import io.spatefs.bench.target.Operation;
-import io.spatefs.protocol.wire.EntryType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stats every ancestor before each operation of another worker, as a kernel without a cache does.
+ * Stats every ancestor and reads its times before each operation of another worker, as a mount
+ * without a cache does.
  */
 final class PathWalkWorker implements Worker {
-  private static final Check DIRECTORY =
-      Check.expectAttributes(
-          actual ->
-              actual.getType() == EntryType.DIRECTORY
-                  ? null
-                  : "expected DIRECTORY, got " + actual.getType());
-
   private final Worker delegate;
   private @Nullable Step pendingStep;
-  private int depth;
+  private int requestCount;
 
   /** All ancestors of the paths of {@code delegate} must exist. */
   PathWalkWorker(Worker delegate) {
@@ -29,12 +22,15 @@ final class PathWalkWorker implements Worker {
   public Step createNextStep() {
     if (pendingStep == null) {
       pendingStep = delegate.createNextStep();
-      depth = 0;
+      requestCount = 0;
     }
     Step step = pendingStep;
-    if (++depth < step.operation().path().getDepth()) {
+    int depth = requestCount / 2 + 1;
+    if (depth < step.operation().path().getDepth()) {
+      OperationKind kind =
+          requestCount++ % 2 == 0 ? OperationKind.STAT : OperationKind.DIRECTORY_TIME;
       return new Step(
-          Operation.of(OperationKind.STAT, step.operation().path().getPrefix(depth)), DIRECTORY);
+          Operation.of(kind, step.operation().path().getPrefix(depth)), Check.DIRECTORY);
     }
     pendingStep = null;
     return step;

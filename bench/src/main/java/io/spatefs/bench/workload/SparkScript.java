@@ -26,7 +26,9 @@ final class SparkScript {
     script.makeDirectories(ATTEMPT);
     script.createFile(ATTEMPT + PART);
     script.updateFile(ATTEMPT + PART);
-    script.statPaths(ATTEMPT + PART, ATTEMPT, ATTEMPT);
+    script.statPaths(ATTEMPT + PART);
+    script.statDirectory(ATTEMPT);
+    script.statDirectory(ATTEMPT);
     String source = ATTEMPT;
     if (algorithmVersion == 1) {
       script.statPaths(COMMITTED);
@@ -34,7 +36,7 @@ final class SparkScript {
       source = COMMITTED;
     }
     // Under version 1 the driver does this for each task, when the job commits.
-    script.statPaths(OUTPUT);
+    script.statDirectory(OUTPUT);
     script.listDirectory(source);
     script.statPaths(OUTPUT + PART);
     script.renameEntry(source + PART, OUTPUT + PART);

@@ -79,6 +79,13 @@ final class TaskScriptBuilder {
     }
   }
 
+  /** Stats an existing directory and reads its times, as Hadoop's {@code getFileStatus} does. */
+  void statDirectory(String template) {
+    checkArgument(getEntry(template).type == EntryType.DIRECTORY, "%s is a file", template);
+    statPaths(template);
+    addInstruction(OperationKind.DIRECTORY_TIME, template, Check.DIRECTORY);
+  }
+
   void listDirectory(String template) {
     checkArgument(getEntry(template).type == EntryType.DIRECTORY, "%s is a file", template);
     listedDirectories.add(template);
@@ -103,6 +110,24 @@ final class TaskScriptBuilder {
     } else {
       addInstruction(OperationKind.CREATE, template, Check.expectStatus(Status.NOT_FOUND));
     }
+  }
+
+  /** Gives the file {@code existing}, which may be shared, the further name {@code destination}. */
+  void linkFile(String existing, String destination) {
+    Entry entry = getEntry(existing);
+    checkArgument(entry.type == EntryType.FILE, "%s is a directory", existing);
+    boolean shared = entry.index == SHARED_INDEX;
+    int index = shared ? entryCount++ : entry.index;
+    putEntry(destination, new Entry(EntryType.FILE, index));
+    instructions.add(
+        task -> {
+          if (shared) {
+            task.entries[index] =
+                new OwnedEntry(EntryType.FILE, TaskScript.deriveSharedMode(existing, entry.type));
+          }
+          return task.entries[index].addLink(
+              task.resolvePath(existing), task.resolvePath(destination));
+        });
   }
 
   void makeDirectory(String template) {

@@ -2,6 +2,7 @@ package io.spatefs.bench.workload;
 
 import io.spatefs.bench.load.Shard;
 import io.spatefs.bench.target.Operation;
+import io.spatefs.protocol.SpatePath;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -9,6 +10,9 @@ import java.util.stream.Stream;
 
 /** A shape of traffic. */
 public interface Workload {
+  /** Returns the directory that holds all entries of the workload. */
+  SpatePath getRoot();
+
   /** Returns the operations that build the shared namespace, for one generator of a run. */
   Stream<Operation> createSetup(Shard shard);
 

@@ -70,7 +70,7 @@ class DependencyGraphTest {
     OperationKind kind =
         random.nextInt(4) == 0
             ? OperationKind.MKDIRS
-            : OperationKind.values()[random.nextInt(OperationKind.values().length)];
+            : OperationKind.TRACE_KINDS.get(random.nextInt(OperationKind.TRACE_KINDS.size()));
     return new Operation(
         kind,
         drawPath(random),

@@ -55,7 +55,7 @@ class TaskScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SPARK_V1, 18", "SPARK_V2, 16", "CROMWELL, 128", "SNAKEMAKE, 45", "PYTHON, 593"})
+  @CsvSource({"SPARK_V1, 21", "SPARK_V2, 19", "CROMWELL, 128", "SNAKEMAKE, 45", "PYTHON, 593"})
   void taskHasItsDocumentedLength(WorkloadType type, int operationCount) {
     assertThat(type.createScript(1))
         .extracting(script -> script.instructions().size())
@@ -69,6 +69,7 @@ class TaskScriptTest {
     "SPARK_V2, SETATTR",
     "CROMWELL, MKDIR",
     "CROMWELL, RENAME",
+    "CROMWELL, LINK",
     "SNAKEMAKE, RENAME",
     "SNAKEMAKE, SETATTR",
     "PYTHON, STAT",
@@ -90,9 +91,11 @@ class TaskScriptTest {
     assertThat(run.errors).isEmpty();
     for (int index = 2; index < run.operations.size(); index++) {
       SpatePath path = run.operations.get(index).path();
-      if (path.getDepth() > 1) {
-        assertThat(run.operations.get(index - 2))
+      if (path.getDepth() > 1 && run.operations.get(index).kind() != OperationKind.DIRECTORY_TIME) {
+        assertThat(run.operations.get(index - 4))
             .isEqualTo(Operation.of(OperationKind.STAT, path.getParent()));
+        assertThat(run.operations.get(index - 2))
+            .isEqualTo(Operation.of(OperationKind.DIRECTORY_TIME, path.getParent()));
       }
     }
   }
