@@ -9,6 +9,7 @@ import io.spatefs.bench.probe.RoundTripProbe;
 import io.spatefs.bench.probe.StartProbe;
 import io.spatefs.bench.report.Latencies;
 import io.spatefs.bench.report.Report;
+import io.spatefs.bench.report.ReportFiles;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,7 +74,9 @@ final class ProbeCommand {
               paramLabel = "DURATION",
               defaultValue = "60s",
               description = "Follows a warm-up of 2 s. Default: ${DEFAULT-VALUE}.")
-          Duration duration)
+          Duration duration,
+      @Option(names = "--report", paramLabel = "FILE", description = "Receives a JSON report.")
+          @Nullable Path reportFile)
       throws IOException {
     checkArgument(rate >= 1 && duration.isPositive(), "--rate and --duration must be above 0");
     Report report =
@@ -88,6 +92,9 @@ final class ProbeCommand {
         report.reads().p99Ms(),
         report.reads().p999Ms(),
         report.worstWindowReadP99Ms());
+    if (reportFile != null) {
+      ReportFiles.write(reportFile, report);
+    }
   }
 
   private static HostAndPort parseAddress(String address) {

@@ -1,5 +1,6 @@
 package io.spatefs.bench.load;
 
+import io.spatefs.bench.report.FleetActivity;
 import io.spatefs.bench.report.LatencyRecorder;
 import io.spatefs.bench.report.Report;
 import io.spatefs.bench.report.ServerUsage;
@@ -34,6 +35,7 @@ public final class RunMonitor implements AutoCloseable {
 
   private final List<Integer> instanceCounts = new ArrayList<>();
   private final List<Long> storeReadCounts = new ArrayList<>();
+  private final List<FleetActivity> activities = new ArrayList<>();
   private @Nullable ServerSample firstSample;
   private volatile @Nullable ServerSample lastSample;
   private long startCpuMicros = readGeneratorCpuMicros();
@@ -79,7 +81,7 @@ public final class RunMonitor implements AutoCloseable {
     return Report.create(
         recorder.getTimeline(),
         durationSeconds,
-        new ServerUsage(cpuSeconds, instanceCounts, storeReadCounts, loadShare),
+        new ServerUsage(cpuSeconds, instanceCounts, storeReadCounts, activities, loadShare),
         allConditions);
   }
 
@@ -125,6 +127,7 @@ public final class RunMonitor implements AutoCloseable {
     int secondCount = endSecond - instanceCounts.size();
     for (int index = 0; index < secondCount; index++) {
       instanceCounts.add(sample.instanceCount());
+      activities.add(sample.activity());
       storeReadCounts.add(readCount / secondCount);
     }
     lastSample = sample;

@@ -2,6 +2,7 @@ package io.spatefs.bench.report;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +38,7 @@ public record Report(
     Map<String, Object> conditions,
     List<String> wrongAnswerExamples,
     List<Second> series) {
+  private static final int WORST_SECOND_COUNT = 3;
 
   /** The latency of a class of operations, and its share of all operations. */
   public record Summary(
@@ -85,6 +87,7 @@ public record Report(
       long storeReadCount,
       double readP99Ms,
       double writeP99Ms,
+      FleetActivity activity,
       String readHistogram,
       String writeHistogram,
       String actualStartReadHistogram,
@@ -156,6 +159,7 @@ public record Report(
         second < usage.storeReadCounts().size() ? usage.storeReadCounts().get(second) : 0,
         interval.reads.getPercentileMillis(99),
         interval.writes.getPercentileMillis(99),
+        second < usage.activities().size() ? usage.activities().get(second) : FleetActivity.UNKNOWN,
         interval.reads.encode(),
         interval.writes.encode(),
         interval.sentReads.encode(),
@@ -212,6 +216,12 @@ public record Report(
               fleet.instanceSeconds(),
               fleet.ratioToIdeal()));
     }
+    series.stream()
+        .filter(second -> !second.activity.slowestInstances().isEmpty())
+        .sorted(
+            Comparator.comparingDouble(second -> -Math.max(second.readP99Ms, second.writeP99Ms)))
+        .limit(WORST_SECOND_COUNT)
+        .forEach(second -> lines.add(formatSecond(second)));
     if (inconclusiveCount > 0) {
       lines.add(
           String.format(
@@ -221,6 +231,19 @@ public record Report(
     }
     wrongAnswerExamples.forEach(example -> lines.add("wrong answer: " + example));
     return String.join("\n", lines);
+  }
+
+  private static String formatSecond(Second second) {
+    return String.format(
+        Locale.ROOT,
+        "second %d: p99 %.1f / %.1f ms; slowest instances: %s",
+        second.second,
+        second.readP99Ms,
+        second.writeP99Ms,
+        second.activity.slowestInstances().stream()
+            .limit(2)
+            .map(instance -> instance.address() + " " + instance.causes())
+            .collect(Collectors.joining(", ")));
   }
 
   private static String formatLatency(String label, Summary summary, double worstWindowP99Ms) {

@@ -67,8 +67,13 @@ public final class ReportFiles {
     }
   }
 
-  /** Gives a report of version 0.1 no latencies from the actual start, which it did not measure. */
+  /** Gives a report of an earlier version empty values for what that version did not measure. */
   private static void addLaterFields(ObjectNode root) {
+    for (JsonNode second : root.path("series")) {
+      if (second instanceof ObjectNode fields) {
+        fields.putIfAbsent("activity", MAPPER.valueToTree(FleetActivity.UNKNOWN));
+      }
+    }
     if (!root.has("from_actual_start")) {
       root.put("inconclusive_count", 0)
           .set(

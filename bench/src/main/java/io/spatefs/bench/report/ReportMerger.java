@@ -38,6 +38,7 @@ public final class ReportMerger {
             observer.serverCpuSecondsByRole(),
             observer.series().stream().map(Report.Second::instanceCount).toList(),
             observer.series().stream().map(Report.Second::storeReadCount).toList(),
+            observer.series().stream().map(Report.Second::activity).toList(),
             1);
     return Report.create(
         timeline,

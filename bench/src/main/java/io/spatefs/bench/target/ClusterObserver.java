@@ -51,6 +51,7 @@ final class ClusterObserver implements AutoCloseable {
   private final Settings settings;
   private final MonotonicTotal namenodeCpuMicros = new MonotonicTotal();
   private final MonotonicTotal storeReadCount = new MonotonicTotal();
+  private final FleetDiagnosis diagnosis = new FleetDiagnosis();
   private final ControlClient control;
   private final NettyRuntime runtime;
   private final RpcClient rpc;
@@ -97,7 +98,8 @@ final class ClusterObserver implements AutoCloseable {
     return new ServerSample(
         fleet.getInstancesCount() + fleet.getStartingInstanceCount(),
         storeReadCount.addSample(fleet.getTotals().getStoreReadCount()),
-        cpuMicrosByRole);
+        cpuMicrosByRole,
+        diagnosis.diagnoseFleet(fleet.getInstancesList(), System.nanoTime()));
   }
 
   /** Returns the median time for which the sampled namenodes waited for a commit, or 0. */

@@ -125,7 +125,7 @@ class ReportTest {
       }
     }
     ServerUsage usage =
-        new ServerUsage(Map.of("store", 0.0202), List.of(2, 10, 10, 8), List.of(), 1);
+        new ServerUsage(Map.of("store", 0.0202), List.of(2, 10, 10, 8), List.of(), List.of(), 1);
     Report report = Report.create(recorder.getTimeline(), 4, usage, Map.of());
     assertThat(report.fleet()).isEqualTo(new FleetCost(2, 10, 30, 24, 40, 1.25, 100));
     assertThat(report.serverCpuUsPerOperation()).isCloseTo(10, withinPercentage(0.01));
