@@ -6,12 +6,16 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
@@ -36,7 +40,20 @@ final class NativeLibrary {
           MemorySegment.class,
           ADDRESS);
 
+  /** Marks a function that old versions lack. The caller checks the version. */
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface MayBeAbsent {}
+
   private NativeLibrary() {}
+
+  /** Returns a handle of the method {@code name} of {@code receiver}, for use in an upcall. */
+  static MethodHandle bindMethod(Object receiver, String name, MethodType type) {
+    try {
+      return MethodHandles.lookup().bind(receiver, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(name, e);
+    }
+  }
 
   /** Throws {@link java.util.NoSuchElementException} if {@code library} lacks a function. */
   static <T> T bindFunctions(Class<T> functions, SymbolLookup library) {
@@ -46,6 +63,9 @@ final class NativeLibrary {
         continue;
       }
       String symbol = method.getName().replaceAll("[A-Z]|\\d+", "_$0").toLowerCase(Locale.ROOT);
+      if (method.isAnnotationPresent(MayBeAbsent.class) && library.find(symbol).isEmpty()) {
+        continue;
+      }
       MethodHandle handle =
           Linker.nativeLinker()
               .downcallHandle(library.findOrThrow(symbol), describeFunction(method));

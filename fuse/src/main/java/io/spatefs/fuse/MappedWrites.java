@@ -1,0 +1,196 @@
+package io.spatefs.fuse;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spatefs.client.Requests;
+import io.spatefs.fuse.PageCopies.Change;
+import io.spatefs.protocol.ExtentMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Turns the writeback of shared mappings into writes. A writeback request has whole pages and no
+ * user, so it is compared with {@link PageCopies} and attributed to those who opened the file with
+ * O_RDWR, which a writable shared mapping requires. See journal/mount-page-cache.md.
+ */
+final class MappedWrites {
+  /** Covers the bytes that stay equal by chance in the elements of a rewritten array. */
+  private static final int MAX_GAP_BYTES = 64;
+
+  private static final long MAX_COPY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long EVICTION_INTERVAL_MILLIS = 50;
+
+  private final MountState mount;
+  private final Map<Inode, MappableFile> files = new ConcurrentHashMap<>();
+
+  /** A file with O_RDWR descriptors. The kernel releases a descriptor after its last mapping. */
+  private static final class MappableFile {
+    final Map<Long, Caller> openersByHandle = new ConcurrentHashMap<>();
+    final PageCopies copies = new PageCopies();
+
+    // Since the last publication. Guarded by the inode's monitor.
+    long changeCount;
+    boolean onlyWriter;
+  }
+
+  MappedWrites(MountState mount) {
+    this.mount = mount;
+  }
+
+  void startEviction() {
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
+            .scheduleWithFixedDelay(
+                this::evictPages, 0, EVICTION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  synchronized void addDescriptor(Inode inode, long handle, Caller opener) {
+    files.computeIfAbsent(inode, _ -> new MappableFile()).openersByHandle.put(handle, opener);
+  }
+
+  synchronized void removeDescriptor(Inode inode, long handle) {
+    MappableFile file = files.get(inode);
+    if (file != null
+        && file.openersByHandle.remove(handle) != null
+        && file.openersByHandle.isEmpty()) {
+      files.remove(inode);
+    }
+  }
+
+  /** Runs {@code update} if {@code inode} can have a writable shared mapping. */
+  void updateCopies(Inode inode, Consumer<PageCopies> update) {
+    MappableFile file = files.get(inode);
+    if (file != null) {
+      update.accept(file.copies);
+    }
+  }
+
+  /** Runs {@code invalidation} of all pages, and drops the copies of the pages that preceded it. */
+  void dropCopiesAfter(Inode inode, Runnable invalidation) {
+    MappableFile file = files.get(inode);
+    long generation = file == null ? 0 : file.copies.startGeneration();
+    invalidation.run();
+    if (file != null) {
+      file.copies.dropCopiesBefore(generation);
+    }
+  }
+
+  /** Makes the kernel send the dirty pages of {@code inode}, if it can have any. */
+  void forceWriteback(Inode inode) {
+    MappableFile file = files.get(inode);
+    if (file != null && file.copies.getByteCount() > 0) {
+      mount.pageCache.invalidatePages(inode);
+    }
+  }
+
+  /** Returns the files that {@code threadId}, or an opener with {@code uid}, may have mapped. */
+  Set<Inode> listMappedFiles(int uid, int threadId) {
+    Map<Integer, Optional<Set<Long>>> idsByThread = new HashMap<>();
+    Function<Integer, Optional<Set<Long>>> mappedIds =
+        id -> idsByThread.computeIfAbsent(id, Processes::listMappedInodes);
+    return files.entrySet().stream()
+        .filter(entry -> entry.getValue().copies.getByteCount() > 0)
+        .filter(
+            entry -> {
+              Function<Integer, Optional<Boolean>> mapped =
+                  id -> mappedIds.apply(id).map(ids -> ids.contains(entry.getKey().getId()));
+              return mapped.apply(threadId).orElse(false)
+                  || entry.getValue().openersByHandle.values().stream()
+                      .map(Caller::thread)
+                      .anyMatch(
+                          opener -> opener.uid() == uid && mapped.apply(opener.id()).orElse(true));
+            })
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
+  void writePages(Inode inode, ByteBuffer pages, long offset) throws IOException {
+    MappableFile file = requireNonNull(files.get(inode));
+    List<Caller> openers = List.copyOf(file.openersByHandle.values());
+    try {
+      for (Caller opener : openers) {
+        mount.lockSessions.listFences(opener.thread(), inode.getId());
+      }
+      synchronized (inode) {
+        List<Change> changes = selectChanges(inode, file, openers.getFirst(), pages, offset);
+        Inode.FileEdit edit =
+            target -> {
+              for (Change change : changes) {
+                target.write(
+                    pages.slice(change.start(), change.end() - change.start()),
+                    offset + change.start());
+              }
+            };
+        for (Caller opener : openers) {
+          mount.openFiles.editFile(inode, opener.thread(), edit);
+          edit = _ -> {};
+        }
+        file.copies.recordWriteback(pages, offset);
+      }
+    } catch (IOException e) {
+      // The kernel keeps the refused bytes in clean pages.
+      inode.cacheState.markStale();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the exact changes, each of which costs an extent. Once a publication has more than one
+   * edit holds, neighbors are merged if no other client can have written between them.
+   */
+  private List<Change> selectChanges(
+      Inode inode, MappableFile file, Caller opener, ByteBuffer pages, long offset) {
+    if (!inode.isDirty()) {
+      file.changeCount = 0;
+      file.onlyWriter = false;
+    }
+    if (file.changeCount <= ExtentMap.MAX_EDIT_EXTENTS) {
+      List<Change> changes = file.copies.findChanges(pages, offset, 0);
+      file.changeCount += changes.size();
+      if (file.changeCount <= ExtentMap.MAX_EDIT_EXTENTS) {
+        return changes;
+      }
+      file.onlyWriter = isOnlyWriter(inode, opener);
+    }
+    return file.copies.findChanges(
+        pages, offset, file.onlyWriter && !inode.cacheState.isStale() ? MAX_GAP_BYTES : 0);
+  }
+
+  private boolean isOnlyWriter(Inode inode, Caller opener) {
+    try {
+      return inode.isUnlinked()
+          || mount.fetchSnapshot(opener, inode, Requests::openForRead).getContent().getWriterCount()
+              == 1;
+    } catch (IOException e) {
+      // Exact changes are always correct.
+      return false;
+    }
+  }
+
+  /** Bounds the memory of the copies. A copy is needed for as long as the kernel has its page. */
+  private void evictPages() {
+    Map<Inode, Long> byteCounts = new HashMap<>();
+    files.forEach((inode, file) -> byteCounts.put(inode, file.copies.getByteCount()));
+    long totalBytes = byteCounts.values().stream().mapToLong(Long::longValue).sum();
+    while (totalBytes > MAX_COPY_BYTES) {
+      Map.Entry<Inode, Long> largest =
+          Collections.max(byteCounts.entrySet(), Map.Entry.comparingByValue());
+      mount.pageCache.invalidatePages(largest.getKey());
+      totalBytes -= largest.getValue();
+      byteCounts.remove(largest.getKey());
+    }
+  }
+}
