@@ -1,0 +1,195 @@
+"""Shared mappings, and the sizes and pages that the kernel caches."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import tempfile
+import threading
+
+from mount_fixture import MountTest, run_tests
+
+PAGE_BYTES = 4096
+
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_ssize_t
+libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
+libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+
+
+@contextlib.contextmanager
+def map_shared(descriptor, length):
+    """The mmap module would call fstat and close, which publish writes and refresh the size."""
+    address = libc.mmap(None, length, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0)
+    assert address != -1, f"mmap of {length} bytes failed"
+    try:
+        yield memoryview((ctypes.c_char * length).from_address(address)).cast("B")
+    finally:
+        libc.munmap(address, length)
+
+
+@contextlib.contextmanager
+def repeat_in_background(*functions):
+    stopped = threading.Event()
+
+    def repeat_call(function):
+        while not stopped.is_set():
+            function()
+
+    with concurrent.futures.ThreadPoolExecutor(len(functions)) as threads:
+        results = threads.map(repeat_call, functions)
+        try:
+            yield
+        finally:
+            stopped.set()
+        list(results)
+
+
+class PageCacheTest(MountTest):
+    def open_file(self, path, flags):
+        descriptor = os.open(path, flags)
+        self.addCleanup(os.close, descriptor)
+        return descriptor
+
+    def open_on_both_mounts(self, name="f", flags=os.O_RDWR):
+        return [self.open_file(directory / name, flags) for directory in (self.first, self.second)]
+
+
+class MappingTest(PageCacheTest):
+    def test_marker_publishes_unmapped_writes(self):
+        with map_shared(self.open_file(self.file, os.O_RDWR), 3) as mapping:
+            mapping[:] = b"new"
+        (self.first / "done").mkdir()
+        self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
+
+    def test_lock_file_protects_mappings_whose_descriptors_are_closed(self):
+        locks = self.open_on_both_mounts("lock", os.O_RDONLY | os.O_CREAT)
+        self.file.write_bytes(b"\0")
+        with contextlib.ExitStack() as stack:
+            mappings = []
+            for directory in (self.first, self.second):
+                with open(directory / "f", "r+b") as file:
+                    mappings.append(stack.enter_context(map_shared(file.fileno(), 1)))
+            for index in range(6):
+                fcntl.flock(locks[index % 2], fcntl.LOCK_EX)
+                mappings[index % 2][0] += 1
+                fcntl.flock(locks[index % 2], fcntl.LOCK_UN)
+        self.assertEqual(self.file.read_bytes(), b"\6")
+
+    def test_two_mounts_fill_disjoint_bytes(self):
+        # The larger size has more changes than a single writer would publish separately.
+        for size in (100, PAGE_BYTES + 100):
+            self.file.write_bytes(bytes(size))
+            first, second = self.open_on_both_mounts()
+            with map_shared(second, size) as odd:
+                with map_shared(first, size) as even:
+                    even[::2] = b"a" * (size // 2)
+                    odd[1::2] = b"b" * (size // 2)
+            os.fsync(second)
+            os.fsync(first)
+            self.assertEqual(self.file.read_bytes(), b"ab" * (size // 2))
+
+    def test_single_writer_rewrites_array(self):
+        self.file.write_bytes(b"-" * 8 * PAGE_BYTES)
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        with map_shared(descriptor, 8 * PAGE_BYTES) as mapping:
+            mapping[::8] = b"a" * PAGE_BYTES
+        os.fsync(descriptor)
+        self.assertEqual((self.second / "f").read_bytes(), b"a-------" * PAGE_BYTES)
+
+    def test_mapping_restores_bytes_that_a_system_call_changed(self):
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        punch_hole_mode = 3
+        for change_file in (
+            lambda: os.pwrite(descriptor, b"xx", 1),
+            lambda: libc.fallocate(descriptor, punch_hole_mode, ctypes.c_long(1), ctypes.c_long(2)),
+            lambda: (os.ftruncate(descriptor, 1), os.ftruncate(descriptor, 9)),
+        ):
+            with map_shared(descriptor, 9) as mapping:
+                self.assertEqual(bytes(mapping), b"old bytes")
+                change_file()
+                self.assertNotEqual(bytes(mapping), b"old bytes")
+                mapping[:] = b"old bytes"
+            os.fsync(descriptor)
+            self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
+
+    def test_sparse_copy_finds_mapped_writes(self):
+        descriptor = self.open_file(self.file, os.O_RDWR | os.O_TRUNC)
+        os.ftruncate(descriptor, 4 * PAGE_BYTES)
+        with map_shared(descriptor, 4 * PAGE_BYTES) as mapping:
+            mapping[0] = 1
+            self.assertGreater(os.fstat(descriptor).st_blocks, 0)
+            mapping[3 * PAGE_BYTES] = 1
+            self.assertEqual(os.lseek(descriptor, PAGE_BYTES, os.SEEK_DATA), 3 * PAGE_BYTES)
+
+    def test_appending_descriptor_can_be_mapped(self):
+        with open(self.file, "a+b", buffering=0) as file, map_shared(file.fileno(), 3) as mapping:
+            mapping[:] = b"new"
+            file.write(b"!")
+        self.assertEqual((self.second / "f").read_bytes(), b"new bytes!")
+
+
+class GrowingFileTest(PageCacheTest):
+    def test_readers_never_get_page_padding(self):
+        writer = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
+        reader = self.open_file(self.second / "f", os.O_RDONLY)
+
+        def check_contents():
+            self.assertNotIn(0, os.pread(reader, PAGE_BYTES, 0))
+
+        with repeat_in_background(*[check_contents] * 4, lambda: os.fstat(reader)):
+            for _ in range(150):
+                os.write(writer, b"line\n")
+                os.fsync(writer)
+
+    def test_lock_updates_size_without_stat(self):
+        reader = self.open_file(self.second / "f", os.O_RDONLY)
+        with open(self.file, "ab") as writer:
+            writer.write(b"!" * PAGE_BYTES)
+        fcntl.flock(reader, fcntl.LOCK_SH)
+        with tempfile.TemporaryFile() as output:
+            self.assertEqual(os.sendfile(output.fileno(), reader, 9, 2 * PAGE_BYTES), PAGE_BYTES)
+
+    def test_open_sees_closed_record_during_local_appends(self):
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
+        with repeat_in_background(lambda: os.write(appender, b".")):
+            for index in range(5):
+                record = b"<%d>" % index
+                with open(self.second / "f", "ab") as file:
+                    file.write(b"-" * 5 * PAGE_BYTES + record)
+                self.assertEqual(self.file.read_bytes().count(record), 1)
+
+    def test_reader_sees_appends_at_their_final_offsets(self):
+        first, second = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND)
+        reader = self.open_file(self.file, os.O_RDONLY)
+        contents = b""
+        for _ in range(5):
+            os.write(first, b"first\n")
+            contents += os.read(reader, PAGE_BYTES)
+            os.write(second, b"second\n")
+            os.fsync(second)
+        expected = self.file.read_bytes()
+        self.assertEqual(contents + os.read(reader, PAGE_BYTES), expected)
+
+    def test_append_of_several_requests_is_not_split(self):
+        appenders = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND)
+        for buffer_count, buffer_bytes in ((1, 3 << 20), (600, 10)):
+            os.truncate(self.file, 0)
+
+            def append_records(descriptor, letter):
+                for _ in range(6):
+                    os.writev(descriptor, [letter * buffer_bytes] * buffer_count)
+
+            with repeat_in_background(lambda: os.fstat(appenders[0]), lambda: os.fstat(appenders[1])):
+                with concurrent.futures.ThreadPoolExecutor() as threads:
+                    list(threads.map(append_records, appenders, (b"a", b"b")))
+            record_bytes = buffer_count * buffer_bytes
+            with open(self.file, "rb") as file:
+                counts = [record.count(b"a") for record in iter(lambda: file.read(record_bytes), b"")]
+            self.assertEqual(sorted(counts), [0] * 6 + [record_bytes] * 6)
+
+
+if __name__ == "__main__":
+    run_tests()
