@@ -61,6 +61,7 @@ With the standby stopped, clearing `synchronous_standby_names` released the wait
 | The setting, in the commit's statement | It can be cleared while the commit waits |
 | The setting, after the commit | It can be cleared and set again, so `pg_conf_load_time()` must be unchanged too. Chosen |
 | A synchronous standby's `flush_lsn`, after the commit | Chosen as well: sessions see a new setting before the checkpointer makes commits wait. It needs `pg_read_all_stats` |
+| Without that role, accept any row of `pg_stat_replication` and warn | Built, and removed: the row could be an asynchronous standby or a base backup. The role is now checked at the start and after each commit |
 
 Requiring that role would have stopped existing installations, so without it the check sees only that a standby is connected. That leaves the moment between a reload that sets the
 setting and the checkpointer's reaction. The same query checks `fsync`, `synchronous_commit` and unlogged tables. It adds a round trip to each batch, and

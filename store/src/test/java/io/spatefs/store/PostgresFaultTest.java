@@ -16,8 +16,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
 class PostgresFaultTest {
@@ -68,11 +66,9 @@ class PostgresFaultTest {
     }
   }
 
-  /** The user has only the privilege to create schemas, or also sees the standbys' progress. */
-  @ParameterizedTest
-  @ValueSource(strings = {"", "IN ROLE pg_read_all_stats"})
-  void refusesCommitsWhileTheServerCouldLoseThem(String roleOption, @TempDir Path directory)
-      throws IOException {
+  /** The user has only the privileges that the manual requires. */
+  @Test
+  void refusesCommitsWhileTheServerCouldLoseThem(@TempDir Path directory) throws IOException {
     try (var postgres = new TestPostgres();
         var cluster =
             new TestCluster(
@@ -81,8 +77,11 @@ class PostgresFaultTest {
                 "partition.count=1",
                 "store.shard.count=1",
                 "store.postgres.urls=" + postgres.getUrl().replace("user=spate", "user=ada"))) {
-      postgres.executeSql("CREATE USER ada " + roleOption);
+      postgres.executeSql("CREATE USER ada");
       postgres.executeSql("GRANT CREATE ON DATABASE postgres TO ada");
+      assertThatThrownBy(() -> cluster.startInProcess(0))
+          .hasMessageContaining("GRANT pg_read_all_stats TO ada");
+      postgres.executeSql("GRANT pg_read_all_stats TO ada");
       cluster.startInProcess(0, 1, 2);
       BlockingStore store = cluster.getStore();
       store.claim(0, 0, 1);
@@ -110,7 +109,10 @@ class PostgresFaultTest {
       postgres.executeSql("ALTER TABLE spate_shard_0.rows SET UNLOGGED");
       postgres.changeSetting("fsync", "on");
       assertRefused(cluster, commit, "unlogged table");
+      postgres.executeSql("REVOKE pg_read_all_stats FROM ada");
       postgres.executeSql("ALTER TABLE spate_shard_0.rows SET LOGGED");
+      assertRefused(cluster, commit, "pg_read_all_stats");
+      postgres.executeSql("GRANT pg_read_all_stats TO ada");
       assertThat(commit.join()).isEqualTo(DURABLE);
       cluster.waitUntil(StoreStatus::isHealthy);
     }

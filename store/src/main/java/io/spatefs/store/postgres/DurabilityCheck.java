@@ -1,14 +1,11 @@
 package io.spatefs.store.postgres;
 
-import static io.spatefs.store.postgres.PostgresServer.queryText;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a commit that PostgreSQL reported as successful may be acknowledged.
@@ -21,17 +18,17 @@ record DurabilityCheck(boolean standbyRequired) {
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofNanos(200_000);
 
-  /** Without pg_read_all_stats, a standby's row has only its process id. */
   private static final String STANDBY_SQL =
       """
       EXISTS (SELECT FROM pg_stat_replication
-        WHERE state IS NULL OR sync_state IN ('sync', 'quorum') AND flush_lsn >= %s)""";
+        WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= %s)""";
 
   private static final String SETTINGS_SQL =
       """
       SELECT current_setting('fsync') AS fsync,
         current_setting('synchronous_commit') AS synchronous_commit,
         current_setting('synchronous_standby_names') AS standby_names,
+        pg_has_role('pg_read_all_stats', 'USAGE') AS sees_standbys,
         EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN
           (SELECT to_regclass(name) FROM unnest('{$shard.partitions,$shard.rows}'::text[]) name))
           AS unlogged,
@@ -89,6 +86,12 @@ record DurabilityCheck(boolean standbyRequired) {
         throw new NotDurableException(
             "PostgreSQL has no synchronous_standby_names, so a failover would lose acknowledged writes; add a synchronous standby or, for a server that never fails over, set store.postgres.standby.required=false");
       }
+      // Without the role, a row of pg_stat_replication could be any replication connection.
+      if (standbyRequired && !row.getBoolean("sees_standbys")) {
+        throw new NotDurableException(
+            "the PostgreSQL user cannot see whether a synchronous standby has a commit; run GRANT pg_read_all_stats TO "
+                + connection.getMetaData().getUserName());
+      }
       return new ServerState(
           row.getString("load_time"), row.getString("lsn"), row.getBoolean("replicated"));
     }
@@ -113,15 +116,5 @@ record DurabilityCheck(boolean standbyRequired) {
       } while (System.nanoTime() - startNanos < STANDBY_TIMEOUT.toNanos());
     }
     throw new NotDurableException("no synchronous standby of PostgreSQL has flushed the commit");
-  }
-
-  void warnIfUnprivileged(Connection connection) throws SQLException {
-    if (standbyRequired
-        && queryText(connection, "SELECT 1 WHERE pg_has_role('pg_read_all_stats', 'USAGE')")
-            .isEmpty()) {
-      LoggerFactory.getLogger(DurabilityCheck.class)
-          .warn(
-              "Grant pg_read_all_stats to the PostgreSQL user, so that it sees standbys' progress");
-    }
   }
 }

@@ -110,7 +110,6 @@ public final class PostgresStoreNode {
     DurabilityCheck check = schema.server().getDurabilityCheck();
     try (Connection connection = schema.server().openTransaction()) {
       check.checkSettings(connection, schema);
-      check.warnIfUnprivileged(connection);
     } catch (DurabilityCheck.NotDurableException e) {
       throw new ConfigurationException(String.valueOf(e.getMessage()));
     }
