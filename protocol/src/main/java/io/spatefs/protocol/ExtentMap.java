@@ -15,7 +15,7 @@ public final class ExtentMap {
   /** Bounds the size of an entry. A file with more extents keeps them in pages. */
   public static final int MAX_INLINE_EXTENTS = 16;
 
-  /** Bounds a commit, and fits an edit into a user's request. */
+  /** Bounds a commit, and fits an edit into a user's request. A larger edit is sent in parts. */
   public static final int MAX_EDIT_EXTENTS = 1024;
 
   /** One pebibyte, so that sums of offsets and lengths cannot overflow. */
@@ -153,9 +153,13 @@ public final class ExtentMap {
     extentsByOffset.put(extent.getFileOffset(), extent);
   }
 
+  /** Returns whether both are holes, or consecutive ranges of one blob or source. */
   private static boolean isContiguous(Extent first, Extent second) {
-    return getEnd(first) == second.getFileOffset()
+    return !first.hasPage()
+        && !second.hasPage()
+        && getEnd(first) == second.getFileOffset()
         && first.getBlobOffset() + first.getLength() == second.getBlobOffset()
-        && first.getBlobKey().equals(second.getBlobKey());
+        && first.getBlobKey().equals(second.getBlobKey())
+        && first.getSource().equals(second.getSource());
   }
 }

@@ -42,6 +42,9 @@ public final class FileScanner {
      * @throws IOException if the file is unreadable. An unchecked exception ends the whole scan.
      */
     void processStorage(long fileId, List<Extent> extents) throws IOException;
+
+    /** Runs before the file's blobs and sources are processed, and fails like them. */
+    default void checkFile(EntryRow file, StoredContents.PageLoader pages) throws IOException {}
   }
 
   /** Finds the rows of extent pages. */
@@ -96,6 +99,7 @@ public final class FileScanner {
               extentsByKey
                   .computeIfAbsent(StorageKeys.getKey(extent), _ -> new ArrayList<>())
                   .add(extent));
+      task.checkFile(file, this::loadPage);
     } catch (IOException e) {
       failure = e;
     }

@@ -45,7 +45,10 @@ public final class Fsck {
       SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
       var files =
           new FileScanner(
-              threadCount, rows::readRow, new ContentCheck(contents, false), unreadable::addFiles);
+              threadCount,
+              rows::readRow,
+              new FileCheck(new ContentCheck(contents, false)),
+              unreadable::addFiles);
       scanShare(rows, WorkShare.WHOLE, threadCount, files, merger::addSummary);
       return LeftoverIntents.checkIntents(
               merger.createReport(threadCount), new LiveRows(store), DEFAULT_INTENT_TIMEOUT)

@@ -171,7 +171,7 @@ public final class FsckCommand implements Callable<Integer> {
       Consumer<ScanSummary> output) {
     CutRows rows = new CutRows(cut);
     int threadCount = threads.getThreadCount();
-    var check = new ContentCheck(contents, verifyChecksums);
+    var check = new FileCheck(new ContentCheck(contents, verifyChecksums));
     Fsck.scanShare(
         rows,
         share,

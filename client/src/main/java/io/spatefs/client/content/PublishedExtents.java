@@ -35,9 +35,17 @@ final class PublishedExtents {
     for (int step = 0; step < level.size(); step++) {
       Extent extent = level.get(forward ? step : level.size() - 1 - step);
       if (forward ? ExtentMap.getEnd(extent) > position : extent.getFileOffset() < position) {
-        return extent.hasPage()
-            ? find(pages.loadPage(extent.getPage()).getExtentsList(), position, forward)
-            : extent;
+        if (!extent.hasPage()) {
+          return extent;
+        }
+        List<Extent> children = pages.loadPage(extent.getPage()).getExtentsList();
+        Extent found = find(children, position, forward);
+        if (found == null) {
+          throw new ContentException(
+              ContentException.Kind.DAMAGED,
+              "the extent of offset " + position + " is lost; spate fsck lists the affected files");
+        }
+        return found;
       }
     }
     return null;
