@@ -25,8 +25,9 @@ final class BlobAppender {
   Extent append(ByteBuffer source, long fileOffset, @Nullable WriterRegistration owner)
       throws IOException {
     if (current != null
-        && current.getLength() >= Math.max(MIN_FULL_BYTES, sealedBytes / GROWTH_DIVISOR)) {
-      sealedBytes += current.seal().getLength();
+        && (!current.canSeal()
+            || current.getLength() >= Math.max(MIN_FULL_BYTES, sealedBytes / GROWTH_DIVISOR))) {
+      sealedBytes += current.canSeal() ? current.seal().getLength() : 0;
       current = null;
     }
     if (current == null) {

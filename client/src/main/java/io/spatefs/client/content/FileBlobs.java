@@ -51,7 +51,16 @@ final class FileBlobs {
   BlobWriter createBlob(@Nullable WriterRegistration owner) throws IOException {
     ByteString reservedKey = owner == null ? null : owner.reserveKey();
     ByteString key = reservedKey == null ? ContentCalls.generateKey() : reservedKey;
-    BlobWriter writer = new BlobWriter(store, fileId, key, ContentCalls.generateKey());
+    BlobWriter writer;
+    try {
+      writer = new BlobWriter(store, fileId, key, ContentCalls.generateKey());
+    } catch (IOException e) {
+      // Repeated failures must not exhaust the file's reservations.
+      if (owner != null && reservedKey != null) {
+        owner.releaseKey(reservedKey);
+      }
+      throw e;
+    }
     unpublishedBlobs.put(key, new UnpublishedBlob(writer, reservedKey == null ? null : owner));
     if (reservedKey == null) {
       store.deleteBlob(fileId, key);
@@ -74,6 +83,11 @@ final class FileBlobs {
     return ExtentMap.collectKeys(extents).stream()
         .mapToLong(key -> getUnpublished(key).writer.getLength())
         .sum();
+  }
+
+  boolean canSeal(List<Extent> extents) {
+    return ExtentMap.collectKeys(extents).stream()
+        .allMatch(key -> getUnpublished(key).writer.canSeal());
   }
 
   /** Makes the blobs of {@code extents} durable, and returns the extents as an edit has them. */

@@ -147,6 +147,7 @@ public final class GarbageCollector {
     for (ByteString key : ExtentMap.collectKeys(page.getExtentsList())) {
       deleteBlob(fileId, key);
     }
+    deletePages(page.getObsoletePagesList());
     if (complete) {
       deletePages(List.of(subtree));
     }

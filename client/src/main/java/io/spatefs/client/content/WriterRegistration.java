@@ -100,16 +100,12 @@ final class WriterRegistration {
   }
 
   /**
-   * Returns the file after {@code edit}, or its current state if the result is a conflict. After a
-   * failure, a call with the same edit applies it at most once.
+   * Returns the file after the edit of {@code content}, or its current state if that was staged or
+   * rejected. After a failure, a call with the same edit applies it at most once.
    */
-  synchronized FileSnapshot commitEdit(ContentEdit edit, boolean close, FileBlobs blobs)
+  synchronized FileSnapshot commitEdit(CommitContentRequest.Builder content, FileBlobs blobs)
       throws SpateException {
-    CommitContentRequest.Builder content =
-        CommitContentRequest.newBuilder()
-            .setEdit(edit)
-            .setClose(close)
-            .setCommitNumber(commitCount + 1);
+    content.setCommitNumber(commitCount + 1);
     FileSnapshot result =
         sendEdit(
             request -> executor.execute(request.addAllLockSessionIds(lockSessionIds)),
@@ -117,6 +113,11 @@ final class WriterRegistration {
             blobs);
     commitCount++;
     return result;
+  }
+
+  /** Keeps the next edit from passing for a repeat of a failed one, which may have been applied. */
+  synchronized void skipCommitNumber() {
+    commitCount++;
   }
 
   synchronized FileSnapshot commitCompaction(ContentEdit edit, FileBlobs blobs)

@@ -55,6 +55,7 @@ public final class ContentChange {
     content
         .getWritersList()
         .forEach(writer -> garbage.addAllBlobKeys(writer.getReservedKeysList()));
+    StagedPublications.addAbortGarbage(content.getStagedPublication(), garbage);
     Set<ByteString> keys = new LinkedHashSet<>(garbage.getBlobKeysList());
     return garbage.clearBlobKeys().addAllBlobKeys(keys);
   }
@@ -73,6 +74,18 @@ public final class ContentChange {
         .setFileId(file.getId())
         .setVersion(file.getContent().getVersion())
         .addAllPages(pages.getConsumedPages());
+  }
+
+  void addGarbage(Garbage added) {
+    garbage.mergeFrom(added);
+  }
+
+  /** Drops the file's staged publication, if it has one. Its blobs stay reserved. */
+  public void abortStagedPublication() {
+    if (file.getContentOrBuilder().hasStagedPublication()) {
+      StagedPublications.addAbortGarbage(file.getContent().getStagedPublication(), garbage);
+      file.getContentBuilder().clearStagedPublication();
+    }
   }
 
   /** Makes garbage of unpublished blobs. */
@@ -117,6 +130,8 @@ public final class ContentChange {
 
   /** Releases the references of some detached pages, and settles all reference counts. */
   public void releaseDetachedPages() {
+    // Every change of the trees ends here, and may make garbage of pages that a fork shares.
+    abortStagedPublication();
     FileContent.Builder content = file.getContentBuilder();
     List<Extent> detached = new ArrayList<>(content.getDetachedPagesList());
     for (int round = 0; round < RELEASE_ROUND_COUNT && !detached.isEmpty(); round++) {

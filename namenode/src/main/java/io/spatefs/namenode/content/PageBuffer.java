@@ -49,20 +49,31 @@ public final class PageBuffer {
     return children;
   }
 
-  /** Returns the extent that stands for {@code children} in their parent. */
-  Extent createPage(List<Extent> children) {
+  PageReference addPage(ExtentPage page) {
     byte[] randomBytes = new byte[ExtentMap.KEY_BYTES];
     RANDOM.nextBytes(randomBytes);
     ByteString key = ByteString.copyFrom(randomBytes);
-    createdPages.put(key, ExtentPage.newBuilder().addAllExtents(children).build());
+    createdPages.put(key, page);
+    return createReference(key);
+  }
+
+  PageReference createReference(ByteString key) {
+    return PageReference.newBuilder().setPartition(partition).setKey(key).build();
+  }
+
+  /** Returns an empty buffer with the same source and partition. */
+  PageBuffer createSibling() {
+    return new PageBuffer(source, partition);
+  }
+
+  /** Returns the extent that stands for {@code children} in their parent. */
+  Extent createPage(List<Extent> children) {
     Extent first = children.getFirst();
     return Extent.newBuilder()
         .setFileOffset(first.getFileOffset())
         .setLength(ExtentMap.getEnd(children.getLast()) - first.getFileOffset())
         .setPage(
-            PageReference.newBuilder()
-                .setPartition(partition)
-                .setKey(key)
+            addPage(ExtentPage.newBuilder().addAllExtents(children).build()).toBuilder()
                 .setHeight(first.getPage().getHeight() + 1)
                 .setDataBytes(ExtentMap.countDataBytes(children))
                 .setHasPlaintext(children.stream().anyMatch(ExtentMap::hasPlaintext)))

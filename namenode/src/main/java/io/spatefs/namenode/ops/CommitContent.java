@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
+import io.spatefs.namenode.content.StagedPublications;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.ExtentMap;
@@ -22,6 +23,7 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
 import java.security.MessageDigest;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +43,10 @@ final class CommitContent extends ClientOperation {
     content = request.getCommitContent();
     Arguments.validate(() -> ContentRequests.validateWriter(content.getWriter()));
     edit = Arguments.parse(() -> ContentRequests.completeEdit(content.getEdit()));
+    Arguments.require(
+        (content.getPartIndex() == 0 && !content.getHasNextPart())
+            || !(edit.hasExpectedVersion() || edit.getAppend()),
+        "an edit with expected_version or append cannot have several parts");
     location = EntryLocation.decode(request.getLocator(), request.getPartition());
   }
 
@@ -74,11 +80,11 @@ final class CommitContent extends ClientOperation {
       Arguments.require(
           reservedKeys.containsAll(publishedKeys),
           "content.edit has a blob that this writer has not reserved");
-      if (!Contents.applyEdit(change, edit, principal, nowMicros)) {
-        return reportConflict(transaction, file, writer.getReadable());
+      ContentReply.Result result = applyPart(change, reservedKeys, nowMicros);
+      if (result != ContentReply.Result.APPLIED) {
+        return reportRejection(transaction, file, writer.getReadable(), result);
       }
       writer.setCommitNumber(Math.max(commitNumber, writer.getCommitNumber()));
-      reservedKeys.removeAll(publishedKeys);
       if (!writer.getReadable() && isWorthCompacting(change.getFile().getContent())) {
         change.getFile().getContentBuilder().setCompactionRequested(true);
       }
@@ -87,7 +93,7 @@ final class CommitContent extends ClientOperation {
     content.getReleasedKeysList().forEach(reservedKeys::remove);
     ContentReply.Builder reply;
     if (content.getClose()) {
-      change.discardBlobs(reservedKeys);
+      Writers.discardWrites(change, writer.getToken(), reservedKeys);
       reply = ContentReplies.createReply(change.getFile(), writer.getReadable());
     } else {
       List<ByteString> addedKeys = content.getWriter().getReservedKeysList();
@@ -104,17 +110,55 @@ final class CommitContent extends ClientOperation {
     return createReply(encoded).setContent(reply);
   }
 
-  /** A writer that cannot read cannot rewrite a blob of format 1, so the collector is asked to. */
-  private ClientReply.Builder reportConflict(
-      Transaction transaction, EntryRow file, boolean readable) {
-    if (!readable) {
+  /**
+   * Stages or publishes the edit, and removes the published keys from {@code reservedKeys}. Unless
+   * the result is {@code APPLIED}, {@code change} must be dropped.
+   */
+  private ContentReply.Result applyPart(
+      ContentChange change, Set<ByteString> reservedKeys, long nowMicros) {
+    FileContent current = change.getFile().getContent();
+    ByteString token = content.getWriter().getToken();
+    if (StagedPublications.isBlocking(current, token, nowMicros)) {
+      if (edit.hasExpectedVersion()) {
+        return ContentReply.Result.CONFLICT;
+      }
+      throw new OperationException(
+          Status.OVERLOADED, "another writer of the file is publishing an edit of several parts");
+    }
+    int partIndex = content.getPartIndex();
+    if (partIndex == 0) {
+      change.abortStagedPublication();
+    } else if (!StagedPublications.hasPartsBefore(current, token, partIndex)) {
+      return ContentReply.Result.ABORTED;
+    }
+    Set<ByteString> editKeys = ExtentMap.collectKeys(edit.getExtentsList());
+    Arguments.require(
+        partIndex == 0
+            || Collections.disjoint(editKeys, current.getStagedPublication().getBlobKeysList()),
+        "content.edit has a blob of an earlier part");
+    boolean applied;
+    if (content.getHasNextPart()) {
+      applied = StagedPublications.stageEdit(change, edit, token, nowMicros);
+    } else {
+      if (partIndex != 0) {
+        StagedPublications.commitFork(change).forEach(reservedKeys::remove);
+      }
+      reservedKeys.removeAll(editKeys);
+      applied = Contents.applyEdit(change, edit, principal, nowMicros);
+    }
+    return applied ? ContentReply.Result.APPLIED : ContentReply.Result.CONFLICT;
+  }
+
+  private ClientReply.Builder reportRejection(
+      Transaction transaction, EntryRow file, boolean readable, ContentReply.Result result) {
+    // A writer that cannot read cannot rewrite a blob of format 1, so the collector is asked to.
+    if (!readable && result == ContentReply.Result.CONFLICT) {
       ContentChange marking = ExtentPages.startChange(transaction, location, file);
       marking.getFile().getContentBuilder().setCompactionRequested(true);
       Contents.putChange(transaction, location, file, marking);
     }
     return createReply(file.toByteString())
-        .setContent(
-            ContentReplies.createReply(file, readable).setResult(ContentReply.Result.CONFLICT));
+        .setContent(ContentReplies.createReply(file, readable).setResult(result));
   }
 
   private static boolean isWorthCompacting(FileContent content) {

@@ -57,6 +57,10 @@ final class MaintainContent extends ClientOperation {
       Contents.removeMarker(writes, location);
       return createReply(file.toByteString());
     }
+    if (change.getFile().getContent().hasStagedPublication()) {
+      // The remaining work would abort the publication, so it is left for a later pass.
+      return createReply(Contents.putChange(transaction, location, file, change));
+    }
     change.releaseDetachedPages();
     FileContent content = change.getFile().getContent();
     ClientReply.Builder reply =

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.StagedPublications;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ClientReply;
@@ -14,6 +15,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -68,8 +70,18 @@ final class Writers {
     List<ContentWriter> writers = content.build().getWritersList();
     content.clearWriters().addAllWriters(writers.stream().filter(filter.negate()).toList());
     List<ContentWriter> removed = writers.stream().filter(filter).toList();
-    removed.forEach(writer -> change.discardBlobs(writer.getReservedKeysList()));
+    removed.forEach(
+        writer -> discardWrites(change, writer.getToken(), writer.getReservedKeysList()));
     return removed;
+  }
+
+  /** Makes garbage of what the writer with {@code token} has not published. */
+  static void discardWrites(
+      ContentChange change, ByteString token, Collection<ByteString> reservedKeys) {
+    if (StagedPublications.isStagedBy(change.getFile().getContent(), token)) {
+      change.abortStagedPublication();
+    }
+    change.discardBlobs(reservedKeys);
   }
 
   /**

@@ -24,10 +24,14 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the tree of pages, and its garbage, against a flat map of extents. */
 class ContentChangeTest {
+  private static final ByteString WRITER_TOKEN = ByteString.copyFromUtf8("writer");
+
+  private final Set<ExternalSource> storedSources = new HashSet<>();
   private final Map<ByteString, ExtentPage> storedPages = new HashMap<>();
   private final Map<ByteString, Long> storedBlobLengths = new HashMap<>();
   private EntryRow file = EntryRow.getDefaultInstance();
@@ -35,11 +39,14 @@ class ContentChangeTest {
   private int readPageCount;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void matchesFlatMapAndLeavesNoGarbageBehind(int seed) {
+  @CsvSource({"1,false", "2,false", "3,false", "4,false", "1,true", "2,true", "3,true"})
+  void matchesFlatMapAndLeavesNoGarbageBehind(int seed, boolean adopted) {
     Random random = new Random(seed);
     ExtentMap expected = new ExtentMap(List.of());
     int span = 100 << (3 * seed);
+    if (adopted) {
+      expected.put(adoptSource(span));
+    }
     int maxHeight = 0;
     for (int step = 0; step < 300; step++) {
       ContentEdit.Builder edit = ContentEdit.newBuilder().setMinSize(span);
@@ -77,9 +84,63 @@ class ContentChangeTest {
     }
     assertThat(maxHeight).isGreaterThanOrEqualTo(seed == 1 ? 1 : 2);
 
-    collectGarbage(ContentChange.collectAll(file).build());
-    assertThat(storedPages).isEmpty();
-    assertThat(storedBlobLengths).isEmpty();
+    assertDeletionLeavesNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void publishesAllStagedPartsOrNone(int seed) {
+    Random random = new Random(seed);
+    int span = 100 << (3 * seed);
+    List<Extent> published = List.of(adoptSource(span));
+    for (int step = 0; ; step++) {
+      ExtentMap forked = new ExtentMap(published);
+      EntryRow before = file;
+      for (int part = random.nextInt(4); part >= 0; part--) {
+        ContentEdit.Builder edit = ContentEdit.newBuilder().setMinSize(span + step);
+        if (random.nextInt(30) == 0) {
+          forked.truncate(edit.setTruncatedSize(0).getTruncatedSize());
+        }
+        Extent blob = createBlob(1 << 20);
+        for (int index = 0; index < 100; index++) {
+          Extent extent =
+              blob.toBuilder()
+                  .setFileOffset(random.nextInt(span - 5))
+                  .setLength(5)
+                  .setBlobOffset(10L * index)
+                  .build();
+          edit.addExtents(extent);
+          forked.put(extent);
+        }
+        ContentChange staging = startChange();
+        assertThat(StagedPublications.stageEdit(staging, edit.build(), WRITER_TOKEN, 0)).isTrue();
+        storeChange(staging);
+      }
+      assertThat(
+              file.toBuilder()
+                  .setContent(file.getContent().toBuilder().clearStagedPublication())
+                  .build())
+          .isEqualTo(before);
+      // In a cluster, the writer's reservations make garbage of these blobs.
+      List<ByteString> stagedKeys = file.getContent().getStagedPublication().getBlobKeysList();
+      if (step == 30) {
+        stagedKeys.forEach(storedBlobLengths::remove);
+        assertDeletionLeavesNothing();
+        return;
+      }
+      ContentChange change = startChange();
+      if (random.nextBoolean()) {
+        StagedPublications.commitFork(change);
+        published = forked.toList();
+      } else {
+        change.discardBlobs(stagedKeys);
+      }
+      assertThat(change.applyEdit(ContentEdit.getDefaultInstance())).isTrue();
+      storeChange(change);
+      assertThat(file.getContent().getVersion()).isEqualTo(before.getContent().getVersion() + 1);
+      releaseDetachedPages();
+      assertStoredState(published);
+    }
   }
 
   @Test
@@ -180,9 +241,35 @@ class ContentChangeTest {
     assertThat(storedBlobLengths.keySet()).isEqualTo(ExtentMap.collectKeys(expected));
     long dataBytes = ExtentMap.countDataBytes(expected);
     assertThat(ExtentMap.countDataBytes(content.getExtentsList())).isEqualTo(dataBytes);
+    List<Extent> adopted = expected.stream().filter(Extent::hasSource).toList();
+    assertThat(storedSources.isEmpty()).isEqualTo(adopted.isEmpty());
     assertThat(content.getUnusedBytes())
         .isEqualTo(
-            storedBlobLengths.values().stream().mapToLong(Long::longValue).sum() - dataBytes);
+            storedBlobLengths.values().stream().mapToLong(Long::longValue).sum()
+                - dataBytes
+                + ExtentMap.countDataBytes(adopted));
+  }
+
+  private void assertDeletionLeavesNothing() {
+    collectGarbage(ContentChange.collectAll(file).build());
+    assertThat(storedPages).isEmpty();
+    assertThat(storedBlobLengths).isEmpty();
+    assertThat(storedSources).isEmpty();
+  }
+
+  private Extent adoptSource(int size) {
+    Extent.Builder extent = Extent.newBuilder().setLength(size);
+    extent
+        .getSourceBuilder()
+        .setPath(ByteString.copyFromUtf8("/source"))
+        .setSize(size)
+        .setOwned(true);
+    storedSources.add(extent.getSource());
+    ContentChange change = startChange();
+    change.applyEdit(
+        ContentRequests.createAdoption(FileContent.newBuilder().addExtents(extent).build(), size));
+    storeChange(change);
+    return extent.build();
   }
 
   private Extent createBlob(int length) {
@@ -232,16 +319,21 @@ class ContentChangeTest {
 
   private void collectGarbage(Garbage garbage) {
     garbage.getBlobKeysList().forEach(key -> assertThat(storedBlobLengths.remove(key)).isNotNull());
-    garbage
-        .getPagesList()
-        .forEach(page -> assertThat(storedPages.remove(page.getKey())).isNotNull());
+    garbage.getOwnedSourcesList().forEach(storedSources::remove);
+    garbage.getPagesList().forEach(this::deletePage);
     Set<ByteString> pageKeys = new HashSet<>();
     for (PageReference subtree : garbage.getSubtreesList()) {
+      getPage(subtree).getObsoletePagesList().forEach(this::deletePage);
       List<Extent> extents =
           flatten(List.of(Extent.newBuilder().setPage(subtree).build()), pageKeys);
       storedBlobLengths.keySet().removeAll(ExtentMap.collectKeys(extents));
+      extents.forEach(extent -> storedSources.remove(extent.getSource()));
     }
     storedPages.keySet().removeAll(pageKeys);
+  }
+
+  private void deletePage(PageReference page) {
+    assertThat(storedPages.remove(page.getKey())).isNotNull();
   }
 
   private List<Extent> flatten(List<Extent> level, Set<ByteString> pageKeys) {
