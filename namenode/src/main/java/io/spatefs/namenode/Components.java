@@ -16,6 +16,7 @@ import io.spatefs.namenode.procedure.Procedures;
 import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.resolve.CacheLoader;
+import io.spatefs.namenode.resolve.InodeSnapshots;
 import io.spatefs.namenode.resolve.PathPrefetcher;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.resolve.StoreReader;
@@ -57,7 +58,9 @@ final class Components implements PeerClient, Ownership.Listener {
             cache,
             new PathMemo(cache, environment.options().cacheBytes()),
             ownership,
-            new CacheLoader(environment, fleet, ownership, storeReader, this, prefetcher));
+            new CacheLoader(environment, fleet, ownership, storeReader, this, prefetcher),
+            new InodeSnapshots(environment, fleet, ownership, cache, this),
+            environment.loop());
     TransactionServices services =
         new TransactionServices(
             environment,

@@ -125,6 +125,9 @@ public final class Call {
     if (partitionCount == 0) {
       return false;
     }
+    if (origin != Origin.RESUMED) {
+      request.clearRedirectedToInode();
+    }
     if (origin == Origin.NEW) {
       request.setPartition(core.hints.getPartition(getDirectory(), partitionCount));
     } else if (origin == Origin.CALLER_ID) {
@@ -243,7 +246,9 @@ public final class Call {
 
   private void followRedirect(ClientReply reply, long nowNanos) {
     int partition = reply.getRedirectPartition();
-    if (!reply.getRedirectToInode()) {
+    if (reply.getRedirectToInode()) {
+      request.setRedirectedToInode(true);
+    } else {
       core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
     }
     // If the old id may have been used before, so may the new one: its attempts count as retries.

@@ -239,7 +239,12 @@ public final class CachedDirectory {
     remove(name);
     coverage.clear();
     setEncodedListing(ByteString.EMPTY, 0);
-    Fetch fetch = fetches == null ? null : fetches.get(new Fetch.Key(name, 0));
+    voidFetch(name, 0);
+    voidFetch(name, Fetch.OPTIONAL_COPY_LIMIT);
+  }
+
+  private void voidFetch(Name name, int limit) {
+    Fetch fetch = fetches == null ? null : fetches.get(new Fetch.Key(name, limit));
     if (fetch != null) {
       endFetch(fetch, () -> {});
     }
@@ -261,6 +266,13 @@ public final class CachedDirectory {
     Fetch existing = fetches.putIfAbsent(key, created);
     (existing == null ? created : existing).getWaiters().add(waiter);
     return existing == null ? created : null;
+  }
+
+  /**
+   * Begins a fetch that may bring no copy, so no lookup joins it. Returns null if it is in flight.
+   */
+  public @Nullable Fetch beginOptionalFetch(Name name) {
+    return joinFetch(new Fetch.Key(name, Fetch.OPTIONAL_COPY_LIMIT), new Waiter(() -> {}));
   }
 
   /** Unless {@code fetch} has been voided, runs {@code applyResult} and wakes its waiters. */

@@ -7,6 +7,9 @@ public final class Fetch {
   /** The limit in the key of a {@link NameScan}. */
   static final int NAME_SCAN_LIMIT = -1;
 
+  /** The limit in the key of a read that the owner may answer without sharing the entry. */
+  static final int OPTIONAL_COPY_LIMIT = -2;
+
   /** Reads the entry {@code name} if {@code limit} is 0, else a range that starts at it. */
   public record Key(Name name, int limit) {}
 

@@ -14,9 +14,12 @@ public final class Lock {
     IN_DOUBT
   }
 
-  final WaitList waiters = new WaitList();
+  final WaitList readers = new WaitList();
   LockHolder holder;
   Mode mode = Mode.WRITE;
+
+  /** The entry had copies when it was locked, so readers were served last and writers go next. */
+  boolean writersFirst;
 
   Lock(LockHolder holder) {
     this.holder = holder;
@@ -36,9 +39,9 @@ public final class Lock {
     }
   }
 
-  /** Wakes {@code waiter}, whose operation has {@code priority}, at the release. */
+  /** Wakes {@code waiter}, a reader whose operation has {@code priority}, at the release. */
   public void await(Waiter waiter, long priority) {
-    waiters.add(waiter);
+    readers.add(waiter);
     contest(priority);
   }
 }

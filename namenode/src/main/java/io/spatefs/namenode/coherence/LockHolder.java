@@ -10,4 +10,17 @@ public interface LockHolder {
 
   /** Asks the holder to abort, unless it is decided, and so release its locks. */
   void wound();
+
+  /** Creates a holder that waits for no lock itself, and is therefore never aborted. */
+  static LockHolder createUnabortable() {
+    return new LockHolder() {
+      @Override
+      public long getPriority() {
+        return Long.MIN_VALUE;
+      }
+
+      @Override
+      public void wound() {}
+    };
+  }
 }

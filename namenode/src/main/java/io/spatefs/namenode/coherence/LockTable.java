@@ -7,7 +7,10 @@ import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class LockTable {
   private final Long2ObjectMap<DirectoryLocks> directories = new Long2ObjectOpenHashMap<>(1);
 
+  private final Map<EntryKey, WriterQueue> writerQueues = new LinkedHashMap<>();
   private final PartitionCache cache;
 
   private static final class DirectoryLocks {
@@ -74,10 +78,57 @@ public final class LockTable {
     if (directory.locks.isEmpty()) {
       directories.remove(key.directoryId());
     }
-    lock.waiters.wakeAll();
+    WriterQueue queue = writerQueues.isEmpty() ? null : writerQueues.get(key);
+    if (queue != null && lock.writersFirst) {
+      queue.getDeferredReaders().add(new Waiter(lock.readers::wakeAll));
+    } else {
+      lock.readers.wakeAll();
+    }
     if (lock.mode == Lock.Mode.IN_DOUBT && --directory.inDoubtCount == 0) {
       directory.listers.wakeAll();
       directory.laterIntents.wakeAll();
+    }
+    if (queue != null && !queue.isWriterRunning()) {
+      advanceQueue(key, queue);
+    }
+  }
+
+  /** Lets all writers that wait for the lock of {@code key} share its invalidation. */
+  public void recordInvalidation(EntryKey key) {
+    Objects.requireNonNull(find(key.directoryId(), key.name())).writersFirst = true;
+  }
+
+  /**
+   * Queues a writer for the lock of {@code key}, which must exist. Once {@code onWake} has run, the
+   * writer must call {@link #endWriterRun} after its next run, or when it ends without one.
+   *
+   * @param wounds whether the writer holds other locks
+   */
+  public void awaitWritable(
+      EntryKey key, long priority, boolean wounds, Waiter waiter, Runnable onWake) {
+    writerQueues
+        .computeIfAbsent(key, _ -> new WriterQueue())
+        .addWriter(priority, wounds, waiter, onWake);
+    if (wounds) {
+      Objects.requireNonNull(find(key.directoryId(), key.name())).contest(priority);
+    }
+  }
+
+  /** Wakes the next writer of {@code key}, unless the entry has been locked again. */
+  public void endWriterRun(EntryKey key) {
+    WriterQueue queue = Objects.requireNonNull(writerQueues.get(key));
+    queue.endRun();
+    advanceQueue(key, queue);
+  }
+
+  private void advanceQueue(EntryKey key, WriterQueue queue) {
+    Lock lock = find(key.directoryId(), key.name());
+    if (lock != null) {
+      queue.getDeferredReaders().wakeAll();
+      lock.contest(queue.getWoundPriority());
+    } else if (!queue.wakeOldestWriter()) {
+      writerQueues.remove(key);
+      queue.getDeferredReaders().wakeAll();
     }
   }
 
@@ -85,7 +136,8 @@ public final class LockTable {
   public void close() {
     directories
         .values()
-        .forEach(directory -> directory.locks.values().forEach(lock -> lock.waiters.wakeAll()));
+        .forEach(directory -> directory.locks.values().forEach(lock -> lock.readers.wakeAll()));
+    writerQueues.values().forEach(WriterQueue::wakeAll);
   }
 
   /** Wakes a listing once no entry of the directory is in doubt. One must be in doubt now. */

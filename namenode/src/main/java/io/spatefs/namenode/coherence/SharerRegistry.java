@@ -52,6 +52,10 @@ public final class SharerRegistry {
     return meter;
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   long getNanos() {
     return loop.getMonotonicNanos();
   }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class SharerTable {
 
     /** From this time on the record ages. */
     long registrationNanos;
+
+    /** No invalidation is sent before this time. */
+    long holdEndNanos;
   }
 
   /** Writers are woken first, or else the key would be shared again before they decide. */
@@ -68,11 +72,13 @@ public final class SharerTable {
 
   /** Requires that {@link #findFetchQueue} returned null. */
   public void register(EntryKey key, LeaseId sharer, Duration pinDuration) {
-    long pinEndNanos = registry.getNanos() + pinDuration.toNanos();
+    long nowNanos = registry.getNanos();
+    long pinEndNanos = nowNanos + pinDuration.toNanos();
     Registration registration = registrations.get(key);
     if (registration == null) {
       registration = new Registration();
       registration.registrationNanos = pinEndNanos;
+      registration.holdEndNanos = nowNanos;
       registrations.put(key, registration);
     }
     if (pinEndNanos - registration.registrationNanos > 0) {
@@ -89,6 +95,17 @@ public final class SharerTable {
     long previousBytes = measure(key, registration);
     registration.sharers.add(interned);
     addBytes(measure(key, registration) - previousBytes);
+  }
+
+  /**
+   * Keeps the copies of {@code key}, which has just been registered, valid for {@code duration}.
+   */
+  public void holdCopies(EntryKey key, Duration duration) {
+    Registration registration = Objects.requireNonNull(registrations.get(key));
+    long endNanos = registry.getNanos() + duration.toNanos();
+    if (endNanos - registration.holdEndNanos > 0) {
+      registration.holdEndNanos = endNanos;
+    }
   }
 
   /** Returns the list in which every write waits while a takeover is unfinished, or null. */
@@ -188,6 +205,18 @@ public final class SharerTable {
     addBytes(-measure(key, registration));
     registration.invalidation = round;
     registry.getMeter().recordInvalidation(registration.sharers.size());
+    long holdNanos = registration.holdEndNanos - registry.getNanos();
+    if (holdNanos > 0) {
+      registry
+          .getLoop()
+          .schedule(Duration.ofNanos(holdNanos), () -> sendInvalidation(key, registration, round));
+    } else {
+      sendInvalidation(key, registration, round);
+    }
+    return round.writers;
+  }
+
+  private void sendInvalidation(EntryKey key, Registration registration, Round round) {
     registry
         .getInvalidator()
         .invalidate(
@@ -199,7 +228,6 @@ public final class SharerTable {
               round.writers.wakeAll();
               round.fetchers.wakeAll();
             });
-    return round.writers;
   }
 
   public boolean isShared(EntryKey key) {

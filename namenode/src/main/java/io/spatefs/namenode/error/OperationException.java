@@ -1,5 +1,6 @@
 package io.spatefs.namenode.error;
 
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.EntryRow;
@@ -38,6 +39,15 @@ public final class OperationException extends RuntimeException {
           .setOwner(entry.getOwner());
     }
     return new OperationException(reply);
+  }
+
+  /** Returns the redirect to the partition that has the children of {@code directory}. */
+  public static OperationException createRedirect(EntryRow directory) {
+    return new OperationException(
+        ClientReply.newBuilder()
+            .setStatus(Status.REDIRECT)
+            .setRedirectPartition(directory.getChildPartition())
+            .setRedirectToInode(directory.getId() == HardLinks.INODE_DIRECTORY_ID));
   }
 
   public Status getStatus() {

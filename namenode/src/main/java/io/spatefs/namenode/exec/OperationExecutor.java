@@ -158,6 +158,10 @@ public final class OperationExecutor {
     if (task.isFinished()) {
       return;
     }
+    if (task.getProcedure().hasFixedDeadline() && task.isExpired(loop.getMonotonicNanos())) {
+      expireTask(task);
+      return;
+    }
     OwnerTransaction transaction = task.getTransaction();
     OwnedPartition partition = ownership.getServing(transaction.getPartitionIndex());
     if (partition != transaction.findPartition()) {
@@ -305,13 +309,15 @@ public final class OperationExecutor {
 
   private void expireTasks() {
     long nowNanos = loop.getMonotonicNanos();
-    for (Task<?> task : suspended.stream().filter(task -> task.isExpired(nowNanos)).toList()) {
-      finish(task);
-      task.getProcedure()
-          .refuse(Status.UNAVAILABLE, "timed out waiting for a lease, a peer or the store");
-    }
+    suspended.stream().filter(task -> task.isExpired(nowNanos)).toList().forEach(this::expireTask);
     if (fleet.hasValidLease()) {
       onLeaseValid();
     }
+  }
+
+  private void expireTask(Task<?> task) {
+    finish(task);
+    task.getProcedure()
+        .refuse(Status.UNAVAILABLE, "timed out waiting for a lease, a peer or the store");
   }
 }

@@ -122,9 +122,14 @@ public final class Admission {
       peerQueue.add(
           () -> {
             // After its timeout the peer no longer expects a reply, and has sent the request again.
-            if (environment.loop().getMonotonicNanos() - startNanos
-                < request.getTimeoutMillis() * 1_000_000L) {
-              executor.submit(procedures.createProcedure(request, responder));
+            long remainingMillis =
+                request.getTimeoutMillis()
+                    - (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
+            if (remainingMillis > 0) {
+              executor.submit(
+                  procedures.createProcedure(
+                      request.toBuilder().setTimeoutMillis((int) remainingMillis).build(),
+                      responder));
             }
           });
     }

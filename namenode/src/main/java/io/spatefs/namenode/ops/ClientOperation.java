@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,22 +55,35 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
    * Resolves the entry at {@link #path}, whose attributes must be in the transaction's partition.
    */
   final LocatedFile resolveFile(Transaction transaction) {
-    LocatedFile held = findHeldFile(transaction);
+    // A redirect needs no copy of the inode, which would only delay its writers.
+    Function<EntryLocation, EntryRow> inodeReader =
+        inode -> {
+          requirePartition(transaction, inode.directory(), Math.max(0, path.getDepth() - 1));
+          return inode.getEntry(transaction);
+        };
+    LocatedFile held = findHeldFile(transaction, inodeReader);
     // Which partition that is depends on the entry, so another partition has to fetch it too.
     LocatedFile file =
         held != null
             ? held
             : loadFile(
-                transaction, resolveLocation(transaction, path, request.getExpectedParentId()));
+                transaction,
+                resolveLocation(transaction, path, request.getExpectedParentId()),
+                inodeReader);
     requirePartition(transaction, file.location().directory(), Math.max(0, path.getDepth() - 1));
     return file;
   }
 
-  /** Like {@link #resolveFile} for a read, which runs in the partition of the entry's name. */
+  /**
+   * Like {@link #resolveFile} for a read, which runs in the partition of the entry's name. It must
+   * be the operation's last read.
+   */
   final LocatedFile readFile(Transaction transaction) {
-    LocatedFile held = findHeldFile(transaction);
+    Function<EntryLocation, EntryRow> inodeReader =
+        inode -> Inodes.readSnapshot(transaction, inode);
+    LocatedFile held = findHeldFile(transaction, inodeReader);
     if (held == null) {
-      return loadFile(transaction, resolveLocation(transaction));
+      return loadFile(transaction, resolveLocation(transaction), inodeReader);
     }
     if (held.attributes().getLinkCount() == 0) {
       requirePartition(transaction, held.parent(), Math.max(0, path.getDepth() - 1));
@@ -87,31 +101,33 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     return null;
   }
 
-  private static LocatedFile loadFile(Transaction transaction, EntryLocation name) {
+  private static LocatedFile loadFile(
+      Transaction transaction, EntryLocation name, Function<EntryLocation, EntryRow> inodeReader) {
     EntryRow entry = name.getEntry(transaction);
+    EntryLocation location = Inodes.locateFile(name, entry);
     return new LocatedFile(
-        name.directory(), Inodes.locateFile(name, entry), Inodes.readFile(transaction, entry));
+        name.directory(), location, HardLinks.isLink(entry) ? inodeReader.apply(location) : entry);
   }
 
   /** Returns null unless the request has a handle of {@code expected_id}. */
-  private @Nullable LocatedFile findHeldFile(Transaction transaction) {
+  private @Nullable LocatedFile findHeldFile(
+      Transaction transaction, Function<EntryLocation, EntryRow> inodeReader) {
     EntryHandle handle = findHandle(request.getExpectedId());
     if (handle == null) {
       return null;
     }
     return resolveExpected(
         () -> {
-          EntryLocation location;
           if (handle.hasInodePartition()) {
             Arguments.requirePartition(transaction, handle.getInodePartition());
-            location = Inodes.locateInode(handle.getInodePartition(), handle.getId());
-          } else {
-            location =
-                new EntryLocation(
-                    transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
+            EntryLocation inode = Inodes.locateInode(handle.getInodePartition(), handle.getId());
+            return new LocatedFile(inode.directory(), inode, inodeReader.apply(inode));
           }
-          requireExpectedId(location.getEntry(transaction));
-          return loadFile(transaction, location);
+          EntryLocation name =
+              new EntryLocation(
+                  transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
+          requireExpectedId(name.getEntry(transaction));
+          return loadFile(transaction, name, inodeReader);
         });
   }
 
@@ -187,11 +203,7 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
 
   private void requirePartition(Transaction transaction, EntryRow directory, int depth) {
     if (directory.getChildPartition() != transaction.getPartitionIndex()) {
-      throw new OperationException(
-          ClientReply.newBuilder()
-              .setStatus(Status.REDIRECT)
-              .setRedirectPartition(directory.getChildPartition())
-              .setRedirectToInode(directory.getId() == HardLinks.INODE_DIRECTORY_ID));
+      throw OperationException.createRedirect(directory);
     }
     transaction.recordLoad(path, depth);
   }

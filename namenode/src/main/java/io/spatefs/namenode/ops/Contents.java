@@ -14,6 +14,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
@@ -113,7 +114,7 @@ final class Contents {
       WriteSet writes,
       EntryRow file,
       EntryLocation source,
-      EntryLocation destination,
+      EntryLocator destination,
       SpatePath destinationPath) {
     if (needsMaintenance(file.getContent())) {
       removeMarker(writes, source);
@@ -123,7 +124,7 @@ final class Contents {
           source.toLocator(),
           ContentReply.newBuilder()
               .setResult(ContentReply.Result.MOVED)
-              .setLocator(destination.toLocator())
+              .setLocator(destination)
               .setMovedPath(destinationPath.encode()));
     }
   }

@@ -28,7 +28,7 @@ import io.spatefs.protocol.wire.Step;
 import org.jspecify.annotations.Nullable;
 
 /** Creates an entry of any type. */
-final class Create extends ClientOperation {
+final class Create extends UnlinkingOperation {
   private final NewEntry options;
   private final CreateRequest file;
   private final EntryType type;
@@ -96,11 +96,10 @@ final class Create extends ClientOperation {
   }
 
   @Override
-  public ClientReply.Builder run(Transaction transaction) {
-    EntryLocation location = resolveLocation(transaction);
+  ClientReply.Builder runAtName(Transaction transaction, EntryLocation location) {
     EntryRow parent = location.directory();
     EntryRow replaced = location.findEntry(transaction);
-    boolean temporary = file.hasWriter() && !file.getTemporaryName().isEmpty();
+    boolean temporary = hasTemporaryName();
     boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
     requireCreatable(
         parent, replaced == null || unlinks ? null : Inodes.readFile(transaction, replaced));
@@ -122,9 +121,31 @@ final class Create extends ClientOperation {
     ClientReply.Builder reply =
         createReply(location.addEntry(transaction.getWrites(), entry.build()));
     if (replaced != null && unlinks) {
+      redirectToInode(transaction, replaced);
       unlinkReplaced(transaction, parent, replaced);
     }
     return content == null ? reply : reply.setContent(content);
+  }
+
+  @Override
+  ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location) {
+    Arguments.require(file.getReplace() && !hasTemporaryName(), "the request replaces no link");
+    EntryRow.Builder entry = createAttributes(transaction, location.directory());
+    SubtreeGuard.prepareCreation(transaction, path, location.directory(), entry);
+    ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
+    Step replacement =
+        Steps.createStep(location)
+            .setPutEntry(Step.PutEntry.newBuilder().setEntry(entry).setReplace(true))
+            .build();
+    EntryRow replaced = getRemovedLink(Steps.runStep(transaction, replacement));
+    Arguments.require(replacesLink(replaced), "the request follows the symbolic link");
+    unlinkReplaced(transaction, location.directory(), replaced);
+    ClientReply.Builder reply = createReply(entry.build().toByteString());
+    return content == null ? reply : reply.setContent(content);
+  }
+
+  private boolean hasTemporaryName() {
+    return file.hasWriter() && !file.getTemporaryName().isEmpty();
   }
 
   /** Returns whether {@code existing} is a link whose inode decides if it may be replaced. */

@@ -8,33 +8,26 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Step;
 
 /**
  * Removes an entry. A directory's descendants become unreachable at once and are reclaimed later.
  */
-final class Delete extends ClientOperation {
+final class Delete extends UnlinkingOperation {
   Delete(ClientRequest request, Principal principal) {
     super(request, principal);
     Arguments.require(!path.isRoot(), "the root cannot be deleted");
   }
 
   @Override
-  public ClientReply.Builder run(Transaction transaction) {
-    EntryLocation location = resolveLocation(transaction);
+  ClientReply.Builder runAtName(Transaction transaction, EntryLocation location) {
     EntryRow entry = location.getEntry(transaction);
-    requireExpectedId(entry);
-    if (request.getDelete().hasExpectDirectory()) {
-      PutEntry.requireReplaceable(
-          request.getDelete().getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE,
-          entry,
-          true);
-    }
+    requireExpectedEntry(entry);
     if (HardLinks.isLink(entry)) {
       Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
+      redirectToInode(transaction, entry);
       location.removeEntry(transaction.getWrites());
-      return createReply(
-          Inodes.unlink(
-              transaction, entry, Inodes.createConditions(principal, location.directory())));
+      return unlinkInode(transaction, location, entry);
     }
     Permissions.requireRemovable(principal, location.directory(), entry);
     if (entry.getType() == EntryType.DIRECTORY && !request.getDelete().getRecursive()) {
@@ -46,5 +39,30 @@ final class Delete extends ClientOperation {
     location.removeEntry(transaction.getWrites());
     Disposal.disposeEntry(transaction, entry);
     return createReply(entry.toByteString());
+  }
+
+  @Override
+  ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location) {
+    Step removal =
+        Steps.createStep(location).setRemoveEntry(Step.RemoveEntry.getDefaultInstance()).build();
+    EntryRow link = getRemovedLink(Steps.runStep(transaction, removal));
+    requireExpectedEntry(link);
+    return unlinkInode(transaction, location, link);
+  }
+
+  private void requireExpectedEntry(EntryRow entry) {
+    requireExpectedId(entry);
+    if (request.getDelete().hasExpectDirectory()) {
+      PutEntry.requireReplaceable(
+          request.getDelete().getExpectDirectory() ? EntryType.DIRECTORY : EntryType.FILE,
+          entry,
+          true);
+    }
+  }
+
+  private ClientReply.Builder unlinkInode(
+      Transaction transaction, EntryLocation location, EntryRow link) {
+    return createReply(
+        Inodes.unlink(transaction, link, Inodes.createConditions(principal, location.directory())));
   }
 }

@@ -40,12 +40,12 @@ final class Departures {
     return result;
   }
 
-  static void recordMove(Transaction transaction, long id, SpatePath destination) {
+  static void recordMove(Transaction transaction, long id, EntryPath destination) {
     putRecord(
         transaction.getWrites(),
         id,
         transaction.getTimeMicros(),
-        Departure.newBuilder().setDestination(resolvePath(transaction, destination)));
+        Departure.newBuilder().setDestination(destination));
   }
 
   /** Keeps the last state of {@code entry}, if it has more than a stat shows. */

@@ -25,6 +25,11 @@ record EntryLocation(EntryRow directory, Name name) {
         .build();
   }
 
+  /** Returns whether the entry is in the partition of {@code transaction}. */
+  boolean isLocal(Transaction transaction) {
+    return directory.getChildPartition() == transaction.getPartitionIndex();
+  }
+
   @Nullable EntryRow findEntry(Transaction transaction) {
     return transaction.findEntry(directory, name);
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
@@ -15,8 +16,8 @@ import io.spatefs.protocol.wire.Step;
 import java.util.List;
 
 /**
- * Finds and counts the inodes of {@link HardLinks}. An operation either reads an inode or changes
- * its count, never both: the step would wait for the operation's own copy, and then lock it out.
+ * Finds and counts the inodes of {@link HardLinks}. An operation writes an inode after its last
+ * step, because a step locks all earlier writes until the commit (H3).
  */
 final class Inodes {
   private Inodes() {}
@@ -43,6 +44,28 @@ final class Inodes {
         : entry;
   }
 
+  /** Reads {@code inode} under the conditions of {@link Transaction#readInodeSnapshot}. */
+  static EntryRow readSnapshot(Transaction transaction, EntryLocation inode) {
+    ByteString encoded = transaction.readInodeSnapshot(inode.directory(), inode.name());
+    if (encoded.isEmpty()) {
+      throw new OperationException(Status.NOT_FOUND);
+    }
+    return Messages.parse(EntryRow.parser(), encoded);
+  }
+
+  /** Lets the error of a step count although the inode of {@code link} keeps changing. */
+  static void ignoreChanges(Transaction transaction, EntryRow link) {
+    EntryLocation inode = locateInode(link);
+    transaction.ignoreVersion(transaction.lookUp(inode.directory(), inode.name()));
+  }
+
+  /** Throws a redirect unless the inode of {@code link} is in {@code partition}. */
+  static void requireInodePartition(EntryRow link, int partition) {
+    if (link.getInodePartition() != partition) {
+      throw OperationException.createRedirect(locateInode(link).directory());
+    }
+  }
+
   /** Fetches the inodes of {@code page} in parallel. */
   static void loadInodes(Transaction transaction, Page page) {
     transaction.forEachInParallel(
@@ -58,7 +81,11 @@ final class Inodes {
         .setRequiredOwner(Permissions.getRequiredOwner(remover, directory));
   }
 
-  /** Counts one name less of the file of {@code link}, and returns the file as it was before. */
+  /**
+   * Counts one name less of the file of {@code link}, and returns the file as it was before. The
+   * operation must not read an inode that another partition unlinks: the step would wait for the
+   * operation's own copy, and then lock it out.
+   */
   static ByteString unlink(Transaction transaction, EntryRow link, Step.Unlink.Builder conditions) {
     conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
     return Steps.runStep(
@@ -67,13 +94,13 @@ final class Inodes {
   }
 
   /**
-   * Counts the {@code links} of a deleted directory, whose inodes are in one partition, as removed.
+   * Counts the {@code links} of a deleted directory, whose inodes are in this partition, as
+   * removed.
    */
   static void unlinkUnreachable(Transaction transaction, List<EntryRow> links) {
     Step.Unlink.Builder unlink = Step.Unlink.newBuilder();
     links.stream().mapToLong(EntryRow::getId).sorted().forEach(unlink::addFileIds);
-    Steps.runStep(
-        transaction, Steps.createStep(locateInode(links.getFirst())).setUnlink(unlink).build());
+    runUnlink(transaction, unlink.build());
   }
 
   /** Runs an unlink step in the partition of its inodes. */
@@ -109,7 +136,7 @@ final class Inodes {
     return reply;
   }
 
-  private static EntryLocation locateInode(EntryRow link) {
+  static EntryLocation locateInode(EntryRow link) {
     return locateInode(link.getInodePartition(), link.getId());
   }
 }

@@ -73,6 +73,7 @@ public final class Operations {
       case QUERY_DEPARTURE ->
           transaction ->
               Departures.readLastRecord(transaction, request.getQueryDeparture().getId());
+      case RECLAIM_LINKS -> new ReclaimLinks(request.getReclaimLinks());
       case PREPARE -> Steps.createOperation(request.getPrepare());
       default -> throw new IllegalArgumentException("unexpected kind " + request.getKindCase());
     };

@@ -33,6 +33,9 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
         throw new OperationException(Status.SAME_FILE);
       }
       if (HardLinks.isLink(replaced)) {
+        if (step.hasRequiredInodePartition()) {
+          Inodes.requireInodePartition(replaced, step.getRequiredInodePartition());
+        }
         reply.setAttributes(replaced.toByteString());
       } else {
         Permissions.requireOwner(step.getRequiredOwner(), replaced);

@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * Removes up to {@code limit} children of an unreachable directory, and after the last one its
- * rest.
+ * rest. Links to inodes of other partitions stay, and are returned for {@link ReclaimLinks}.
  */
 public record ReclaimDirectory(EntryRow directory, int limit)
     implements Operation<PartitionReply.Builder> {
@@ -25,30 +25,29 @@ public record ReclaimDirectory(EntryRow directory, int limit)
     Page page = transaction.readPage(directory, Name.MIN, limit);
     WriteSet writes = transaction.getWrites();
     List<EntryRow> links = new ArrayList<>();
-    int removedCount = 0;
+    ListingPage.Builder remoteLinks = ListingPage.newBuilder();
     for (CachedEntry cached : page.entries()) {
       EntryRow entry = cached.getAttributes();
       if (HardLinks.isLink(entry)) {
-        // One step is prepared at a time, so links to other partitions wait for the next call.
-        if (!links.isEmpty() && links.getFirst().getInodePartition() != entry.getInodePartition()) {
+        if (entry.getInodePartition() != transaction.getPartitionIndex()) {
+          remoteLinks.addNames(cached.getName().encode()).addAttributes(cached.getEncoded());
           continue;
         }
         links.add(entry);
       }
       writes.removeUnreachableEntry(directory, cached.getName());
       Disposal.disposeEntry(transaction, entry);
-      removedCount++;
     }
     if (!links.isEmpty()) {
       Inodes.unlinkUnreachable(transaction, links);
     }
-    boolean hasMore = page.hasMore() || removedCount < page.entries().size();
+    boolean hasMore = page.hasMore() || remoteLinks.getNamesCount() > 0;
     if (!hasMore) {
       writes.dropDirectory(directory.getId());
     }
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
-        .setEntryCount(removedCount)
-        .setPage(ListingPage.newBuilder().setHasMore(hasMore));
+        .setEntryCount(page.entries().size())
+        .setPage(remoteLinks.setHasMore(hasMore));
   }
 }

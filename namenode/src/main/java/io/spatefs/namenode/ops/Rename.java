@@ -14,10 +14,10 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 
 /**
- * Moves an entry, and with it any subtree. It runs in the source's partition. Both paths are valid
- * at the decision point, so comparing them is the whole cycle check.
+ * Moves an entry, and with it any subtree. It runs in the source's partition, unless it replaces a
+ * link. Both paths are valid at the decision point, so comparing them is the whole cycle check.
  */
-final class Rename extends ClientOperation {
+final class Rename extends UnlinkingOperation {
   private final SpatePath destination;
 
   Rename(ClientRequest request, Principal principal) {
@@ -28,12 +28,31 @@ final class Rename extends ClientOperation {
   }
 
   @Override
-  public ClientReply.Builder run(Transaction transaction) {
-    EntryLocation source = resolveLocation(transaction);
-    EntryRow entry = source.getEntry(transaction);
-    EntryLocation target =
-        resolveLocation(
-            transaction, destination, request.getRename().getExpectedDestinationParentId());
+  ClientReply.Builder runAtName(Transaction transaction, EntryLocation source) {
+    return moveEntry(transaction, source, source.getEntry(transaction), resolveTarget(transaction));
+  }
+
+  @Override
+  ClientReply.Builder runAtInode(Transaction transaction, EntryLocation source) {
+    Arguments.require(!destination.startsWith(path), "the request replaces no link");
+    EntryLocation target = resolveTarget(transaction);
+    Step.Builder removal = Steps.createStep(source);
+    removal
+        .getRemoveEntryBuilder()
+        .setDestinationPath(destination.encode())
+        .setDestination(Departures.resolvePath(transaction, destination));
+    ByteString removed = Steps.runStep(transaction, removal.build()).getAttributes();
+    return moveEntry(transaction, source, Messages.parse(EntryRow.parser(), removed), target);
+  }
+
+  private EntryLocation resolveTarget(Transaction transaction) {
+    return resolveLocation(
+        transaction, destination, request.getRename().getExpectedDestinationParentId());
+  }
+
+  /** If {@code source} is in another partition, a step has already removed {@code entry}. */
+  private ClientReply.Builder moveEntry(
+      Transaction transaction, EntryLocation source, EntryRow entry, EntryLocation target) {
     EntryRow file = Inodes.readFile(transaction, entry);
     if (path.equals(destination)) {
       PutEntry.requireReplaceable(entry.getType(), entry, request.getRename().getReplace());
@@ -58,13 +77,23 @@ final class Rename extends ClientOperation {
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
-    source.removeEntry(transaction.getWrites());
-    Departures.recordMove(transaction, entry.getId(), destination);
-    Contents.forwardWriters(transaction.getWrites(), entry, source, target, destination);
+    if (HardLinks.isLink(entry)
+        && Permissions.getRequiredOwner(principal, source.directory()).isEmpty()) {
+      Inodes.ignoreChanges(transaction, entry);
+    }
+    if (source.isLocal(transaction)) {
+      source.removeEntry(transaction.getWrites());
+      RemoveEntry.recordMove(
+          transaction,
+          source,
+          entry,
+          destination,
+          Departures.resolvePath(transaction, destination).build());
+    }
     try {
       putDestination(transaction, target, moved);
     } catch (OperationException e) {
-      if (e.getStatus() != Status.SAME_FILE) {
+      if (e.getStatus() != Status.SAME_FILE || !source.isLocal(transaction)) {
         throw e;
       }
       // POSIX: both names stay.
@@ -80,6 +109,9 @@ final class Rename extends ClientOperation {
             .setEntry(moved)
             .setReplace(request.getRename().getReplace())
             .setRequiredOwner(requiredOwner);
+    if (!request.getRedirectedToInode()) {
+      put.setRequiredInodePartition(transaction.getPartitionIndex());
+    }
     ByteString replacedLink =
         Steps.runStep(transaction, Steps.createStep(target).setPutEntry(put).build())
             .getAttributes();

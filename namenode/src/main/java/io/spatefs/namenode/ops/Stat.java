@@ -2,9 +2,11 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
 
 /** Returns the attributes of an entry. */
@@ -26,10 +28,14 @@ final class Stat extends ClientOperation {
       // Polling for a missing file is common, so it avoids the cost of an exception.
       return ClientReply.newBuilder().setStatus(Status.NOT_FOUND);
     }
-    if (request.getFollowSymlink()) {
-      stopAtFollowedSymlink(
-          location.directory(), Inodes.readFile(transaction, entry.getAttributes()));
+    if (HardLinks.isLink(entry.getEncoded())) {
+      EntryRow inode = Inodes.readSnapshot(transaction, Inodes.locateInode(entry.getAttributes()));
+      stopAtFollowedSymlink(location.directory(), inode);
+      return createReply(inode.toByteString());
     }
-    return createReply(Inodes.readFile(transaction, entry.getEncoded()));
+    if (request.getFollowSymlink()) {
+      stopAtFollowedSymlink(location.directory(), entry.getAttributes());
+    }
+    return createReply(entry.getEncoded());
   }
 }

@@ -34,6 +34,8 @@ final class Steps {
     return switch (step.getKindCase()) {
       case PUT_ENTRY -> new PutEntry(location, step.getPutEntry());
       case UNLINK -> transaction -> Inodes.runUnlink(transaction, step.getUnlink());
+      case REMOVE_ENTRY -> new RemoveEntry(location, step.getRemoveEntry());
+      case REMOVE_LINKS -> transaction -> ReclaimLinks.removeLinks(transaction, step);
       case KIND_NOT_SET -> throw new OperationException(Status.UNAVAILABLE, "unknown kind of step");
     };
   }

@@ -59,7 +59,7 @@ public final class Procedures {
     this.reclaimer = reclaimer;
     this.auditLog = auditLog;
     this.outcomes = new DeduplicationTable(environment);
-    this.sharing = new SharingRequests(instanceId, environment.meter());
+    this.sharing = new SharingRequests(instanceId, environment.clock(), environment.meter());
   }
 
   /** Starts to delete the expired outcomes of idle partitions. */
@@ -98,6 +98,7 @@ public final class Procedures {
         switch (request.getKindCase()) {
           case SHARE_ENTRY_WITH -> transaction -> sharing.shareEntry(transaction, request);
           case SHARE_PAGE_WITH -> transaction -> sharing.sharePage(transaction, request);
+          case READ_INODE -> transaction -> sharing.readInode(transaction, request);
           case WOUND -> transaction -> SharingRequests.contestLock(transaction, request);
           case PREPARE -> new PrepareStep(participant, request);
           case RESOLVE -> transaction -> resolveIntent(transaction, request);

@@ -7,6 +7,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.coherence.SharerTable;
+import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.partition.OwnedPartition;
@@ -21,10 +22,15 @@ import java.time.Duration;
 
 /** The owner's answers to instances that want copies of its entries. */
 final class SharingRequests {
+  /** An inode that changed more recently is likely to change again, so a copy would not pay. */
+  private static final long MIN_SHARED_INODE_AGE_MICROS = 1_000_000;
+
   private final long instanceId;
+  private final HybridClock clock;
   private final LoadMeter meter;
 
-  SharingRequests(long instanceId, LoadMeter meter) {
+  SharingRequests(long instanceId, HybridClock clock, LoadMeter meter) {
+    this.clock = clock;
     this.instanceId = instanceId;
     this.meter = meter;
   }
@@ -46,11 +52,33 @@ final class SharingRequests {
       partition.openDirectory(directory).setPathHash(request.getDirectoryPathHash());
     }
     Resolver.awaitDurable(transaction, partition, key, entry);
-    registerSharer(transaction, key, request.getShareEntryWith(), request.getPinMillis());
+    registerSharer(transaction, key, request.getShareEntryWith(), request);
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
         .setDirectoryId(directory.getId())
         .setAttributes(entry.getEncoded());
+  }
+
+  /** Returns an inode at once, and shares it only if no write is in progress or likely (H4). */
+  PartitionReply.Builder readInode(OwnerTransaction transaction, PartitionRequest request) {
+    OwnedPartition partition = transaction.getPartition();
+    EntryKey key = new EntryKey(request.getDirectory().getId(), Name.decode(request.getName()));
+    CachedEntry inode = transaction.lookUp(request.getDirectory(), key.name());
+    boolean shared =
+        request.getReadInode().hasSharer()
+            && inode.exists()
+            && inode.getRequiredSequence() <= partition.getLog().getDurableSequence()
+            && partition.getLocks().find(key.directoryId(), key.name()) == null
+            && partition.getSharers().findFetchQueue(key) == null
+            && Math.abs(clock.readMicros() - inode.getAttributes().getCtimeMicros())
+                >= MIN_SHARED_INODE_AGE_MICROS;
+    if (shared) {
+      registerSharer(transaction, key, request.getReadInode().getSharer(), request);
+    }
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setAttributes(inode.getEncoded())
+        .setShared(shared);
   }
 
   /**
@@ -71,7 +99,7 @@ final class SharingRequests {
         transaction,
         new EntryKey(page.directoryId(), Name.LISTING),
         request.getSharePageWith(),
-        request.getPinMillis());
+        request);
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
         .setPage(page.encode())
@@ -96,12 +124,15 @@ final class SharingRequests {
 
   /** Records that {@code sharer} has {@code key}, once no invalidation of it is in progress. */
   private void registerSharer(
-      OwnerTransaction transaction, EntryKey key, LeaseId sharer, int pinMillis) {
+      OwnerTransaction transaction, EntryKey key, LeaseId sharer, PartitionRequest request) {
     SharerTable sharers = transaction.getPartition().getSharers();
     transaction.awaitIfPresent(sharers.findFetchQueue(key));
     // This instance's own fetch was voided when it became the owner.
     if (sharer.getInstanceId() != instanceId) {
-      sharers.register(key, sharer, Duration.ofMillis(pinMillis));
+      sharers.register(key, sharer, Duration.ofMillis(request.getPinMillis()));
+      if (request.getHoldMillis() > 0) {
+        sharers.holdCopies(key, Duration.ofMillis(request.getHoldMillis()));
+      }
       meter.recordShare(transaction.getPartitionIndex());
     }
   }

@@ -5,15 +5,24 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.TokenBucket;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Reclamation;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Drives and paces the removal of the children of deleted directories. */
 public final class Reclaimer {
@@ -82,12 +91,12 @@ public final class Reclaimer {
         callCount++;
         peers.call(
             PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true),
-            reply -> onReply(item, reply));
+            reply -> onReply(item, directory, reply));
       }
     }
   }
 
-  private void onReply(Item item, PartitionReply.Builder reply) {
+  private void onReply(Item item, EntryRow directory, PartitionReply.Builder reply) {
     if (reply.getStatus() == Status.OVERLOADED) {
       callLimit = Math.max(MIN_CALL_LIMIT, callLimit / 2);
     } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
@@ -95,9 +104,38 @@ public final class Reclaimer {
     }
     if (reply.getStatus() != Status.OK) {
       loop.schedule(RETRY_DELAY, () -> endCall(item, false));
+    } else if (reply.getPage().getNamesCount() > 0) {
+      reclaimLinks(item, directory, reply.getPage());
     } else {
       endCall(item, !reply.getPage().getHasMore());
     }
+  }
+
+  /** Has the owners of the inodes of {@code links} remove them from {@code directory} (H3). */
+  private void reclaimLinks(Item item, EntryRow directory, ListingPage links) {
+    Map<Integer, Step.Builder> removals = new TreeMap<>();
+    for (int index = 0; index < links.getNamesCount(); index++) {
+      int partition =
+          Messages.parse(EntryRow.parser(), links.getAttributes(index)).getInodePartition();
+      removals
+          .computeIfAbsent(partition, _ -> Step.newBuilder().setDirectory(directory))
+          .getRemoveLinksBuilder()
+          .addNames(links.getNames(index));
+    }
+    List<Status> statuses = new ArrayList<>();
+    Consumer<PartitionReply.Builder> callback =
+        reply -> {
+          statuses.add(reply.getStatus());
+          if (statuses.size() == removals.size()) {
+            boolean failed = statuses.stream().anyMatch(status -> status != Status.OK);
+            loop.schedule(failed ? RETRY_DELAY : Duration.ZERO, () -> endCall(item, false));
+          }
+        };
+    removals.forEach(
+        (partition, removal) ->
+            peers.call(
+                PartitionRequest.newBuilder().setPartition(partition).setReclaimLinks(removal),
+                callback));
   }
 
   private void endCall(Item item, boolean reclaimed) {

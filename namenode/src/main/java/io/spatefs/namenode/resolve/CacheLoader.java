@@ -33,7 +33,7 @@ public final class CacheLoader {
   static final Fetch.Key CHILD_CHANGE_TIME = new Fetch.Key(Name.LISTING, 0);
 
   private static final Duration WOUND_INTERVAL = Duration.ofMillis(30);
-  private static final Duration PEER_RETRY_DELAY = Duration.ofMillis(10);
+  static final Duration PEER_RETRY_DELAY = Duration.ofMillis(10);
 
   /** Most directories are smaller, so one scan answers all their later lookups. */
   private static final int SPECULATIVE_SCAN_LIMIT = 64;
@@ -177,6 +177,7 @@ public final class CacheLoader {
           PeerClient.createRequest(directory, key.name())
               .setLimit(key.limit())
               .setDirectoryPathHash(pathHash)
+              .setHoldMillis(reader.getReadSet().requestHoldMillis(directory.getId()))
               .setPinMillis(reader.getReadSet().getPinMillis());
       environment.meter().recordPeerFetch();
       peers.call(

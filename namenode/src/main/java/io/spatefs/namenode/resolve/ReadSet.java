@@ -2,15 +2,21 @@ package io.spatefs.namenode.resolve;
 
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read in its current run, and what stays cached for its next one. */
 public final class ReadSet {
   /** How long owners keep the records of copies that a transaction has had to fetch twice. */
   public static final Duration PIN_DURATION = Duration.ofSeconds(10);
+
+  private static final int MIN_HOLD_MILLIS = 8;
+  private static final int MAX_HOLD_MILLIS = 128;
 
   private final List<CachedDirectory> directories = new ArrayList<>();
   private final List<CachedEntry> entries = new ArrayList<>();
@@ -19,6 +25,12 @@ public final class ReadSet {
   /** The directories of the run that got furthest. */
   private List<CachedDirectory> furthestPins = List.of();
 
+  /** A client's read rarely needs these versions, so they are not copied to {@link #entries}. */
+  private CachedEntry @Nullable [] memoizedPath;
+
+  private InodeSnapshots.@Nullable Subscription subscription;
+  private int holdMillis;
+  private boolean awaitedInode;
   private long requiredSequence;
   private int maxDirectoryCount;
   private int prefetchedPathHash;
@@ -31,6 +43,11 @@ public final class ReadSet {
     entries.clear();
     requiredSequence = 0;
     passedWatch = false;
+    memoizedPath = null;
+    if (awaitedInode) {
+      awaitedInode = false;
+      holdMillis = Math.clamp(2L * holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS);
+    }
   }
 
   /**
@@ -75,6 +92,40 @@ public final class ReadSet {
   public void unpinDirectories() {
     pins = replacePins(pins, List.of());
     furthestPins = replacePins(furthestPins, List.of());
+  }
+
+  void setMemoizedPath(CachedEntry[] pathEntries) {
+    memoizedPath = pathEntries;
+  }
+
+  /** Like {@link #getEntries}, for a client's read that has resolved at most one path. */
+  List<CachedEntry> copyVersions() {
+    List<CachedEntry> versions = new ArrayList<>();
+    if (memoizedPath != null) {
+      Collections.addAll(versions, memoizedPath);
+    }
+    versions.addAll(entries);
+    return versions;
+  }
+
+  InodeSnapshots.@Nullable Subscription getSubscription() {
+    return subscription;
+  }
+
+  void setSubscription(InodeSnapshots.Subscription subscription) {
+    this.subscription = subscription;
+  }
+
+  /**
+   * Returns how long an entry of {@code directoryId}, for which this run waits, should stay
+   * unchanged. A listing needs all its inodes at once, so their time grows with each run (H4).
+   */
+  int requestHoldMillis(long directoryId) {
+    if (directoryId != HardLinks.INODE_DIRECTORY_ID) {
+      return 0;
+    }
+    awaitedInode = true;
+    return holdMillis;
   }
 
   void addDirectory(CachedDirectory directory) {

@@ -22,14 +22,17 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,25 +46,22 @@ public final class Resolver {
           .setChildPartition(Partitioning.ROOT_PARTITION)
           .build();
 
-  /** Holds an entry's lock until its last write is durable. It waits for no lock itself. */
-  private static final LockHolder COMMIT_HOLDER =
-      new LockHolder() {
-        @Override
-        public long getPriority() {
-          return Long.MIN_VALUE;
-        }
-
-        @Override
-        public void wound() {}
-      };
-
   private final MetadataCache cache;
   private final OwnedPartitions partitions;
   private final CacheLoader loader;
   private final PathMemo memo;
+  private final InodeSnapshots snapshots;
+  private final EventLoop loop;
 
   public Resolver(
-      MetadataCache cache, PathMemo memo, OwnedPartitions partitions, CacheLoader loader) {
+      MetadataCache cache,
+      PathMemo memo,
+      OwnedPartitions partitions,
+      CacheLoader loader,
+      InodeSnapshots snapshots,
+      EventLoop loop) {
+    this.snapshots = snapshots;
+    this.loop = loop;
     this.cache = cache;
     this.memo = memo;
     this.partitions = partitions;
@@ -89,8 +89,9 @@ public final class Resolver {
         requireSearchable(principal, entries[index].getAttributes());
       }
     }
-    if (reader.getRequestClass() != RequestClass.CLIENT_READ) {
-      // Only a two-phase commit compares versions.
+    if (reader.getRequestClass() == RequestClass.CLIENT_READ) {
+      reader.getReadSet().setMemoizedPath(entries);
+    } else {
       Collections.addAll(reader.getReadSet().getEntries(), entries);
     }
     return entries[depth].getAttributes();
@@ -178,6 +179,23 @@ public final class Resolver {
     return entry;
   }
 
+  /**
+   * Returns an encoded inode from the cache if that needs no wait, and otherwise from its owner.
+   */
+  public ByteString readInodeSnapshot(Reader reader, EntryRow directory, Name name) {
+    OwnedPartition owner = partitions.getOwned(directory.getChildPartition());
+    CachedEntry cached = open(reader, directory, owner).get(name);
+    boolean needsOwner =
+        owner == null
+            ? cached == null
+            : owner != reader.findPartition()
+                && cached != null
+                && cached.getRequiredSequence() > owner.getLog().getDurableSequence();
+    return needsOwner
+        ? snapshots.awaitSnapshot(reader, directory.getChildPartition(), name)
+        : lookUp(reader, directory, name).getEncoded();
+  }
+
   /** Returns null on a cache miss. */
   private @Nullable CachedEntry findCached(Reader reader, EntryRow directory, Name name) {
     OwnedPartition owner = partitions.getOwned(directory.getChildPartition());
@@ -194,7 +212,15 @@ public final class Resolver {
       if (owner == reader.findPartition()) {
         reader.getReadSet().requireDurable(entry.getRequiredSequence());
       } else {
-        awaitDurable(reader, owner, new EntryKey(directory.getId(), name), entry);
+        int holdMillis = reader.getReadSet().requestHoldMillis(directory.getId());
+        awaitDurable(
+            reader,
+            owner,
+            new EntryKey(directory.getId(), name),
+            entry,
+            holdMillis == 0
+                ? Runnable::run
+                : release -> loop.schedule(Duration.ofMillis(holdMillis), release));
       }
     }
     reader.getReadSet().getEntries().add(entry);
@@ -204,14 +230,25 @@ public final class Resolver {
   /** Suspends until {@code entry} may leave its partition (C2), ahead of later writes to it. */
   public static void awaitDurable(
       Reader reader, OwnedPartition owner, EntryKey key, CachedEntry entry) {
+    awaitDurable(reader, owner, key, entry, Runnable::run);
+  }
+
+  /** Once {@code entry} is durable, {@code releaseExecutor} gets the task that unlocks it. */
+  private static void awaitDurable(
+      Reader reader,
+      OwnedPartition owner,
+      EntryKey key,
+      CachedEntry entry,
+      Executor releaseExecutor) {
     long sequence = entry.getRequiredSequence();
     if (sequence <= owner.getLog().getDurableSequence()) {
       return;
     }
     LockTable locks = owner.getLocks();
     Waiter waiter = reader.createWaiter();
+    LockHolder commitHolder = LockHolder.createUnabortable();
     if (locks.find(key.directoryId(), key.name()) == null) {
-      locks.assign(key, COMMIT_HOLDER, Lock.Mode.WRITE);
+      locks.assign(key, commitHolder, Lock.Mode.WRITE);
     }
     owner
         .getLog()
@@ -219,8 +256,10 @@ public final class Resolver {
             sequence,
             _ -> {
               waiter.wake();
-              locks.release(key, COMMIT_HOLDER);
+              releaseExecutor.execute(() -> locks.release(key, commitHolder));
             });
+    // The commit may be a deferred one, which now holds a lock.
+    owner.getLog().flush(sequence);
     throw new Suspension();
   }
 

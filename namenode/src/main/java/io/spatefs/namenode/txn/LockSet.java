@@ -3,11 +3,16 @@ package io.spatefs.namenode.txn;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.coherence.LockHolder;
+import io.spatefs.namenode.coherence.LockTable;
 import io.spatefs.namenode.coherence.SharerTable;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.Reader;
+import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.HardLinks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,9 @@ final class LockSet {
   private final Reader holder;
   private final OwnedPartition partition;
   private final List<EntryKey> keys = new ArrayList<>();
+
+  /** The entry whose other writers wait for the end of this transaction's next run. */
+  private @Nullable EntryKey wokenKey;
 
   LockSet(Reader holder, OwnedPartition partition) {
     this.holder = holder;
@@ -53,13 +61,25 @@ final class LockSet {
     keys.clear();
   }
 
+  /** Must be called after each run, and when the transaction leaves its partition. */
+  void endRun() {
+    EntryKey key = wokenKey;
+    if (key != null) {
+      wokenKey = null;
+      partition.getLocks().endWriterRun(key);
+    }
+  }
+
   /** Returns the list in which to wait for an invalidation, or null if {@code key} has no copy. */
   private @Nullable WaitList startInvalidation(EntryKey key, Lock.@Nullable Mode mode) {
     SharerTable sharers = partition.getSharers();
     holder.awaitIfPresent(sharers.findTakeoverQueue());
     Lock lock = partition.getLocks().find(key.directoryId(), key.name());
     if (lock != null && lock.blocks(holder, Lock.Mode.WRITE)) {
-      throw holder.suspendOn(lock);
+      throw suspendAsWriter(key);
+    }
+    if (lock == null && key.directoryId() == HardLinks.INODE_DIRECTORY_ID) {
+      invalidateInode(key);
     }
     holder.awaitIfPresent(sharers.ping(key));
     WaitList entryInvalidation = sharers.invalidate(key);
@@ -71,7 +91,35 @@ final class LockSet {
       if (!keys.contains(key)) {
         keys.add(key);
       }
+      if (entryInvalidation != null) {
+        partition.getLocks().recordInvalidation(key);
+      }
     }
     return invalidation;
+  }
+
+  /**
+   * Suspends if the inode has copies. Their invalidation holds the lock, and not this transaction,
+   * which could keep it while its next run waits for a frozen peer (H3).
+   */
+  private void invalidateInode(EntryKey key) {
+    WaitList invalidation = partition.getSharers().invalidate(key);
+    if (invalidation != null) {
+      LockTable locks = partition.getLocks();
+      LockHolder invalidationHolder = LockHolder.createUnabortable();
+      locks.assign(key, invalidationHolder, Lock.Mode.WRITE);
+      locks.recordInvalidation(key);
+      invalidation.add(new Waiter(() -> locks.release(key, invalidationHolder)));
+      throw suspendAsWriter(key);
+    }
+  }
+
+  private Suspension suspendAsWriter(EntryKey key) {
+    boolean wounds = holder.getWaitPriority() != LockHolder.NO_PRIORITY;
+    partition
+        .getLocks()
+        .awaitWritable(
+            key, holder.getPriority(), wounds, holder.createWaiter(), () -> wokenKey = key);
+    return new Suspension();
   }
 }

@@ -78,6 +78,7 @@ public final class OwnerTransaction implements Transaction, Reader {
       releaseLocks();
       procedure.onUnbind();
     }
+    endRun();
     partition = next;
     locks = null;
     results = null;
@@ -134,6 +135,7 @@ public final class OwnerTransaction implements Transaction, Reader {
 
   /** Pins what a run that has suspended read. Returns whether the transaction has made progress. */
   public boolean recordSuspension() {
+    endRun();
     boolean result = reads.pinDirectories() || progressed;
     progressed = false;
     return result;
@@ -195,6 +197,12 @@ public final class OwnerTransaction implements Transaction, Reader {
       locks = new LockSet(this, getPartition());
     }
     return locks;
+  }
+
+  private void endRun() {
+    if (locks != null) {
+      locks.endRun();
+    }
   }
 
   private void resumeAfterRandomDelay(int delayFactor) {
@@ -348,6 +356,17 @@ public final class OwnerTransaction implements Transaction, Reader {
     return buffered != null
         ? CachedEntry.createDurable(name, buffered.value())
         : services.resolver().lookUp(this, directory, name);
+  }
+
+  @Override
+  public ByteString readInodeSnapshot(EntryRow directory, Name name) {
+    checkState(getRequestClass() == RequestClass.CLIENT_READ, "only a read may use a snapshot");
+    return services.resolver().readInodeSnapshot(this, directory, name);
+  }
+
+  @Override
+  public void ignoreVersion(CachedEntry entry) {
+    reads.getEntries().removeIf(entry::equals);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.spatefs.namenode.twophase.Preparation;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,9 @@ final class PreparedSteps {
       return reply;
     }
     abortFrom(usedCount);
+    if (reply.getStatus() == Status.REDIRECT) {
+      throw new OperationException(reply.getClientReply().toBuilder());
+    }
     // The error holds only if all that led to the step was valid at the moment that it was found.
     if (!Statuses.isRetryable(reply.getStatus()) && current.readEntries.equals(readEntries)) {
       throw new OperationException(reply.getStatus());

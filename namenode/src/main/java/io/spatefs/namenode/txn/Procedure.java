@@ -22,6 +22,11 @@ public interface Procedure<R> {
   /** Returns how long the procedure may stay suspended without being woken. */
   Duration getTimeout();
 
+  /** Returns whether the timeout counts from the first suspension, however often it is woken. */
+  default boolean hasFixedDeadline() {
+    return false;
+  }
+
   /** Runs once, up to the commit. It may suspend, and is then called again. */
   R run(OwnerTransaction transaction);
 

@@ -81,6 +81,16 @@ public interface Transaction {
     return entry;
   }
 
+  /**
+   * Returns an encoded inode, or no bytes if it is absent, without delaying its writers (H4). The
+   * instant of the run may then be an earlier one within the operation, so this must be the last
+   * read of an operation that resolves at most one path and writes nothing.
+   */
+  ByteString readInodeSnapshot(EntryRow directory, Name name);
+
+  /** Declares that the errors of later steps hold for every version of {@code entry}. */
+  void ignoreVersion(CachedEntry entry);
+
   /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
   Page readPage(EntryRow directory, Name start, int limit);
 

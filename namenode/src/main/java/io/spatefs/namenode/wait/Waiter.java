@@ -22,7 +22,7 @@ public final class Waiter {
     action = null;
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return action == null;
   }
 

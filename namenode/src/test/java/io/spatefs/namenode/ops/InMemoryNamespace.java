@@ -183,6 +183,14 @@ final class InMemoryNamespace {
     }
 
     @Override
+    public ByteString readInodeSnapshot(EntryRow directory, Name name) {
+      return lookUp(directory, name).getEncoded();
+    }
+
+    @Override
+    public void ignoreVersion(CachedEntry entry) {}
+
+    @Override
     public Page readPage(EntryRow directory, Name start, int limit) {
       List<Name> names = List.copyOf(getChildren(directory).tailMap(start).keySet());
       return new Page(
