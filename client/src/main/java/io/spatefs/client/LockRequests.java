@@ -3,6 +3,7 @@ package io.spatefs.client;
 import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.LockSessionRequest;
 
@@ -17,12 +18,12 @@ public final class LockRequests {
             LockSessionRequest.newBuilder().setAction(action).setSessionId(sessionId));
   }
 
-  public static ClientRequest.Builder setLock(long fileId, LockRequest.Builder arguments) {
-    return createBuilder().setExpectedId(fileId).setSetLock(arguments);
+  public static ClientRequest.Builder setLock(EntryHandle file, LockRequest.Builder arguments) {
+    return createBuilder().setExpectedId(file.getId()).addHandles(file).setSetLock(arguments);
   }
 
-  public static ClientRequest.Builder testLock(long fileId, LockRequest.Builder arguments) {
-    return createBuilder().setExpectedId(fileId).setTestLock(arguments);
+  public static ClientRequest.Builder testLock(EntryHandle file, LockRequest.Builder arguments) {
+    return createBuilder().setExpectedId(file.getId()).addHandles(file).setTestLock(arguments);
   }
 
   private static ClientRequest.Builder createBuilder() {

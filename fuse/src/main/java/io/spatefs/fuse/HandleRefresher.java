@@ -8,7 +8,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -58,9 +57,7 @@ record HandleRefresher(MountState mount, ProcessHandles processes) {
       Inode inode = mount.inodes.findInode(id);
       if (inode != null && inode.deletedXattrs.get() == null) {
         mount.locator.locateInode(
-            Objects.requireNonNullElse(
-                mount.openFiles.findReader(inode), mount.identities.getMountCaller()),
-            inode);
+            inode.findOpener(_ -> true).orElseGet(mount.identities::getMountCaller), inode);
       }
     }
   }

@@ -120,7 +120,7 @@ final class LockCallbacks {
     void setLock(boolean blocking) throws IOException {
       while (true) {
         LockReply reply =
-            callWithProof(() -> mount.lockOwners.setLock(request, caller, inode, handle, lock));
+            callWithHandle(() -> mount.lockOwners.setLock(request, caller, inode, handle, lock));
         if (!reply.hasConflict()) {
           request.replySuccess();
           return;
@@ -132,15 +132,14 @@ final class LockCallbacks {
     }
 
     LockReply testLock() throws IOException {
-      return callWithProof(
+      return callWithHandle(
           () -> {
             LockRequest.Builder query =
                 LockRequest.newBuilder()
                     .setLock(
-                        lock.toBuilder().setSessionId(mount.lockOwners.getSessionId(inode, lock)))
-                    .addAllOpenProofs(inode.getOpenProofs());
+                        lock.toBuilder().setSessionId(mount.lockOwners.getSessionId(inode, lock)));
             return mount
-                .executeRequest(caller.addIdentity(LockRequests.testLock(inode.getId(), query)))
+                .executeRequest(caller.addIdentity(LockRequests.testLock(inode.getHandle(), query)))
                 .getLock();
           });
     }
@@ -191,8 +190,8 @@ final class LockCallbacks {
       }
     }
 
-    /** Fetches a new proof if the key that signed the known one has been retired. */
-    private LockReply callWithProof(LockCall call) throws IOException {
+    /** Fetches a new handle if the key that signed the known one has been retired. */
+    private LockReply callWithHandle(LockCall call) throws IOException {
       try {
         return call.execute();
       } catch (OperationFailedException e) {

@@ -2,6 +2,7 @@ package io.spatefs.fuse;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.client.LockRequests;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.fuse.libfuse.Errno;
@@ -15,17 +16,27 @@ import io.spatefs.protocol.wire.LockReply;
 import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The locks that this mount's processes hold. The kernel keeps no record of them, so this class
  * also releases them when descriptors are closed.
  */
 final class LockOwners {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LockOwners.class);
+
   private final MountState mount;
   private final LockCoherence coherence;
   private final Table<Inode, Key, Owner> owners = HashBasedTable.create();
+
+  private interface Unlock {
+    void run() throws IOException;
+  }
 
   private record Key(long ownerId, boolean flock) {}
 
@@ -40,6 +51,9 @@ final class LockOwners {
     volatile @Nullable LockSession session;
     List<FileLock> locks = List.of();
     boolean removed;
+
+    /** The unlocks that wait until the writes under the locks are published. */
+    final Deque<Unlock> pendingUnlocks = new ArrayDeque<>();
 
     Owner(Inode inode, Key key) {
       this.inode = inode;
@@ -73,6 +87,11 @@ final class LockOwners {
           if (request.isAnswered()) {
             throw new ErrnoException(Errno.EINTR);
           }
+          if (lock.getMode() == Mode.UNLOCKED) {
+            runOrDeferUnlock(owner, () -> changeLocks(caller, owner, lock));
+            return LockReply.getDefaultInstance();
+          }
+          runPendingUnlocks(owner);
           return changeLocks(caller, owner, lock);
         } catch (OperationFailedException e) {
           if (e.getStatus() != Status.LOCK_LOST
@@ -106,12 +125,63 @@ final class LockOwners {
     }
   }
 
-  /** Releases the locks of the open file description {@code handle}. */
-  void releaseHandle(Inode inode, long handle) throws IOException {
+  /** Releases the locks of the open file description {@code handle}, however long that takes. */
+  void releaseHandle(Inode inode, long handle) {
     for (Owner owner : listOwners(inode)) {
+      try {
+        synchronized (owner) {
+          if (owner.handle == handle) {
+            releaseOwner(owner, 0);
+          }
+        }
+      } catch (IOException e) {
+        // The inode must stay known, or a later lock would get another Owner and overtake this.
+        retryPendingUnlocks(owner);
+      }
+    }
+  }
+
+  /**
+   * Runs {@code unlock}. If that throws, as with a full disk, it is repeated in the background: few
+   * programs repeat an unlock, and the next holder must see the writes.
+   */
+  private void runOrDeferUnlock(Owner owner, Unlock unlock) throws IOException {
+    boolean retrying = !owner.pendingUnlocks.isEmpty();
+    owner.pendingUnlocks.add(unlock);
+    try {
+      runPendingUnlocks(owner);
+    } finally {
+      if (!retrying && !owner.pendingUnlocks.isEmpty()) {
+        Thread.ofPlatform().daemon().start(() -> retryPendingUnlocks(owner));
+      }
+    }
+  }
+
+  private static void runPendingUnlocks(Owner owner) throws IOException {
+    while (!owner.pendingUnlocks.isEmpty()) {
+      Unlock unlock = owner.pendingUnlocks.removeFirst();
+      try {
+        unlock.run();
+      } catch (IOException e) {
+        if (!(e instanceof OperationFailedException refusal
+            && refusal.getStatus() == Status.LOCK_LOST)) {
+          owner.pendingUnlocks.addFirst(unlock);
+        }
+        throw e;
+      }
+    }
+  }
+
+  private void retryPendingUnlocks(Owner owner) {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(LockSession.RETRY_DELAY);
       synchronized (owner) {
-        if (owner.handle == handle) {
-          releaseOwner(owner, 0);
+        try {
+          runPendingUnlocks(owner);
+          removeIfEmpty(owner);
+          return;
+        } catch (IOException e) {
+          LOGGER.debug("inode {} is still locked", owner.inode.getId(), e);
         }
       }
     }
@@ -138,10 +208,7 @@ final class LockOwners {
       reply =
           session.executeUntilKnown(
               LockRequests.setLock(
-                  owner.inode.getId(),
-                  LockRequest.newBuilder()
-                      .setLock(lock)
-                      .addAllOpenProofs(owner.inode.getOpenProofs())));
+                  owner.inode.getHandle(), LockRequest.newBuilder().setLock(lock)));
     } catch (OperationFailedException e) {
       if (e.getStatus() == Status.LOCK_LOST && lock.getMode() == Mode.UNLOCKED) {
         owner.locks = changed;
@@ -161,16 +228,20 @@ final class LockOwners {
 
   private void releaseOwner(Owner owner, int threadId) throws IOException {
     synchronized (owner) {
-      LockSession session = owner.session;
-      if (session != null) {
-        coherence.publishWrites(owner.inode, session.caller.thread().uid(), threadId);
-        owner.locks = List.of();
-        try {
-          sendRelease(session, owner, /* announceOnly= */ false);
-        } finally {
-          removeIfEmpty(owner);
-        }
+      try {
+        runOrDeferUnlock(owner, () -> releaseAllLocks(owner, threadId));
+      } finally {
+        removeIfEmpty(owner);
       }
+    }
+  }
+
+  private void releaseAllLocks(Owner owner, int threadId) throws IOException {
+    LockSession session = owner.session;
+    if (session != null) {
+      coherence.publishWrites(owner.inode, session.caller.thread().uid(), threadId);
+      sendRelease(session, owner, /* announceOnly= */ false);
+      owner.locks = List.of();
     }
   }
 
@@ -185,7 +256,7 @@ final class LockOwners {
         .setMode(Mode.UNLOCKED)
         .setEnd(Long.MAX_VALUE);
     try {
-      session.executeUntilKnown(LockRequests.setLock(owner.inode.getId(), release));
+      session.executeUntilKnown(LockRequests.setLock(owner.inode.getHandle(), release));
     } catch (OperationFailedException e) {
       if (e.getStatus() != Status.LOCK_LOST) {
         throw e;

@@ -117,15 +117,12 @@ final class MappedWrites {
   }
 
   /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
-  void writePages(Inode inode, ByteBuffer pages, long offset) throws IOException {
+  void writePages(Descriptor mapper, ByteBuffer pages, long offset) throws IOException {
+    Inode inode = mapper.inode;
     MappableFile file = requireNonNull(files.get(inode));
-    List<Caller> openers = List.copyOf(file.openersByHandle.values());
     try {
-      for (Caller opener : openers) {
-        mount.lockSessions.listFences(opener.thread(), inode.getId());
-      }
       synchronized (inode) {
-        List<Change> changes = selectChanges(inode, file, openers.getFirst(), pages, offset);
+        List<Change> changes = selectChanges(inode, file, mapper.opener, pages, offset);
         Inode.FileEdit edit =
             target -> {
               for (Change change : changes) {
@@ -134,10 +131,7 @@ final class MappedWrites {
                     offset + change.start());
               }
             };
-        for (Caller opener : openers) {
-          mount.openFiles.editFile(inode, opener.thread(), edit);
-          edit = _ -> {};
-        }
+        mount.openFiles.writeBack(mapper, edit);
         file.copies.recordWriteback(pages, offset);
       }
     } catch (IOException e) {

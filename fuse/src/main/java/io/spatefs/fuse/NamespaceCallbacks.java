@@ -139,7 +139,7 @@ final class NamespaceCallbacks {
       throws IOException {
     FileSnapshot removed =
         mount.executeOnLink(
-            mount.beginChange(request),
+            mount.beginRemoval(request, link),
             link,
             path ->
                 Requests.delete(path, false)

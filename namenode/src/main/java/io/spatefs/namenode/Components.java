@@ -6,7 +6,6 @@ import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.exec.OperationExecutor;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
-import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.partition.OwnedPartition;
@@ -44,7 +43,6 @@ final class Components implements PeerClient, Ownership.Listener {
       MetadataCache cache,
       SharerRegistry sharers,
       AuditLog auditLog,
-      OpenProofs proofs,
       Consumer<String> logSink) {
     EventLoop loop = environment.loop();
     ownership = new Ownership(environment, fleet, cache, sharers, this, logSink);
@@ -70,8 +68,7 @@ final class Components implements PeerClient, Ownership.Listener {
             coordinator,
             new SubtreeWatches(loop, this),
             TransactionServices.createRowCache());
-    procedures =
-        new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog, proofs);
+    procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
     executor = new OperationExecutor(services, fleet, ownership);
   }
 

@@ -1,6 +1,5 @@
 package io.spatefs.namenode;
 
-import com.google.common.base.Suppliers;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.Name;
@@ -18,7 +17,6 @@ import io.spatefs.namenode.isolation.IsolationMonitor;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.load.MonitoredStore;
-import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.procedure.AuditLog;
@@ -75,7 +73,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       Lease lease,
       NamenodeOptions options,
       long instanceId,
-      String address) {
+      String address,
+      ClusterSecret secret) {
     this(
         loop,
         network,
@@ -84,9 +83,8 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         options,
         instanceId,
         address,
-        Suppliers.memoize(ClusterSecret::generate),
+        () -> secret,
         AuditLog.DISABLED,
-        OpenProofs.UNSIGNED,
         _ -> {},
         /* prepareJoin= */ false);
   }
@@ -101,7 +99,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       String address,
       Supplier<ClusterSecret> secret,
       AuditLog auditLog,
-      OpenProofs proofs,
       Consumer<String> ownershipLog,
       boolean prepareJoin) {
     this.gate = new LeaseGate(loop, network, lease);
@@ -131,7 +128,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
                 loop, rpc, lease, instanceId, fleet::isListed, options.maxDirectInvalidations()),
             meter,
             sharerBytes);
-    components = new Components(environment, fleet, cache, sharers, auditLog, proofs, ownershipLog);
+    components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
     ownership = components.ownership;
     handoffs = new HandoffSender(environment, fleet, ownership);
     relay = new InvalidationRelay(rpc, instanceId);
@@ -200,14 +197,15 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       }
     }
     String tokenUser = connection.getPrincipal().user();
+    ClientRequest verified = handles.removeInvalidHandles(request, tokenUser);
     admission.admit(
         connection,
-        handles.removeInvalidHandles(request, tokenUser),
+        verified,
         principal,
         !request.getWithHandle()
             ? responder
             : reply -> {
-              handles.issueHandle(reply, tokenUser);
+              handles.issueHandle(verified, reply, tokenUser);
               responder.accept(reply);
             });
   }

@@ -58,7 +58,6 @@ public final class NamenodeMain {
                   address,
                   () -> (ClusterSecret) runtime.getCredentials(),
                   auditLog,
-                  fileId -> ((ClusterSecret) runtime.getCredentials()).signFileId(fileId),
                   line ->
                       LoggerFactory.getLogger(Ownership.class)
                           .info("Instance {}: {}", instanceId, line),

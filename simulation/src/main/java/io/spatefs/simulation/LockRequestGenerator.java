@@ -3,16 +3,18 @@ package io.spatefs.simulation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.spatefs.client.LockRequests;
-import io.spatefs.namenode.ops.OpenProofs;
+import io.spatefs.namenode.frontend.HandleAuthority;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.FileLock.Mode;
 import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.LockSessionRequest.Action;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,8 +45,8 @@ final class LockRequestGenerator {
       case 0 ->
           LockRequests.changeSession(
               sessionId, scheduler.drawElement(List.of(Action.RENEW, Action.CLOSE, Action.EXPIRE)));
-      case 1 -> LockRequests.testLock(fileId, drawLock(fileId, sessionId));
-      case 2, 3, 4 -> LockRequests.setLock(fileId, drawLock(fileId, sessionId));
+      case 1 -> LockRequests.testLock(createHandle(fileId, user), drawLock(sessionId));
+      case 2, 3, 4 -> LockRequests.setLock(createHandle(fileId, user), drawLock(sessionId));
       default -> {
         ClientRequest.Builder request = others.get();
         yield ClientRequests.isMutation(request) ? request.addLockSessionIds(sessionId) : request;
@@ -60,7 +62,14 @@ final class LockRequestGenerator {
     }
   }
 
-  private LockRequest.Builder drawLock(long fileId, long sessionId) {
+  private static EntryHandle createHandle(long fileId, String user) {
+    EntryHandle.Builder handle =
+        EntryHandle.newBuilder().setId(fileId).setRights(EntryHandle.Rights.LOCK);
+    new HandleAuthority(() -> SimulatedCluster.SECRET, () -> 0).addSignatures(handle, user);
+    return handle.build();
+  }
+
+  private LockRequest.Builder drawLock(long sessionId) {
     FileLock.Builder lock =
         FileLock.newBuilder()
             .setSessionId(sessionId)
@@ -73,8 +82,6 @@ final class LockRequestGenerator {
       lock.setEnd(
           scheduler.drawElement(List.of(lock.getStart(), lock.getStart() + 1, Long.MAX_VALUE)));
     }
-    return LockRequest.newBuilder()
-        .setLock(lock)
-        .addAllOpenProofs(OpenProofs.UNSIGNED.signFileId(fileId));
+    return LockRequest.newBuilder().setLock(lock);
   }
 }

@@ -11,6 +11,7 @@ import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.ListContentRecordsRequest;
@@ -35,7 +36,7 @@ class LockScenarioTest {
   private final Scenario scenario = new Scenario(ClusterOptions.createDefault(3, PARTITION_COUNT));
   private final long fileId =
       runSuccessfully(scenario.second, Requests.create(FILE, 0600, false)).getId();
-  private final List<Long> proofs = fetchProofs(scenario.second);
+  private final EntryHandle handle = fetchHandle(scenario.second);
   private final long holderId = openSession(scenario.second, 1);
   private final long contenderId = openSession(scenario.second, 2);
 
@@ -86,14 +87,16 @@ class LockScenarioTest {
     SimulatedClient bob =
         scenario.cluster.addClient(
             new Principal("bob", List.of(), false, false), ClientMode.DIRECT);
-    LockRequest.Builder unproven = createLock(openSession(bob, 0)).clearOpenProofs();
+    LockRequest.Builder unproven = createLock(openSession(bob, 0));
+    EntryHandle bobHandle = fetchHandle(bob);
 
-    assertThat(fetchProofs(bob)).isEmpty();
+    assertThat(bobHandle.getId()).isEqualTo(fileId);
+    assertThat(bobHandle.getRights()).isEqualTo(EntryHandle.Rights.NONE);
     assertThat(
             List.of(
-                LockRequests.setLock(fileId, unproven),
-                LockRequests.testLock(fileId, unproven),
-                LockRequests.setLock(fileId, createLock(holderId)),
+                LockRequests.setLock(bobHandle, unproven),
+                LockRequests.testLock(bobHandle, unproven),
+                LockRequests.setLock(handle, createLock(holderId)),
                 LockRequests.changeSession(holderId, Action.CLOSE)))
         .extracting(request -> getStatus(bob, request))
         .containsOnly(Status.PERMISSION_DENIED);
@@ -148,7 +151,7 @@ class LockScenarioTest {
   }
 
   private LockReply takeLock(long sessionId) {
-    return runLockRequest(scenario.second, LockRequests.setLock(fileId, createLock(sessionId)));
+    return runLockRequest(scenario.second, LockRequests.setLock(handle, createLock(sessionId)));
   }
 
   private LockReply changeSession(long sessionId, Action action) {
@@ -157,12 +160,11 @@ class LockScenarioTest {
 
   private LockRequest.Builder createLock(long sessionId) {
     return LockRequest.newBuilder()
-        .addAllOpenProofs(proofs)
         .setLock(FileLock.newBuilder().setSessionId(sessionId).setMode(FileLock.Mode.EXCLUSIVE));
   }
 
-  private static List<Long> fetchProofs(SimulatedClient client) {
-    return client.runOperation(Requests.openForRead(FILE)).getContent().getOpenProofsList();
+  private static EntryHandle fetchHandle(SimulatedClient client) {
+    return client.runOperation(Requests.openForRead(FILE).setWithHandle(true)).getHandle();
   }
 
   private static long openSession(SimulatedClient client, int partition) {

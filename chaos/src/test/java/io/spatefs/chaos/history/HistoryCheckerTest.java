@@ -10,6 +10,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.ListingPage;
@@ -139,7 +140,8 @@ class HistoryCheckerTest {
       addOperation(
           2L * ownerId,
           2L * ownerId + 1,
-          LockRequests.setLock(9, LockRequest.newBuilder().setLock(lock)),
+          LockRequests.setLock(
+              EntryHandle.newBuilder().setId(9).build(), LockRequest.newBuilder().setLock(lock)),
           ClientReply.newBuilder().setStatus(Status.OK).build());
     }
 

@@ -139,7 +139,8 @@ public final class TrainingRun implements FunctionPlatform {
                     new CoordinatorLease(runtime, runtime, settings, instanceId, address),
                     NamenodeOptions.from(settings),
                     instanceId,
-                    address)
+                    address,
+                    ClusterSecret.generate())
                 .start());
   }
 

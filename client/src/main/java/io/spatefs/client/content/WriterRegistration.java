@@ -9,6 +9,7 @@ import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CommitContentRequest;
@@ -50,6 +51,9 @@ final class WriterRegistration {
   /** The lock sessions under which the unpublished writes were made. */
   private final Set<Long> lockSessionIds = ConcurrentHashMap.newKeySet();
 
+  /** Set without the monitor, which a renewal holds during an outage. */
+  private volatile @Nullable ActingUser actingUser;
+
   private long commitCount;
   private volatile long renewalNanos = System.nanoTime();
 
@@ -69,7 +73,7 @@ final class WriterRegistration {
             .setPath(Requests.getResolvedPath(request, initialReply).encode())
             .setExpectedId(FileSnapshot.decode(initialReply).attributes().getId());
     if (request.hasActingUser()) {
-      commitTemplate.setActingUser(request.getActingUser());
+      actingUser = request.getActingUser();
     }
     updateRegistration(initialReply.getContent(), firstKey);
   }
@@ -125,6 +129,10 @@ final class WriterRegistration {
     return sendEdit(client::execute, CommitContentRequest.newBuilder().setEdit(edit), blobs);
   }
 
+  void setActingUser(ActingUser user) {
+    actingUser = user;
+  }
+
   void addLockSessions(List<Long> ids) {
     lockSessionIds.addAll(ids);
   }
@@ -175,6 +183,9 @@ final class WriterRegistration {
       content.getWriterBuilder().addReservedKeys(addedKey);
     }
     resolveLastRequest();
+    if (actingUser != null) {
+      commitTemplate.setActingUser(actingUser);
+    }
     ClientReply reply;
     try {
       do {

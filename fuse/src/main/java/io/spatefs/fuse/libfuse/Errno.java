@@ -1,5 +1,11 @@
 package io.spatefs.fuse.libfuse;
 
+import com.google.common.base.Throwables;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /** Linux error numbers. */
 public enum Errno {
   EPERM(1),
@@ -22,12 +28,31 @@ public enum Errno {
   ENODATA(61),
   EOPNOTSUPP(95),
   ENOTCONN(107),
-  ESTALE(116);
+  ESTALE(116),
+  EDQUOT(122);
+
+  private static final LibC LIBC =
+      NativeLibrary.bindFunctions(LibC.class, Linker.nativeLinker().defaultLookup());
+
+  interface LibC {
+    MemorySegment strerror(int number);
+  }
 
   private final int number;
 
   Errno(int number) {
     this.number = number;
+  }
+
+  /** Returns {@code ENOSPC} or {@code EDQUOT} if that has caused {@code failure}. */
+  public static Optional<Errno> findSpaceError(Throwable failure) {
+    // Java reports an errno only as the text of strerror, which depends on the locale.
+    String message = String.valueOf(Throwables.getRootCause(failure).getMessage());
+    return Stream.of(ENOSPC, EDQUOT).filter(errno -> message.contains(errno.getText())).findFirst();
+  }
+
+  private String getText() {
+    return LIBC.strerror(number).reinterpret(Integer.MAX_VALUE).getString(0);
   }
 
   int getNumber() {

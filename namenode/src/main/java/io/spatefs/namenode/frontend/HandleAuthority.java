@@ -1,12 +1,17 @@
 package io.spatefs.namenode.frontend;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryHandle.Rights;
+import io.spatefs.protocol.wire.EntryHandleOrBuilder;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,31 +33,62 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     List<EntryHandle> valid =
         request.getHandlesList().stream()
             .limit(MAX_HANDLE_COUNT)
-            .filter(handle -> isValid(handle, user))
+            .filter(handle -> isValid(handle, request, user))
             .toList();
     return valid.size() == request.getHandlesCount()
         ? request
         : request.toBuilder().clearHandles().addAllHandles(valid).build();
   }
 
-  /** Adds to a successful {@code reply} a handle of its entry. */
-  public void issueHandle(ClientReply.Builder reply, String user) {
-    if (reply.getStatus() == Status.OK && !reply.getAttributes().isEmpty()) {
-      EntryHandle.Builder handle =
-          reply
-              .getHandleBuilder()
-              .setId(Messages.parse(Attributes.parser(), reply.getAttributes()).getId())
-              .setIssueMicros(clockMicros.getAsLong());
-      handle.setSignature(secret.get().signHandle(encodeClaims(handle.build(), user)));
+  /**
+   * Adds to a successful {@code reply} a handle of its entry. That keeps the rights of the entry's
+   * handle in {@code request}, which {@link #removeInvalidHandles} has returned.
+   */
+  public void issueHandle(ClientRequest request, ClientReply.Builder reply, String user) {
+    if (reply.getStatus() != Status.OK || reply.getAttributes().isEmpty()) {
+      return;
     }
+    Attributes entry = Messages.parse(Attributes.parser(), reply.getAttributes());
+    Rights rights = getGrantedRights(entry, reply.getContent());
+    for (EntryHandle held : request.getHandlesList()) {
+      if (held.getId() == entry.getId()) {
+        rights = Comparators.max(rights, held.getRights());
+      }
+    }
+    addSignatures(reply.getHandleBuilder().setId(entry.getId()).setRights(rights), user);
   }
 
-  private boolean isValid(EntryHandle handle, String user) {
-    return clockMicros.getAsLong() - handle.getIssueMicros() < LIFETIME_MICROS
-        && secret.get().verifyHandle(encodeClaims(handle, user), handle.getSignature());
+  /** Makes {@code handle} valid for {@code user} from now on. */
+  public void addSignatures(EntryHandle.Builder handle, String user) {
+    handle.setIssueMicros(clockMicros.getAsLong());
+    handle.clearSignatures().addAllSignatures(secret.get().signHandle(encodeClaims(handle, user)));
   }
 
-  private static ByteString encodeClaims(EntryHandle handle, String user) {
-    return ByteString.copyFromUtf8(handle.getId() + " " + handle.getIssueMicros() + " " + user);
+  private static Rights getGrantedRights(Attributes entry, ContentReply content) {
+    if (entry.getType() != EntryType.FILE) {
+      return Rights.NONE;
+    }
+    if (content.getReadable()) {
+      return Rights.READ;
+    }
+    return content.getContent().getWritersCount() > 0 ? Rights.LOCK : Rights.NONE;
+  }
+
+  private boolean isValid(EntryHandle handle, ClientRequest request, String user) {
+    // A deleted file can still be locked, but its handle cannot be renewed.
+    boolean locking = request.hasSetLock() || request.hasTestLock();
+    return (locking || clockMicros.getAsLong() - handle.getIssueMicros() < LIFETIME_MICROS)
+        && secret.get().verifyHandle(encodeClaims(handle, user), handle.getSignaturesList());
+  }
+
+  private static ByteString encodeClaims(EntryHandleOrBuilder handle, String user) {
+    return ByteString.copyFromUtf8(
+        handle.getId()
+            + " "
+            + handle.getIssueMicros()
+            + " "
+            + handle.getRightsValue()
+            + " "
+            + user);
   }
 }

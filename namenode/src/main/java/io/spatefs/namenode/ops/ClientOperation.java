@@ -13,6 +13,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryHandle.Rights;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
@@ -99,6 +100,18 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
       }
     }
     return null;
+  }
+
+  /** Returns the rights in the request's handle of {@code expected_id}. */
+  final Rights getHeldRights() {
+    EntryHandle handle = findHandle(request.getExpectedId());
+    return handle == null ? Rights.NONE : handle.getRights();
+  }
+
+  /** Returns whether the caller may read {@code file}, or could when it opened the file. */
+  final boolean isReadable(EntryRow file) {
+    return principal.hasAccess(file, Permissions.READ)
+        || (file.getId() == request.getExpectedId() && getHeldRights() == Rights.READ);
   }
 
   private static LocatedFile loadFile(

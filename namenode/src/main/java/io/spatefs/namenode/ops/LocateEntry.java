@@ -41,8 +41,7 @@ final class LocateEntry extends ClientOperation {
     ClientReply.Builder reply =
         entry == null || result == Result.PARTIAL
             ? ClientReply.newBuilder().setStatus(Status.OK)
-            : OpenForRead.describeEntry(
-                entry, principal, /* withXattrs= */ result == Result.DELETED);
+            : OpenForRead.describeEntry(entry, this, /* withXattrs= */ result == Result.DELETED);
     LocateReply.Builder location = reply.getLocationBuilder().setResult(result);
     if (result == Result.FOUND || result == Result.PARTIAL) {
       location.setPath(search.getPath());

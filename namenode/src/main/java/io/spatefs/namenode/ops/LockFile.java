@@ -6,13 +6,13 @@ import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle.Rights;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.LockReply;
 import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.Status;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +21,9 @@ import java.util.concurrent.TimeUnit;
 final class LockFile extends ClientOperation {
   private final LockRequest arguments;
   private final FileLock requested;
-  private final OpenProofs proofs;
 
-  LockFile(ClientRequest request, Principal principal, OpenProofs proofs) {
+  LockFile(ClientRequest request, Principal principal) {
     super(request, principal);
-    this.proofs = proofs;
     arguments = request.hasSetLock() ? request.getSetLock() : request.getTestLock();
     requested = arguments.getLock().toBuilder().clearClosingMicros().build();
     Arguments.require(
@@ -69,10 +67,9 @@ final class LockFile extends ClientOperation {
         return;
       }
     }
-    if (Collections.disjoint(
-        arguments.getOpenProofsList(), proofs.signFileId(request.getExpectedId()))) {
+    if (getHeldRights() == Rights.NONE) {
       throw new OperationException(
-          Status.PERMISSION_DENIED, "open_proofs is not from an open of the file expected_id");
+          Status.PERMISSION_DENIED, "handles has no handle from an open of the file expected_id");
     }
   }
 

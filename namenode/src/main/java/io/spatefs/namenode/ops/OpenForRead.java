@@ -25,19 +25,18 @@ final class OpenForRead extends ClientOperation {
     stopAtFollowedSymlink(file.parent(), file.attributes());
     requireExpectedId(file.attributes());
     ClientReply.Builder reply =
-        describeEntry(file.attributes(), principal, request.getOpenForRead().getWithXattrs());
+        describeEntry(file.attributes(), this, request.getOpenForRead().getWithXattrs());
     if (request.getWithHandle() && file.attributes().getLinkCount() > 0) {
       reply.getHandleBuilder().setInodePartition(file.location().directory().getChildPartition());
     }
     return reply;
   }
 
-  /** Returns what {@code principal} may see of {@code entry}. */
+  /** Returns what the caller of {@code operation} may see of {@code entry}. */
   static ClientReply.Builder describeEntry(
-      EntryRow entry, Principal principal, boolean withXattrs) {
+      EntryRow entry, ClientOperation operation, boolean withXattrs) {
     return createReply(entry.toByteString())
-        .addAllXattrs(withXattrs ? Xattrs.listVisible(entry, principal) : List.of())
-        .setContent(
-            ContentReplies.createReply(entry, principal.hasAccess(entry, Permissions.READ)));
+        .addAllXattrs(withXattrs ? Xattrs.listVisible(entry, operation.principal) : List.of())
+        .setContent(ContentReplies.createReply(entry, operation.isReadable(entry)));
   }
 }

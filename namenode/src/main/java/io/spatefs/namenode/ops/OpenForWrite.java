@@ -64,9 +64,7 @@ final class OpenForWrite extends ClientOperation {
     }
     // A file with a second writer is no longer the first one's to delete.
     opened.getWritersBuilderList().forEach(ContentWriter.Builder::clearTemporaryName);
-    ContentWriter writer =
-        Writers.createWriter(
-            content.getWriter(), principal.hasAccess(file, Permissions.READ), nowMicros);
+    ContentWriter writer = Writers.createWriter(content.getWriter(), isReadable(file), nowMicros);
     Writers.addWriter(opened, writer);
     ByteString encoded = Contents.putChange(transaction, location, file, change);
     return createReply(encoded)

@@ -22,18 +22,15 @@ public final class Operations {
 
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public static Operation<ClientReply.Builder> createOperation(
-      ClientRequest request, Principal principal, OpenProofs proofs) {
-    Operation<ClientReply.Builder> operation = createUnguardedOperation(request, principal, proofs);
-    if (request.hasOpenForRead() || !ClientRequests.getWriter(request).getToken().isEmpty()) {
-      operation = new OpenProofIssuer(proofs, operation);
-    }
+      ClientRequest request, Principal principal) {
+    Operation<ClientReply.Builder> operation = createUnguardedOperation(request, principal);
     return request.getLockSessionIdsCount() > 0 && ClientRequests.isMutation(request)
         ? new LockGuard(request, operation)
         : operation;
   }
 
   private static Operation<ClientReply.Builder> createUnguardedOperation(
-      ClientRequest request, Principal principal, OpenProofs proofs) {
+      ClientRequest request, Principal principal) {
     return switch (request.getOperationCase()) {
       case STAT -> new Stat(request, principal);
       case LIST -> new ListDirectory(request, principal);
@@ -54,7 +51,7 @@ public final class Operations {
       case PIN_FILES -> new PinFiles(request, principal);
       case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
       case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
-      case SET_LOCK, TEST_LOCK -> new LockFile(request, principal, proofs);
+      case SET_LOCK, TEST_LOCK -> new LockFile(request, principal);
       case CHANGE_LOCK_SESSION -> new ChangeLockSession(request, principal);
       case OPERATION_NOT_SET ->
           throw new OperationException(

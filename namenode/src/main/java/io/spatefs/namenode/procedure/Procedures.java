@@ -2,7 +2,6 @@ package io.spatefs.namenode.procedure;
 
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.instance.Environment;
-import io.spatefs.namenode.ops.OpenProofs;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ops.ReclaimDirectory;
 import io.spatefs.namenode.ops.WriterPathTracker;
@@ -40,7 +39,6 @@ public final class Procedures {
   private final TransactionParticipant participant;
   private final Reclaimer reclaimer;
   private final AuditLog auditLog;
-  private final OpenProofs proofs;
   private final DeduplicationTable outcomes;
   private final SharingRequests sharing;
 
@@ -49,9 +47,7 @@ public final class Procedures {
       TransactionParticipant participant,
       Reclaimer reclaimer,
       long instanceId,
-      AuditLog auditLog,
-      OpenProofs proofs) {
-    this.proofs = proofs;
+      AuditLog auditLog) {
     this.environment = services.environment();
     this.coordinator = services.coordinator();
     this.watches = services.watches();
@@ -78,8 +74,7 @@ public final class Procedures {
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public Procedure<?> createProcedure(
       ClientRequest request, Principal principal, Consumer<ClientReply.Builder> responder) {
-    Operation<ClientReply.Builder> operation =
-        Operations.createOperation(request, principal, proofs);
+    Operation<ClientReply.Builder> operation = Operations.createOperation(request, principal);
     if (request.getPartition() < 0
         || request.getPartition() >= environment.options().partitionCount()) {
       throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");

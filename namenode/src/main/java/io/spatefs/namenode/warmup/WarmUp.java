@@ -11,6 +11,7 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
@@ -58,7 +59,15 @@ public final class WarmUp {
           new PermanentLease(
               loop, LeaseId.newBuilder().setInstanceId(id).setAddress(address).build());
       namenodes.add(
-          new Namenode(loop, network, store.createView(loop), lease, options, id, address));
+          new Namenode(
+              loop,
+              network,
+              store.createView(loop),
+              lease,
+              options,
+              id,
+              address,
+              ClusterSecret.generate()));
       table
           .addInstances(RoutedInstance.newBuilder().setInstanceId(id).setAddress(address))
           .addRunLengths(PARTITION_COUNT / 2);

@@ -54,9 +54,7 @@ final class InMemoryNamespace {
     writes = new WriteSet();
     try {
       ClientReply reply =
-          Operations.createOperation(request.build(), principal, OpenProofs.UNSIGNED)
-              .run(transaction)
-              .build();
+          Operations.createOperation(request.build(), principal).run(transaction).build();
       applyWrites();
       return reply;
     } catch (OperationException e) {

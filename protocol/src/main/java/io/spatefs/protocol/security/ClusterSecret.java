@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.TokenClaims;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -185,15 +184,6 @@ public final class ClusterSecret extends Credentials {
     return new Token(claims, signClaims(key, claims.toByteString()));
   }
 
-  /** Returns a 64-bit signature of {@code fileId} by each key, so one survives a rotation. */
-  public List<Long> signFileId(long fileId) {
-    ByteString encoded =
-        ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(fileId).array());
-    return keys.values().stream()
-        .map(key -> ByteBuffer.wrap(key.sign("open file", encoded)).getLong())
-        .toList();
-  }
-
   private static void validateName(String name) {
     if (!name.matches("[^\\s\\p{Cntrl}:,/]{1,64}")) {
       throw new IllegalArgumentException(
@@ -203,16 +193,21 @@ public final class ClusterSecret extends Credentials {
     }
   }
 
-  /** Returns the signature of a handle with {@code claims}. */
-  public ByteString signHandle(ByteString claims) {
-    return ByteString.copyFrom(getNewestKey().sign("handle", claims));
+  /** Returns the signature of a handle with {@code claims} by each key. */
+  public List<ByteString> signHandle(ByteString claims) {
+    return keys.values().stream()
+        .map(key -> ByteString.copyFrom(key.sign("handle", claims)))
+        .toList();
   }
 
-  /** Returns whether {@code signature} is that of {@link #signHandle} under any valid key. */
-  public boolean verifyHandle(ByteString claims, ByteString signature) {
+  /** Returns whether one of {@code signatures} is that of {@link #signHandle} by a valid key. */
+  public boolean verifyHandle(ByteString claims, List<ByteString> signatures) {
     return keys.values().stream()
+        .map(key -> key.sign("handle", claims))
         .anyMatch(
-            key -> MessageDigest.isEqual(key.sign("handle", claims), signature.toByteArray()));
+            expected ->
+                signatures.stream()
+                    .anyMatch(actual -> MessageDigest.isEqual(expected, actual.toByteArray())));
   }
 
   static SigningKey signClaims(SigningKey key, ByteString encodedClaims) {

@@ -6,6 +6,7 @@ import io.spatefs.coordinator.Coordinator;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.simulation.runtime.LinkFaults;
 import io.spatefs.simulation.runtime.Scheduler;
@@ -22,6 +23,9 @@ import java.util.random.RandomGenerator;
 
 /** Production coordinators, namenodes and clients on a simulated network and store. */
 public final class SimulatedCluster {
+  /** Signs the handles of all simulated namenodes. No behavior depends on its random value. */
+  public static final ClusterSecret SECRET = ClusterSecret.generate();
+
   private final Scheduler scheduler;
   private final ClusterOptions options;
   private final SimulatedNetwork network;

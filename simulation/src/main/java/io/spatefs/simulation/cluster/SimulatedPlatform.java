@@ -78,7 +78,14 @@ public final class SimulatedPlatform implements FunctionPlatform {
               new CoordinatorLease(process, network, options.settings(), instanceId, address);
           MetadataStore store = cluster.getStore().attachProcess(process);
           new Namenode(
-                  process, network, store, lease, options.getNamenodeOptions(), instanceId, address)
+                  process,
+                  network,
+                  store,
+                  lease,
+                  options.getNamenodeOptions(),
+                  instanceId,
+                  address,
+                  SimulatedCluster.SECRET)
               .start();
         });
     return true;

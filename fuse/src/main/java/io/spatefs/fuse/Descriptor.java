@@ -1,0 +1,77 @@
+package io.spatefs.fuse;
+
+import io.spatefs.fuse.libfuse.CallingThread;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An open file description. It acts as the user who opened it, whichever process uses it. */
+final class Descriptor {
+  /** Identifies the descriptor in the kernel's requests. */
+  final long handle;
+
+  final Inode inode;
+  final Caller opener;
+  final boolean readable;
+  final boolean writable;
+
+  private final LostWrites lostWrites;
+
+  /** Read at the open, because the opener may exit before another process writes. */
+  private final Map<CallingThread, Job> openerJobs;
+
+  /** The jobs that depend on the unpublished writes, by the thread that wrote or opened. */
+  private final Map<CallingThread, Job> dependentJobs = new ConcurrentHashMap<>();
+
+  private volatile @Nullable IOException lossCause;
+
+  Descriptor(
+      long handle,
+      Inode inode,
+      Caller opener,
+      boolean readable,
+      boolean writable,
+      LostWrites lostWrites) {
+    this.handle = handle;
+    this.inode = inode;
+    this.opener = opener;
+    this.readable = readable;
+    this.writable = writable;
+    this.lostWrites = lostWrites;
+    openerJobs = writable ? Map.of(opener.thread(), Job.identifyJob(opener.thread())) : Map.of();
+  }
+
+  boolean hasSameUser(Descriptor other) {
+    return opener.principal().user().equals(other.opener.principal().user());
+  }
+
+  boolean hasWritesOf(int uid) {
+    return dependentJobs.keySet().stream().anyMatch(thread -> thread.uid() == uid);
+  }
+
+  void recordWrite(CallingThread thread) {
+    dependentJobs.putAll(openerJobs);
+    dependentJobs.computeIfAbsent(thread, Job::identifyJob);
+  }
+
+  void clearWrites() {
+    dependentJobs.clear();
+  }
+
+  /** Records that the unpublished writes are discarded because of {@code cause}. */
+  void recordLoss(IOException cause) {
+    lossCause = cause;
+    Stream.concat(openerJobs.values().stream(), dependentJobs.values().stream())
+        .distinct()
+        .forEach(job -> lostWrites.addLoss(this, job));
+  }
+
+  /** A descriptor that has lost writes accepts no more, because they would follow a gap. */
+  void requireNoLoss() throws IOException {
+    if (lossCause != null) {
+      throw new IOException("earlier writes to inode " + inode.getId() + " were lost", lossCause);
+    }
+  }
+}
