@@ -8,11 +8,15 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +114,88 @@ class BackupContentsTest {
       assertThat(target.readFile("/copied/large")).isEqualTo(LARGE_TEXT);
       assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(3);
       assertThat(target.runCommand(1, new FsckCommand())).contains("problems found: 2");
+    }
+  }
+
+  @Test
+  void backupReplacesDamagedCopies() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    for (String path : List.of("/copied/a", "/adopted/a", "/copied/large")) {
+      TestStore.flipFirstBit(findCopy(path));
+    }
+    Files.delete(source.findBlob("/copied/large"));
+
+    assertThat(source.runCommand(1, new BackupCommand(), backup))
+        .contains("2 new blobs copied", "/copied/large: ");
+    assertThat(
+            source.runCommand(1, new RestoreCommand(), "--verify-only", "--generation=1", backup))
+        .doesNotContain("/a: ");
+  }
+
+  @Test
+  void restoreKeepsRevocationsThatFollowedTheBackup() throws Exception {
+    Path sourceFile = directory.resolve("source/secret");
+    String retiredKey = ClusterSecret.read(sourceFile).formatLines().getFirst();
+    source.runCommand(new BackupCommand(), backup);
+    ClusterSecret.updateFile(
+        sourceFile, secret -> secret.revokeToken("0123456789abcdef").addKey().retirePreviousKeys());
+
+    try (TestStore target = startTarget()) {
+      Path movedFile = Files.move(sourceFile, directory.resolve("moved-secret"));
+      assertThat(target.runCommand(new RestoreCommand(), backup))
+          .contains("are valid again; repeat 'spate token revoke'");
+      assertThat(Files.readAllLines(directory.resolve("target/secret"))).contains(retiredKey);
+
+      Files.move(movedFile, sourceFile);
+      assertThat(target.runCommand(new RestoreCommand(), backup))
+          .contains("kept the revocations in " + sourceFile);
+      assertThat(Files.readAllLines(directory.resolve("target/secret")))
+          .contains("revoked.0123456789abcdef")
+          .doesNotContain(retiredKey);
+    }
+  }
+
+  @Test
+  void commandsRefuseTheContentDirectoryOfAnotherCluster() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    String sourceContents = "--set=content.directory=" + directory.resolve("source/content");
+    String targetContents = "--set=content.directory=" + directory.resolve("target/content");
+    List<String> targetAddresses;
+    try (TestStore target = startTarget()) {
+      targetAddresses = target.loadSettings().getAddresses(Setting.STORE_ADDRESSES);
+      target.runCommand(new RestoreCommand(), backup);
+
+      assertForeignDirectory(target, new FsckCommand(), sourceContents);
+      assertForeignDirectory(target, new BackupCommand(), sourceContents, backup);
+      assertForeignDirectory(
+          target, new ImportCommand(), sourceContents, "--bulk", "--copy", "--tree", tree, "/new");
+      assertForeignDirectory(source, new FsckCommand(), targetContents);
+      assertForeignDirectory(source, new RestoreCommand(), targetContents, backup);
+    }
+
+    try (TestStore replacement = new TestStore(directory.resolve("replacement"), targetAddresses)) {
+      replacement.runCommand(new RestoreCommand(), targetContents, backup);
+      replacement.runCommand(new FsckCommand(), targetContents);
+    }
+  }
+
+  private static void assertForeignDirectory(
+      TestStore store, Callable<Integer> command, Object... arguments) {
+    assertThatThrownBy(() -> store.runCommand(command, arguments))
+        .hasMessageContaining("belongs to another cluster");
+  }
+
+  @Test
+  void restoreReassignsACopiedContentDirectory() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    source.getBlobStore().readClusterMarker().replaceFile(1, List.of());
+
+    try (TestStore target = startTarget()) {
+      Files.copy(
+          directory.resolve("source/content/spate-cluster"),
+          directory.resolve("target/content/spate-cluster"));
+      target.runCommand(new RestoreCommand(), backup);
+      assertThat(target.runCommand(new FsckCommand())).endsWith("fsck: clean\n");
     }
   }
 

@@ -3,7 +3,9 @@ package io.spatefs.cli;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.ForeignDirectoryException;
 import io.spatefs.client.content.GarbageCollector;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
@@ -54,8 +56,9 @@ final class CollectorCommand implements Callable<Integer> {
       int partitionCount =
           settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
       if (!once) {
-        collectForever(collector, settings, partitionCount);
+        collectForever(client, collector, settings, partitionCount);
       }
+      ClusterMarker.bindDirectory(client, blobStore);
       long deletedCount = 0;
       for (int partition = 0; partition < partitionCount; partition++) {
         deletedCount += collector.collectPartition(partition);
@@ -66,8 +69,8 @@ final class CollectorCommand implements Callable<Integer> {
   }
 
   private static void collectForever(
-      GarbageCollector collector, Settings settings, int partitionCount)
-      throws InterruptedException {
+      SpateClient client, GarbageCollector collector, Settings settings, int partitionCount)
+      throws ForeignDirectoryException, InterruptedException {
     // A pass visits each partition twice: for its pins, and for its garbage.
     Duration partitionDelay =
         settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(2L * partitionCount);
@@ -79,10 +82,13 @@ final class CollectorCommand implements Callable<Integer> {
         Thread.sleep(partitionDelay);
         try {
           if (afterOutage) {
+            ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
             collector.awaitRenewals(settings);
             afterOutage = false;
           }
           deletedCount += collector.collectPartition(partition);
+        } catch (ForeignDirectoryException e) {
+          throw e;
         } catch (IOException e) {
           LOGGER.warn("partition {} is left for the next pass: {}", partition, e.toString());
           afterOutage |= e instanceof RetryableException || e instanceof OutcomeUnknownException;

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.GarbageCollector;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
@@ -27,6 +30,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +50,7 @@ import picocli.CommandLine;
 class BackupIT {
   private static final int WORKER_COUNT = 16;
   private static final int WARM_UP_ROUNDS = 10;
+  private static final int AGED_EPOCH = 30;
 
   /** Large enough that a writer does not merge the extents between patches. */
   private static final int PATCH_INTERVAL = 1 << 19;
@@ -62,9 +67,11 @@ class BackupIT {
     Path tree = Files.createDirectory(directory.resolve("tree"));
     Path token = directory.resolve("ada.token");
     int[] roundsBeforeBackup;
-    try (LocalCluster source = FreshCluster.start("backup-source", createOptions());
+    Path sourceContents;
+    try (LocalCluster source = startAgedCluster();
         SpateClient client = SpateClient.connect(source.loadSettings());
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      sourceContents = source.loadSettings().getPath(Setting.CONTENT_DIRECTORY);
       List<Future<Void>> workers =
           IntStream.range(0, WORKER_COUNT)
               .mapToObj(worker -> executor.submit(() -> runWorker(client, worker)))
@@ -104,8 +111,46 @@ class BackupIT {
         client.create("/w0/empty/next-id");
       }
       verifyFiles(target.loadSettings().with(Setting.TOKEN_FILE, token));
+      assertForeignDirectory(target, sourceContents, token);
       assertThat(Cli.runInProcess(target, "fsck", "--checksums").requireOutput())
           .contains("fsck: clean");
+    }
+  }
+
+  /** Returns a cluster whose epochs are far above those of a cluster that was just restored. */
+  private static LocalCluster startAgedCluster() throws IOException {
+    ClusterOptions options = createOptions().setStoreOnly(true);
+    LocalCluster cluster = FreshCluster.start("backup-source", options);
+    try (StoreAdmin store = new StoreAdmin(cluster.loadSettings())) {
+      TaskForker.runRange(
+          store.getPartitionCount(),
+          0,
+          store.getPartitionCount(),
+          partition -> {
+            for (int epoch = 0; epoch < AGED_EPOCH; epoch++) {
+              PartitionLoader.open(store, partition, epoch).close();
+            }
+          });
+    }
+    options.setStoreOnly(false);
+    cluster.start();
+    return cluster;
+  }
+
+  private static void assertForeignDirectory(LocalCluster cluster, Path contents, Path localFile)
+      throws IOException {
+    String setting = "--set=content.directory=" + contents;
+    String expectedError = "belongs to another cluster";
+    Cli.runInProcess(cluster, "fs", "put", setting, localFile.toString(), "/refused")
+        .assertError(expectedError);
+    Cli.runInProcess(cluster, "collector", "--once", setting).assertError(expectedError);
+    try (SpateClient client = SpateClient.connect(cluster.loadSettings())) {
+      assertThat(listNames(client, "/")).doesNotContain("refused");
+      client.delete("/files/written");
+      int partition = client.stat("/files").getChildPartition();
+      var collector = new GarbageCollector(client, new DirectoryBlobStore(contents), Duration.ZERO);
+      assertThatThrownBy(() -> collector.collectPartition(partition))
+          .hasMessageContaining(expectedError);
     }
   }
 

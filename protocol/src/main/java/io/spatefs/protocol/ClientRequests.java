@@ -17,6 +17,7 @@ public final class ClientRequests {
           GET_CHILD_CHANGE_TIME,
           OPEN_FOR_READ,
           READ_EXTENT_PAGE,
+          GET_CLUSTER_IDENTITY,
           TEST_LOCK,
           LOCATE_ENTRY ->
           false;

@@ -85,6 +85,7 @@ public final class BackupCommand implements Callable<Integer> {
           metadataOnly
               ? ScanResult.EMPTY
               : copyContents(contents, backup.openArchive(), generation);
+      generation.writeSecretPath(settings.getPath(Setting.SECRET_FILE));
       generation.manifest().writeTo(generation.directory());
       if (keptCount != null && result.problems().isEmpty()) {
         deleteOldGenerations(backup, keptCount);
@@ -106,6 +107,9 @@ public final class BackupCommand implements Callable<Integer> {
         StoreCut cut = store.openCut();
         ProgressMeter progress = createProgressMeter("rows copied")) {
       RestoreMarker.requireAbsent(cut);
+      if (!metadataOnly) {
+        contents.requireCluster(cut);
+      }
       Path generationDirectory = backup.createGeneration();
       List<String> checksums =
           Generation.writeSegments(

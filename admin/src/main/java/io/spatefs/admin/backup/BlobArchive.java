@@ -6,6 +6,7 @@ import io.spatefs.client.content.ContentException;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -82,6 +83,13 @@ record BlobArchive(Path root) {
         return readCount;
       }
     };
+  }
+
+  /** Reads the whole copy, and throws {@link ContentException} if it is missing or damaged. */
+  void verifyObject(long fileId, ByteString key) throws IOException {
+    try (InputStream bytes = openObject(fileId, key)) {
+      bytes.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   /** Makes the names of all objects durable, including those of an interrupted backup. */

@@ -15,7 +15,7 @@ import java.nio.file.LinkOption;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Copies each blob or adopted source that the archive lacks. */
+/** Copies each blob or adopted source of which the archive has no intact copy. */
 record ContentBackup(
     ContentDirectory directory,
     BlobArchive archive,
@@ -28,7 +28,7 @@ record ContentBackup(
   public void processStorage(long fileId, List<Extent> extents) throws IOException {
     Extent extent = extents.getFirst();
     ByteString key = StorageKeys.getKey(extent);
-    if (!generation.manifest().contents().includes(extent) || archive.hasObject(fileId, key)) {
+    if (!generation.manifest().contents().includes(extent) || hasIntactCopy(fileId, key)) {
       return;
     }
     // No later backup would replace the copy of a damaged blob.
@@ -41,5 +41,14 @@ record ContentBackup(
       copiedBytes.add(archive.addObject(fileId, key, bytes, generation.directory()));
     }
     copyProgress.addCount(1);
+  }
+
+  private boolean hasIntactCopy(long fileId, ByteString key) {
+    try {
+      archive.verifyObject(fileId, key);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

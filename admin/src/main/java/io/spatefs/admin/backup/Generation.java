@@ -10,7 +10,11 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreCut;
+import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -22,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The metadata of a cluster at one instant: a manifest and its segments. */
 record Generation(Path directory, Manifest manifest) {
   private static final int PARTITIONS_PER_SEGMENT = 32;
+  private static final String SECRET_PATH_NAME = "secret-path";
 
   /** Writes all rows of {@code cut} to {@code directory}, and returns the segments' checksums. */
   static List<String> writeSegments(
@@ -36,6 +41,22 @@ record Generation(Path directory, Manifest manifest) {
                 Segment.locate(directory, index, checksums.length, partitionCount)
                     .writePartitions(cut, rowCounter));
     return List.of(checksums);
+  }
+
+  /** Records where later revocations may be found. Not in the manifest, whose fields are fixed. */
+  void writeSecretPath(Path secretFile) throws IOException {
+    DurableFiles.replaceFile(
+        directory.resolve(SECRET_PATH_NAME),
+        secretFile.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Nullable Path findSecretPath() {
+    try {
+      return Path.of(Files.readString(directory.resolve(SECRET_PATH_NAME)));
+    } catch (IOException | InvalidPathException _) {
+      // The file is optional, so damage to it must not prevent a restore.
+      return null;
+    }
   }
 
   /** Verifies each segment, and passes its partitions to {@code visitor} on several threads. */

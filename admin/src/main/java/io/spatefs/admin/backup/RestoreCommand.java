@@ -9,17 +9,15 @@ import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
-import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,9 +109,7 @@ public final class RestoreCommand implements Callable<Integer> {
           (fileId, extents) -> {
             Extent extent = extents.getFirst();
             if (scope.includes(extent)) {
-              try (InputStream bytes = archive.openObject(fileId, StorageKeys.getKey(extent))) {
-                bytes.transferTo(OutputStream.nullOutputStream());
-              }
+              archive.verifyObject(fileId, StorageKeys.getKey(extent));
               progress.addCount(1);
             }
           });
@@ -130,7 +126,8 @@ public final class RestoreCommand implements Callable<Integer> {
         partitionCount,
         manifest.partitionCount());
     ContentDirectory contents = new ContentDirectory(settings);
-    requireOwnContentDirectory(manifest.origin(), contents, settings);
+    ClusterMarker marker = contents.findClusterMarker();
+    List<String> storeAddresses = settings.getAddresses(Setting.STORE_ADDRESSES);
     if (!metadataOnly && Files.exists(backup.openArchive().root())) {
       contents.getBlobStore().requireInitialized();
     }
@@ -138,17 +135,22 @@ public final class RestoreCommand implements Callable<Integer> {
         var contentRestore =
             new ContentRestore(
                 contents, backup.openArchive(), ByteString.fromHex(manifest.keySeed()))) {
-      var storeRestore =
-          new StoreRestore(
-              new OfflineStore(admin, settings, WorkShare.WHOLE),
-              generation,
-              threads.getThreadCount());
+      OfflineStore store = new OfflineStore(admin, settings, WorkShare.WHOLE);
+      long clusterId = StoreRestore.chooseClusterId(store);
+      if (marker != null && marker.clusterId() != clusterId && !takeOverContents) {
+        requireUnusedDirectory(manifest.origin(), contents, marker, storeAddresses);
+      }
+      var storeRestore = new StoreRestore(store, generation, clusterId, threads.getThreadCount());
       try (ProgressMeter progress = createProgressMeter("partitions verified")) {
         storeRestore.verifyPartitions(progress);
       }
-      // The latest generation knows of every token and revocation.
-      mergeSecret(backup.openGeneration(null).manifest().secret(), settings);
+      if (!omitSecret) {
+        new SecretRestore(backup, settings.getPath(Setting.SECRET_FILE), getOutput()).mergeSecret();
+      }
       storeRestore.markIncomplete();
+      if (marker != null) {
+        marker.replaceFile(clusterId, storeAddresses);
+      }
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
       try (ProgressMeter progress = createProgressMeter("rows restored")) {
@@ -177,33 +179,24 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Each of two clusters on one directory would delete blobs that the other still uses. */
-  private void requireOwnContentDirectory(
-      Manifest.Origin origin, ContentDirectory contents, Settings settings) throws IOException {
-    boolean replacesOriginal =
-        !Collections.disjoint(
-            origin.storeAddresses(), settings.getAddresses(Setting.STORE_ADDRESSES));
+  private static void requireUnusedDirectory(
+      Manifest.Origin origin,
+      ContentDirectory contents,
+      ClusterMarker marker,
+      List<String> storeAddresses)
+      throws IOException {
+    boolean original =
+        !origin.contentDirectory().isEmpty()
+            && origin.contentDirectory().equals(contents.readIdentity());
+    boolean used = original || (marker.clusterId() != 0 && !marker.copied());
+    boolean usedByOriginal = original && marker.storeAddresses().isEmpty();
+    List<String> ownerAddresses =
+        usedByOriginal ? origin.storeAddresses() : marker.storeAddresses();
+    boolean replacesOwner = !Collections.disjoint(ownerAddresses, storeAddresses);
     checkArgument(
-        takeOverContents
-            || replacesOriginal
-            || origin.contentDirectory().isEmpty()
-            || !origin.contentDirectory().equals(contents.readIdentity()),
-        "content.directory belongs to the original cluster; use a new one or, if that cluster will never run again, pass --take-over-contents");
-  }
-
-  private void mergeSecret(List<String> savedLines, Settings settings) throws IOException {
-    if (omitSecret || savedLines.isEmpty()) {
-      return;
-    }
-    ClusterSecret saved = ClusterSecret.parse(savedLines);
-    Path file = settings.getPath(Setting.SECRET_FILE);
-    ClusterSecret current = ClusterSecret.read(file);
-    if (!current.mergeSecret(saved).formatLines().equals(current.formatLines())) {
-      ClusterSecret.updateFile(file, secret -> secret.mergeSecret(saved));
-      getOutput()
-          .println(
-              "added the backup's keys to %s, which keeps tokens valid; copy it to any other server machines"
-                  .formatted(file));
-    }
+        !used || replacesOwner,
+        "content.directory belongs to %s cluster; use a new one or, if that cluster will never run again, pass --take-over-contents",
+        usedByOriginal ? "the original" : "another");
   }
 
   private PrintWriter getOutput() {

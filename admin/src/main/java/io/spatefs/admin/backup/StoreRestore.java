@@ -1,11 +1,14 @@
 package io.spatefs.admin.backup;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.ClusterIdentity;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Table;
@@ -15,9 +18,17 @@ import io.spatefs.store.StoreCut;
 import java.util.Iterator;
 
 /** Loads the rows of a generation into a store. */
-record StoreRestore(OfflineStore store, Generation generation, int threadCount) {
+record StoreRestore(OfflineStore store, Generation generation, long clusterId, int threadCount) {
   /** These threads only wait for the store. */
   private static final int MARKER_THREAD_COUNT = 64;
+
+  /** Returns a new id, unless the store has one, as it does when a restore is repeated. */
+  static long chooseClusterId(OfflineStore store) {
+    try (StoreCut cut = store.openCut()) {
+      long id = new CutRows(cut).readClusterIdentity().getId();
+      return id != 0 ? id : ClusterMarker.generateClusterId();
+    }
+  }
 
   /** Verifies all segments, and that the store has nothing but rows of theirs. Writes nothing. */
   void verifyPartitions(ProgressMeter progress) {
@@ -43,7 +54,7 @@ record StoreRestore(OfflineStore store, Generation generation, int threadCount) 
           try (PartitionLoader loader = store.claimPartition(partition)) {
             // The marker stops the partition's background work, such as aborting a rename whose
             // decision is not restored yet.
-            loader.setHeader(RestoreMarker.setMarker(header, true));
+            loader.setHeader(convertHeader(header, true));
             while (rows.hasNext()) {
               Mutation row = rows.next();
               loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
@@ -62,8 +73,16 @@ record StoreRestore(OfflineStore store, Generation generation, int threadCount) 
 
   private void commitMarker(int partition, boolean incomplete) {
     try (PartitionLoader loader = store.claimPartition(partition)) {
-      loader.commitHeader(RestoreMarker.setMarker(loader.getHeader(), incomplete));
+      loader.commitHeader(convertHeader(loader.getHeader(), incomplete));
     }
+  }
+
+  private ByteString convertHeader(ByteString header, boolean incomplete) {
+    return Messages.parse(PartitionHeader.parser(), RestoreMarker.setMarker(header, incomplete))
+        .toBuilder()
+        .setClusterIdentity(ClusterIdentity.newBuilder().setId(clusterId).setDirectoryBound(true))
+        .build()
+        .toByteString();
   }
 
   /** Accepts an empty partition, and the prefix of the backup that an interrupted restore left. */

@@ -2,6 +2,8 @@ package io.spatefs.admin.content;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.spatefs.admin.storage.CutRows;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.CollectionLock;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
@@ -10,10 +12,13 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code content.directory} of a cluster, which needs none as long as it has no blobs. */
 public final class ContentDirectory {
@@ -53,6 +58,22 @@ public final class ContentDirectory {
   /** Returns a text that a copy of the directory does not share, or an empty one if unmounted. */
   public String readIdentity() throws IOException {
     return mounted && store.isInitialized() ? store.readIdentity() : "";
+  }
+
+  /** Returns null if the directory is not mounted. */
+  public @Nullable ClusterMarker findClusterMarker() throws IOException {
+    return mounted ? store.readClusterMarker() : null;
+  }
+
+  /** Throws if the directory is mounted, and does not belong to the cluster of {@code cut}. */
+  public void requireCluster(StoreCut cut) {
+    try {
+      if (mounted) {
+        store.readClusterMarker().requireCluster(new CutRows(cut).readClusterIdentity());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   /** Keeps all blobs of a cut that is opened afterwards, until the result is closed. */

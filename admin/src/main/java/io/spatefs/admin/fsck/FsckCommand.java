@@ -169,6 +169,9 @@ public final class FsckCommand implements Callable<Integer> {
       ContentDirectory contents,
       Consumer<List<UnreadableFile>> reporter,
       Consumer<ScanSummary> output) {
+    if (!metadataOnly) {
+      contents.requireCluster(cut);
+    }
     CutRows rows = new CutRows(cut);
     int threadCount = threads.getThreadCount();
     var check = new FileCheck(new ContentCheck(contents, verifyChecksums));

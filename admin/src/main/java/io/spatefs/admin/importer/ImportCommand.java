@@ -16,6 +16,7 @@ import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreCut;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -129,6 +130,11 @@ public final class ImportCommand implements Callable<Integer> {
     try (StoreAdmin store = new StoreAdmin(settings)) {
       var offlineStore = new OfflineStore(store, settings, share);
       RestoreMarker.requireAbsent(store);
+      if (job.copied()) {
+        try (StoreCut cut = store.openCut()) {
+          job.contents().requireCluster(cut);
+        }
+      }
       return new BulkImport(offlineStore, job).importShare();
     }
   }

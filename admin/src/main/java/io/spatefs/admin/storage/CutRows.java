@@ -1,6 +1,10 @@
 package io.spatefs.admin.storage;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.ClusterIdentity;
+import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreCut;
 import java.util.function.BiConsumer;
@@ -15,6 +19,11 @@ public record CutRows(StoreCut cut) implements NamespaceRows {
   @Override
   public ByteString readHeader(int partition) {
     return cut.readState(partition).getHeader();
+  }
+
+  public ClusterIdentity readClusterIdentity() {
+    return Messages.parse(PartitionHeader.parser(), readHeader(Partitioning.ROOT_PARTITION))
+        .getClusterIdentity();
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +41,40 @@ public final class DirectoryBlobStore implements BlobStore {
       Set.of("ext4", "xfs", "btrfs", "nfs", "nfs4", "lustre");
 
   private final Path root;
+  private final @Nullable ClusterCheck clusterCheck;
   private volatile @Nullable String fileSystemType;
 
   public DirectoryBlobStore(Path root) {
+    this(root, null);
+  }
+
+  private DirectoryBlobStore(Path root, @Nullable ClusterCheck clusterCheck) {
     this.root = root;
+    this.clusterCheck = clusterCheck;
   }
 
   public DirectoryBlobStore(Settings settings) {
     this(settings.getPath(Setting.CONTENT_DIRECTORY));
+  }
+
+  DirectoryBlobStore withCheck(ClusterCheck check) {
+    return new DirectoryBlobStore(root, check);
+  }
+
+  public ClusterMarker readClusterMarker() throws IOException {
+    return ClusterMarker.readFrom(root);
+  }
+
+  /** Needs the directory's owner. */
+  boolean hasBlobs() throws IOException {
+    for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
+      try (Stream<Path> blobs = Files.list(getSubdirectory(index))) {
+        if (blobs.findAny().isPresent()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether the directory has the marker that only {@link #initialize} writes. */
@@ -111,6 +138,9 @@ public final class DirectoryBlobStore implements BlobStore {
   public WritableBlob createBlob(long fileId, ByteString key) throws IOException {
     Path path = getBlobPath(fileId, key);
     requireInitialized();
+    if (clusterCheck != null) {
+      clusterCheck.requireOwnDirectory(root);
+    }
     FileChannel channel =
         FileChannel.open(
             path,
@@ -156,6 +186,11 @@ public final class DirectoryBlobStore implements BlobStore {
   @Override
   public boolean isCollectionSuspended() throws IOException {
     requireInitialized();
+    if (clusterCheck != null) {
+      // A collector registers no writer, so no other reply tells it of a restore.
+      clusterCheck.fetchIdentity();
+      clusterCheck.requireOwnDirectory(root);
+    }
     return CollectionLock.isHeld(root);
   }
 
@@ -188,7 +223,7 @@ public final class DirectoryBlobStore implements BlobStore {
     Files.setAttribute(path, "unix:mode", mode);
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }

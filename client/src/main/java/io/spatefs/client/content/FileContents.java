@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileContents implements AutoCloseable {
   private final SpateClient client;
   private final BlobStore blobStore;
+  private final ClusterCheck clusterCheck;
   private final @Nullable RequestExecutor resumer;
   private final Leases leases;
 
@@ -34,13 +35,18 @@ public final class FileContents implements AutoCloseable {
 
   /** Renews open files often enough for the collector's timeouts in {@code settings}. */
   public FileContents(SpateClient client, BlobStore blobStore, Settings settings) {
-    this(client, blobStore, null, new Leases(client, settings));
+    this(client, blobStore, new ClusterCheck(client), null, new Leases(client, settings));
   }
 
   private FileContents(
-      SpateClient client, BlobStore blobStore, @Nullable RequestExecutor resumer, Leases leases) {
+      SpateClient client,
+      BlobStore blobStore,
+      ClusterCheck clusterCheck,
+      @Nullable RequestExecutor resumer,
+      Leases leases) {
     this.client = client;
-    this.blobStore = blobStore;
+    this.blobStore = clusterCheck.guardStore(blobStore);
+    this.clusterCheck = clusterCheck;
     this.resumer = resumer;
     this.leases = leases;
   }
@@ -70,7 +76,7 @@ public final class FileContents implements AutoCloseable {
                     .setTimestampMicros(timestampMicros)
                     .setFingerprint(fingerprint.getAsLong())
                     .build());
-    return new FileContents(client, blobStore, executor, leases);
+    return new FileContents(client, blobStore, clusterCheck, executor, leases);
   }
 
   public SpateClient getClient() {
@@ -135,7 +141,10 @@ public final class FileContents implements AutoCloseable {
   }
 
   WriterRegistration registerWriter(ClientRequest.Builder request) throws SpateException {
+    // Loaded now, so that the first write needs no request and succeeds during an outage.
+    clusterCheck.loadIdentity();
     WriterRegistration writer = new WriterRegistration(client, this::executeMutation, request);
+    clusterCheck.observeRegistration(writer.getInitialReply().getContent());
     leases.addWriter(writer);
     return writer;
   }

@@ -52,7 +52,7 @@ public final class GarbageCollector {
   public GarbageCollector(
       SpateClient client, BlobStore blobStore, Duration retention, Duration leaseTimeout) {
     this.client = client;
-    this.blobStore = blobStore;
+    this.blobStore = new ClusterCheck(client).guardStore(blobStore);
     this.retention = retention;
     maintenance = new ContentMaintenance(client, blobStore, leaseTimeout);
   }

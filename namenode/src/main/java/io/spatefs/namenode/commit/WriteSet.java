@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.wire.ClusterIdentity;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Mutation;
@@ -26,6 +27,7 @@ public final class WriteSet {
   private final List<PendingRecord> records = new ArrayList<>();
   private final List<Long> droppedDirectoryIds = new ArrayList<>();
   private long garbageStartIndex;
+  private @Nullable ClusterIdentity clusterIdentity;
 
   /**
    * The new value of an entry, which is empty for a removal.
@@ -126,6 +128,14 @@ public final class WriteSet {
 
   public long getGarbageStartIndex() {
     return garbageStartIndex;
+  }
+
+  public void setClusterIdentity(ClusterIdentity identity) {
+    clusterIdentity = identity;
+  }
+
+  public @Nullable ClusterIdentity getClusterIdentity() {
+    return clusterIdentity;
   }
 
   /** Returns the form that an intent stores. */

@@ -24,6 +24,9 @@ public final class Operations {
   public static Operation<ClientReply.Builder> createOperation(
       ClientRequest request, Principal principal) {
     Operation<ClientReply.Builder> operation = createUnguardedOperation(request, principal);
+    if (!request.hasCommitContent() && !ClientRequests.getWriter(request).getToken().isEmpty()) {
+      operation = IdentifyCluster.addIdentity(operation);
+    }
     return request.getLockSessionIdsCount() > 0 && ClientRequests.isMutation(request)
         ? new LockGuard(request, operation)
         : operation;
@@ -50,6 +53,8 @@ public final class Operations {
       case READ_EXTENT_PAGE -> new ReadExtentPage(request, principal);
       case PIN_FILES -> new PinFiles(request, principal);
       case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
+      case GET_CLUSTER_IDENTITY, PROPOSE_CLUSTER_IDENTITY ->
+          new IdentifyCluster(request, principal);
       case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
       case SET_LOCK, TEST_LOCK -> new LockFile(request, principal);
       case CHANGE_LOCK_SESSION -> new ChangeLockSession(request, principal);

@@ -111,6 +111,10 @@ public final class OwnedPartition {
     }
     writes.getRows().forEach(log::append);
     applyGarbage(writes, nowMicros);
+    if (writes.getClusterIdentity() != null) {
+      log.getHeader().setClusterIdentity(writes.getClusterIdentity());
+      log.appendFence();
+    }
     for (PendingRecord record : writes.getPendingRecords()) {
       listener.onRecord(this, record, log.appendRecord(record));
     }

@@ -2,7 +2,11 @@ package io.spatefs.platform.local;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -241,6 +245,11 @@ public final class LocalCluster implements AutoCloseable {
   private void startCollector() throws IOException {
     Settings settings = loadSettings();
     if (settings.isSet(Setting.CONTENT_DIRECTORY)) {
+      try (SpateClient client = SpateClient.connect(settings)) {
+        ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
+      } catch (SpateException | ConfigurationException _) {
+        // The servers must start without a valid token too. The collector retries, and logs why.
+      }
       listProcesses(Role.COLLECTOR).getFirst().start();
     }
   }

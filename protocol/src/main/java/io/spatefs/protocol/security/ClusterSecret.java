@@ -114,13 +114,27 @@ public final class ClusterSecret extends Credentials {
   public ClusterSecret mergeSecret(ClusterSecret other) {
     Map<Long, SigningKey> mergedKeys = new LinkedHashMap<>(keys);
     other.keys.forEach(mergedKeys::putIfAbsent);
-    mergedKeys.keySet().removeAll(retiredKeyIds);
+    return new ClusterSecret(mergedKeys.values(), revokedTokenIds, retiredKeyIds)
+        .mergeRevocations(other);
+  }
+
+  /**
+   * Returns a copy that also refuses the tokens and keys that {@code other} has revoked or retired.
+   * The signing key stays valid, because running servers authenticate with it.
+   */
+  public ClusterSecret mergeRevocations(ClusterSecret other) {
     Set<String> revokedIds = new LinkedHashSet<>(revokedTokenIds);
     revokedIds.addAll(other.revokedTokenIds);
     Set<Long> retiredIds = new LinkedHashSet<>(retiredKeyIds);
     retiredIds.addAll(other.retiredKeyIds);
-    retiredIds.removeAll(mergedKeys.keySet());
-    return new ClusterSecret(mergedKeys.values(), revokedIds, retiredIds);
+    retiredIds.remove(getNewestKey().computeId());
+    Map<Long, SigningKey> validKeys = new LinkedHashMap<>(keys);
+    validKeys.keySet().removeAll(retiredIds);
+    return new ClusterSecret(validKeys.values(), revokedIds, retiredIds);
+  }
+
+  public boolean isSigningKeyRetiredBy(ClusterSecret other) {
+    return other.retiredKeyIds.contains(getNewestKey().computeId());
   }
 
   /** Returns a copy with a new key that signs from now on. The previous keys stay valid. */

@@ -29,7 +29,8 @@ public enum Delegation {
     if (this == NONE) {
       throw new AuthenticationException("only a mount token can act for another user");
     }
-    if (request.getOperationCase() == OperationCase.COLLECT_GARBAGE) {
+    if (request.getOperationCase() == OperationCase.COLLECT_GARBAGE
+        || request.hasProposeClusterIdentity()) {
       throw new AuthenticationException("acting_user is valid only for file system operations");
     }
     if (!isValidName(acting.getUser())
