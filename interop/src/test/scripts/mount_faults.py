@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 
-from mount_fixture import TIMEOUT_SECONDS, MountTest, run_tests
+from mount_fixture import TIMEOUT_SECONDS, MountTest, run_as_mount_owner, run_tests
 
 WRITER = """
 import os, sys
@@ -36,16 +36,19 @@ for change in (lambda: (os.write(data, b"stale"), os.fsync(data)), lambda: os.un
 """
 
 
+def send_signal(pid_list, signal_number):
+    with run_as_mount_owner():
+        for pid in pid_list.split(","):
+            os.kill(int(pid), signal_number)
+
+
 @contextlib.contextmanager
 def pause_processes(pid_list):
-    pids = [int(pid) for pid in pid_list.split(",")]
     try:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
+        send_signal(pid_list, signal.SIGSTOP)
         yield
     finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        send_signal(pid_list, signal.SIGCONT)
 
 
 class FaultTest(MountTest):
@@ -83,7 +86,7 @@ class FaultTest(MountTest):
         mapping[:3] = b"new"
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         os.write(os.open(self.first / "log", os.O_WRONLY | os.O_CREAT), b"line")
-        os.kill(int(sys.argv[3]), signal.SIGTERM)
+        send_signal(sys.argv[3], signal.SIGTERM)
         self.wait_until(lambda: f" {sys.argv[1]} " not in pathlib.Path("/proc/mounts").read_text())
         self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
         self.assertEqual((self.second / "log").read_bytes(), b"line")

@@ -1,4 +1,4 @@
-"""Usage: mount_handles.py USER_MOUNT SUPERUSER_MOUNT"""
+"""Usage: mount_handles.py MOUNT OTHER_MOUNT"""
 
 import concurrent.futures
 import contextlib
@@ -7,7 +7,7 @@ import mmap
 import os
 import pathlib
 
-from mount_fixture import MountTest, run_tests
+from mount_fixture import MountTest, run_as_mount_owner, run_tests
 
 
 class HandleTest(MountTest):
@@ -83,8 +83,9 @@ class HandleTest(MountTest):
     def test_working_directory_needs_no_search_of_ancestors(self):
         self.enter_directory("a/b")
         descriptor = self.open_descriptor("g", os.O_CREAT | os.O_RDWR)
-        (self.second / "private").mkdir(0o700)
-        (self.second / "a").rename(self.second / "private/a")
+        with run_as_mount_owner():
+            (self.second / "private").mkdir(0o700)
+            (self.second / "a").rename(self.second / "private/a")
         os.mkdir("d")
         os.rename("g", "d/h")
         os.fchmod(descriptor, 0o600)

@@ -20,7 +20,7 @@ TRY_EXCLUSIVE = fcntl.LOCK_EX | fcntl.LOCK_NB
 SQLITE_WRITER = """
 import sqlite3, sys
 connection = sqlite3.connect(sys.argv[1], timeout=60, isolation_level=None)
-for _ in range(10):
+for _ in range(25):
     connection.execute("begin immediate")
     connection.execute("insert into numbers select count(*) from numbers")
     connection.execute("commit")
@@ -138,7 +138,7 @@ class LockTest(MountTest):
             writers = [subprocess.Popen([sys.executable, "-c", SQLITE_WRITER, d / journal_mode]) for d in directories]
             self.assertEqual([writer.wait(4 * TIMEOUT_SECONDS) for writer in writers], [0, 0])
             with contextlib.closing(sqlite3.connect(self.second / journal_mode)) as connection:
-                self.assertEqual(connection.execute("select count(*) from numbers").fetchall(), [(20,)])
+                self.assertEqual(connection.execute("select count(*) from numbers").fetchall(), [(50,)])
                 self.assertEqual(connection.execute("pragma integrity_check").fetchall(), [("ok",)])
 
     def test_shared_memory_file_is_locked_by_one_mount(self):

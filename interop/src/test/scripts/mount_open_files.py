@@ -1,4 +1,4 @@
-"""Usage: mount_open_files.py USER_MOUNT SUPERUSER_MOUNT"""
+"""Usage: mount_open_files.py MOUNT OTHER_MOUNT"""
 
 import concurrent.futures
 import ctypes

@@ -1,4 +1,4 @@
-"""Usage: mount_system_calls.py USER_MOUNT SUPERUSER_MOUNT"""
+"""Usage: mount_system_calls.py MOUNT OTHER_MOUNT"""
 
 import concurrent.futures
 import ctypes
@@ -8,7 +8,7 @@ import os
 import socket
 import stat
 
-from mount_fixture import MountTest, run_tests
+from mount_fixture import BOB, LAB, MountTest, run_as_mount_owner, run_tests
 
 
 class SystemCallTest(MountTest):
@@ -78,14 +78,15 @@ class SystemCallTest(MountTest):
         self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
 
     def test_attributes(self):
-        os.chown(self.second / "f", 54321, 54322)
-        os.chmod(self.second / "f", 0o600)
-        os.truncate(self.second / "f", 3)
-        os.utime(self.second / "f", ns=(0, -1_234_567_000))
+        with run_as_mount_owner():
+            os.chown(self.second / "f", BOB, LAB)
+            os.chmod(self.second / "f", 0o600)
+            os.truncate(self.second / "f", 3)
+            os.utime(self.second / "f", ns=(0, -1_234_567_000))
         status = self.file.stat()
         self.assertEqual(
             (status.st_uid, status.st_gid, status.st_mode, status.st_size, status.st_mtime_ns),
-            (54321, 54322, 0o100600, 3, -1_234_567_000),
+            (BOB, LAB, 0o100600, 3, -1_234_567_000),
         )
         self.assertEqual(status.st_ino, (self.second / "f").stat().st_ino)
         self.assertFalse(os.access(self.file, os.R_OK))

@@ -4,9 +4,7 @@ import os
 import stat
 import subprocess
 
-from mount_fixture import MountTest, run_tests
-
-ADA, BOB, LAB = 54321, 54322, 54400
+from mount_fixture import ADA, BOB, LAB, ROOT, MountTest, run_tests
 
 
 class SharedMountTest(MountTest):
@@ -88,4 +86,4 @@ class SharedMountTest(MountTest):
 
 
 if __name__ == "__main__":
-    run_tests()
+    run_tests(uid=ROOT)

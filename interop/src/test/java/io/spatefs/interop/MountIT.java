@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,12 +13,13 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs programs on mounts. The scripts hold the assertions. */
 class MountIT {
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
   private TestCluster cluster;
   private String userMount;
 
@@ -27,32 +29,37 @@ class MountIT {
     userMount = cluster.getMount("alice", cluster.getUserConfig("alice")).toString();
   }
 
-  @Test
-  void runsCoreutilsTarRsyncAndGit(@TempDir Path local) throws IOException {
-    assertThat(
-            TestCluster.runCommand(
-                "bash",
-                TestCluster.SCRIPTS.resolve("mount_tools.sh").toString(),
-                local.toString(),
-                userMount + "/tools"))
-        .endsWith("passed\n");
+  /** {@code -Dmount.scripts=GLOB} selects some of the scripts. */
+  static List<String> listScripts() throws IOException {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> scripts =
+        Files.newDirectoryStream(
+            TestCluster.SCRIPTS, System.getProperty("mount.scripts", "mount_*.py"))) {
+      scripts.forEach(script -> names.add(script.getFileName().toString()));
+    }
+    names.removeAll(List.of("mount_fixture.py", "mount_users.py", "mount_faults.py"));
+    Collections.sort(names);
+    return names;
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "mount_system_calls.py",
-        "mount_open_files.py",
-        "mount_locks.py",
-        "mount_handles.py"
-      })
-  void followsPosixOnTwoMounts(String script) throws IOException {
-    runPythonTests(script, userMount, getOperatorMount());
+  @MethodSource("listScripts")
+  void followsPosixForOrdinaryUser(String script) throws IOException {
+    runPythonTests(script, IS_ROOT ? getTestMount("shared") : userMount, getOperatorMount());
+  }
+
+  /** The kernel checks permissions only on a shared mount. */
+  @Test
+  void checksPermissionsOnPrivateMount() throws IOException {
+    assumeTrue(IS_ROOT, "without root, every script runs on private mounts");
+    runPythonTests("mount_handles.py", userMount, getOperatorMount());
+    runPythonTests(
+        "mount_system_calls.py", userMount, getOperatorMount(), "-kattributes", "-kerrors");
   }
 
   @Test
   void servesEachLocalUserWithOwnRights() throws IOException {
-    assumeTrue(System.getProperty("user.name").equals("root"), "only root can share a mount");
+    assumeTrue(IS_ROOT, "only root can share a mount");
     Path operatorConfig = cluster.getOperatorConfig();
     assertThat(operatorConfig.resolveSibling("mount.token")).exists();
     // Root is nobody only if the mount prefers the mount token to the superuser's beside it.
@@ -74,7 +81,7 @@ class MountIT {
 
   @Test
   void survivesKilledCallersAndStopsCleanly() throws IOException {
-    String disposable = cluster.getMount("disposable", cluster.getUserConfig("alice")).toString();
+    String disposable = getTestMount("disposable");
     ProcessHandle mount =
         ProcessHandle.current()
             .children()
@@ -90,7 +97,7 @@ class MountIT {
     runPythonTests(
         "mount_faults.py",
         disposable,
-        userMount,
+        getOperatorMount(),
         Long.toString(mount.pid()),
         String.join(",", storePids));
   }
@@ -136,7 +143,7 @@ class MountIT {
 
   @Test
   void refusesOtherLocalUsers() {
-    assumeTrue(System.getProperty("user.name").equals("root"), "only root can change its user id");
+    assumeTrue(IS_ROOT, "only root can change its user id");
     assertThatThrownBy(() -> TestCluster.runScriptAsNobody("! ls ${0%/*} || ls $0", userMount))
         .hasMessageContaining("Permission denied");
   }
@@ -150,14 +157,23 @@ class MountIT {
         cluster.getGatewayUrl(0) + target);
   }
 
+  /** Returns a mount that serves an ordinary user: a shared one if root runs the tests. */
+  private String getTestMount(String name) throws IOException {
+    Path config = IS_ROOT ? cluster.getOperatorConfig() : cluster.getUserConfig("alice");
+    return cluster.getMount(name, config).toString();
+  }
+
   private String getOperatorMount() throws IOException {
     return cluster.getMount("operator", cluster.getOperatorConfig()).toString();
   }
 
   private static void runPythonTests(String script, String... arguments) throws IOException {
+    // Every user can execute the system's interpreter, unlike one in root's home directory.
     List<String> command =
-        new ArrayList<>(List.of("python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
+        new ArrayList<>(
+            List.of("/usr/bin/python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
     Collections.addAll(command, arguments);
-    assertThat(TestCluster.runCommand(command.toArray(String[]::new))).endsWith("OK\n");
+    assertThat(TestCluster.runCommand(command.toArray(String[]::new)))
+        .containsPattern("\nOK( \\(skipped=\\d+\\))?\n$");
   }
 }
