@@ -16,4 +16,6 @@ be equal, and the test also starts from an adopted file.
 | The source's reference count exceeds its extents | The merge happened before the old extents were counted, so the surplus survives later writes. A count of 1 is not stored, so a single loss disappears with the source's last extent |
 
 `fsck` uses the last two, for files that have a hole. A reader fails on the first of them, where it used to return zeros.
+On files that the faulty build had damaged, it reported one without later writes and one with 60, and missed one that `spate fs rewrite` had copied.
+It reported neither two sparse files nor one that had been overwritten whole.
 Nothing is repaired automatically: once the range is unknown, a lost extent looks like a hole that a user made.

@@ -34,6 +34,9 @@ import java.util.Set;
  * resolution and permission checks. An entry is only ever updated, never created.
  */
 final class CommitContent extends ClientOperation {
+  /** Bounds the size of an entry, also for parts that have only holes and so reserve no key. */
+  private static final int MAX_PART_COUNT = 4096;
+
   private final CommitContentRequest content;
   private final ContentEdit edit;
   private final EntryLocation location;
@@ -47,6 +50,11 @@ final class CommitContent extends ClientOperation {
         (content.getPartIndex() == 0 && !content.getHasNextPart())
             || !(edit.hasExpectedVersion() || edit.getAppend()),
         "an edit with expected_version or append cannot have several parts");
+    Arguments.require(
+        content.getPartIndex() < MAX_PART_COUNT,
+        "a publication can have at most "
+            + MAX_PART_COUNT * ExtentMap.MAX_EDIT_EXTENTS
+            + " separate ranges");
     location = EntryLocation.decode(request.getLocator(), request.getPartition());
   }
 
