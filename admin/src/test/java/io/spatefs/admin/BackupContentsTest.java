@@ -8,9 +8,11 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.FileContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +94,34 @@ class BackupContentsTest {
           .contains("3 new blobs copied", "deleted 2 generations and 6 blobs");
       assertThat(target.runCommand(new RestoreCommand(), "--verify-only", backup))
           .contains("is intact");
+    }
+  }
+
+  @Test
+  void copyAndRestoreKeepHoles() throws Exception {
+    int runCount = 600;
+    String text = ("\0".repeat(3 * 4096) + "x".repeat(4096)).repeat(runCount) + "\0";
+    Path sparse = Files.createDirectory(directory.resolve("sparse"));
+    Files.writeString(sparse.resolve("file"), text);
+    Files.write(sparse.resolve("zeros"), new byte[10]);
+    source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", sparse, "/sparse-copy");
+    source.runCommand(new ImportCommand(), "--bulk", "--tree", sparse, "/sparse");
+    assertThat(source.assertClean().adoptedCount()).hasValue(5);
+    source.runCommand(new BackupCommand(), backup);
+    try (TestStore target = startTarget()) {
+      target.runCommand(new RestoreCommand(), backup);
+      target.runCommand(new RestoreCommand(), backup);
+      for (String top : new String[] {"/sparse-copy", "/sparse"}) {
+        FileContent content =
+            Objects.requireNonNull(target.readNamespace().get(top + "/file")).getContent();
+        assertThat(ExtentMap.countDataBytes(content.getExtentsList())).isEqualTo(runCount * 4096L);
+        assertThat(content.getExtentsCount()).isLessThanOrEqualTo(ExtentMap.MAX_INLINE_EXTENTS);
+        assertThat(content.getReferenceCounts(0).getReferenceCount()).isEqualTo(runCount);
+        assertThat(target.readFile(top + "/file").equals(text)).isTrue();
+        assertThat(target.readFile(top + "/zeros")).isEqualTo("\0".repeat(10));
+      }
+      assertThat(target.assertClean().adoptedCount()).hasValue(0);
+      assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(8);
     }
   }
 

@@ -14,9 +14,12 @@ import io.spatefs.admin.source.DirectoryReader;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.source.StagedTree;
 import io.spatefs.admin.source.SyntheticTree;
+import io.spatefs.admin.storage.KeyRange;
+import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -43,6 +46,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -169,7 +173,9 @@ class BulkImportTest {
   void unfinishedImportLeavesNoRowsOrBlobs(@TempDir Path tree, @TempDir Path scratch)
       throws Exception {
     for (int index = 0; index < 20; index++) {
-      Files.writeString(Files.createDirectory(tree.resolve("d" + index)).resolve("f"), "first");
+      Files.writeString(
+          Files.createDirectory(tree.resolve("d" + index)).resolve("f"),
+          ("first" + "\0".repeat(8187)).repeat(20));
     }
     for (int index = 1; index < 20; index++) {
       Files.createLink(tree.resolve("d" + index + "/link"), tree.resolve("d" + (index - 1) + "/f"));
@@ -180,7 +186,9 @@ class BulkImportTest {
     assertThat(TestStore.listBlobs(contents)).hasSizeGreaterThan(blobCount);
     assertThat(store.assertClean().unpublishedCount()).isPositive();
     assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
+    assertThat(countPages()).isPositive();
     runImport("--abandon", "/abandoned");
+    assertThat(countPages()).isZero();
     assertThat(store.assertClean().unpublishedCount()).isZero();
     assertThat(TestStore.listBlobs(contents)).hasSize(blobCount);
 
@@ -190,6 +198,16 @@ class BulkImportTest {
     assertThat(store.assertClean().unpublishedCount()).isZero();
     assertThat(TestStore.listBlobs(contents)).hasSize(blobCount + 20);
     assertThat(store.readFile("/superseded/d0/f")).isEqualTo("second");
+  }
+
+  private static long countPages() {
+    NamespaceRows rows = store.readRows();
+    LongAdder pageCount = new LongAdder();
+    for (int partition = 0; partition < TestStore.PARTITION_COUNT; partition++) {
+      rows.scanRows(
+          partition, KeyRange.ofTag(RecordKeys.PAGE_TAG), (_, _) -> pageCount.increment());
+    }
+    return pageCount.sum();
   }
 
   @Test

@@ -125,7 +125,7 @@ final class TestStore implements AutoCloseable {
     return report;
   }
 
-  /** Returns the bytes of a file that has no holes, as text. */
+  /** Returns the bytes of a file as text. */
   String readFile(String path) throws IOException {
     EntryRow file = Objects.requireNonNull(readNamespace().get(path), path);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -136,11 +136,13 @@ final class TestStore implements AutoCloseable {
             ExtentPage.parseFrom(
                 rows.readRow(page.getPartition(), RecordKeys.encodePageKey(page.getKey()))),
         extent -> {
+          bytes.write(new byte[(int) extent.getFileOffset() - bytes.size()]);
           try (InputStream input =
               StoredContents.openExtent(getBlobStore(), file.getId(), extent)) {
             input.transferTo(bytes);
           }
         });
+    bytes.write(new byte[(int) file.getSize() - bytes.size()]);
     return bytes.toString(StandardCharsets.UTF_8);
   }
 

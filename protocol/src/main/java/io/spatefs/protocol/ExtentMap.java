@@ -101,7 +101,7 @@ public final class ExtentMap {
     return extent.getBlobKey().isEmpty() && !extent.hasSource() && !extent.hasPage();
   }
 
-  /** A restore copies a source into a blob, and keeps the source as the name of its references. */
+  /** A restore by version 0.2 kept a copied source as the name of its blob's references. */
   public static boolean isExternal(Extent extent) {
     return extent.hasSource() && extent.getBlobKey().isEmpty();
   }

@@ -32,7 +32,8 @@ record ContentBackup(
       return;
     }
     // No later backup would replace the copy of a damaged blob.
-    new ContentCheck(directory, true).processStorage(fileId, extents);
+    // A source is verified as it is read.
+    new ContentCheck(directory, !ExtentMap.isExternal(extent)).processStorage(fileId, extents);
     try (InputStream bytes =
         ExtentMap.isExternal(extent)
             ? directory.openSource(extent.getSource())

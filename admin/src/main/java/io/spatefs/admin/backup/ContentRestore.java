@@ -5,13 +5,13 @@ import io.spatefs.admin.content.ContentCheck;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.content.StorageKeys;
-import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.client.content.ContentException;
+import io.spatefs.client.content.DataRuns;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,9 +33,7 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   private final BlobArchive archive;
   private final ByteString keySeed;
   private final Set<Path> changedDirectories = ConcurrentHashMap.newKeySet();
-
-  /** Maps the key of a source to the extent of the blob that replaces it. */
-  private final ScratchTable replacements = new ScratchTable();
+  private final SourceReplacements replacements = new SourceReplacements();
 
   ContentRestore(ContentDirectory directory, BlobArchive archive, ByteString keySeed) {
     this.directory = directory;
@@ -51,7 +49,7 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     if (!archive.hasObject(fileId, key)) {
       check.processStorage(fileId, extents);
     } else if (ExtentMap.isExternal(extent)) {
-      replaceSource(fileId, key);
+      replaceSource(fileId, key, extents);
     } else if (!extent.hasSeal() || !isIntact(fileId, extents)) {
       copyBlob(fileId, key);
       check.processStorage(fileId, extents);
@@ -80,12 +78,12 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     noteChange(path);
   }
 
-  private void replaceSource(long fileId, ByteString sourceKey) throws IOException {
+  private void replaceSource(long fileId, ByteString sourceKey, List<Extent> extents)
+      throws IOException {
     DerivedBlobs blobs = new DerivedBlobs(directory.getBlobStore(), keySeed);
     try (InputStream bytes = archive.openObject(fileId, sourceKey)) {
       try {
-        replacements.putRow(
-            sourceKey, blobs.writeBlob(fileId, sourceKey, bytes).getExtents(0).toByteString());
+        replacements.addBlob(blobs, fileId, extents, DataRuns.fromStream(bytes));
       } catch (ContentException e) {
         throw e;
       } catch (IOException e) {
@@ -104,23 +102,12 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     }
   }
 
-  /** Returns {@code extent} as the restored cluster stores it. Valid after all files' tasks. */
-  Extent convertExtent(Extent extent) {
-    if (!ExtentMap.isExternal(extent)) {
-      return extent;
-    }
-    ByteString replacement = replacements.findValue(StorageKeys.getKey(extent));
-    if (replacement == null) {
-      // The original cluster may still use the source.
-      return extent.toBuilder().setSource(extent.getSource().toBuilder().clearOwned()).build();
-    }
-    Extent blob = Messages.parse(Extent.parser(), replacement);
-    // The path goes on locating the extent's item in FileContent.reference_counts.
-    return extent.toBuilder()
-        .setSource(ExternalSource.newBuilder().setPath(extent.getSource().getPath()))
-        .setBlobKey(blob.getBlobKey())
-        .setSeal(blob.getSeal())
-        .build();
+  /** Returns the rewriter for the rows that go to {@code loader}. Valid after all files' tasks. */
+  RowRewriter createRewriter(
+      FileScanner.PageRows savedPages, int partition, PartitionLoader loader) {
+    PageWriter newPages = new PageWriter(keySeed, partition, loader);
+    return new RowRewriter(
+        file -> replacements.convertContent(file, savedPages::loadPage, newPages));
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.content.UnreadableFiles;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.TaskForker;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreCut;
@@ -111,7 +110,7 @@ record Generation(Path directory, Manifest manifest) {
   }
 
   /** A page may be in any segment, so all are copied to a table when the first one is needed. */
-  private static final class PageIndex implements FileScanner.PageRows, AutoCloseable {
+  static final class PageIndex implements FileScanner.PageRows, AutoCloseable {
     private final Generation generation;
     private final int threadCount;
     private @Nullable ScratchTable table;
@@ -133,7 +132,7 @@ record Generation(Path directory, Manifest manifest) {
     }
 
     private static void addPage(Mutation row, ScratchTable pages) {
-      if (row.getTable() == Table.NAMESPACE && row.getKey().byteAt(0) == RecordKeys.PAGE_TAG) {
+      if (Segment.isPage(row)) {
         pages.putRow(row.getKey(), row.getValue());
       }
     }

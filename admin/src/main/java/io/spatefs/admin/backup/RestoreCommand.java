@@ -154,7 +154,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
       try (ProgressMeter progress = createProgressMeter("rows restored")) {
-        storeRestore.loadPartitions(new RowRewriter(contentRestore::convertExtent), progress);
+        storeRestore.loadPartitions(contentRestore, progress);
         getOutput().println(progress.formatProgress());
       }
       return result;

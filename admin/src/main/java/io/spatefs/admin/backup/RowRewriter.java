@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Table;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,18 +28,15 @@ import java.util.function.UnaryOperator;
  * Its registration stays under an unknown token, and expires as that of a dead writer does.
  */
 record RowRewriter(
-    UnaryOperator<Extent> extentConverter, UnaryOperator<ByteString> tokenConverter) {
+    Function<EntryRow, FileContent> contentConverter, UnaryOperator<ByteString> tokenConverter) {
   /** Makes a row of the backup equal to its restored form, whichever sources were replaced. */
   static final RowRewriter NORMALIZER =
       new RowRewriter(
-          extent ->
-              extent.hasSource()
-                  ? extent.toBuilder().clearSource().clearBlobKey().clearSeal().build()
-                  : extent,
+          file -> file.getContent().toBuilder().clearExtents().clearReferenceCounts().build(),
           _ -> ByteString.EMPTY);
 
-  RowRewriter(UnaryOperator<Extent> extentConverter) {
-    this(extentConverter, RowRewriter::hashToken);
+  RowRewriter(Function<EntryRow, FileContent> contentConverter) {
+    this(contentConverter, RowRewriter::hashToken);
   }
 
   /** A malformed row stays as it is, for fsck to report. */
@@ -69,7 +67,7 @@ record RowRewriter(
         ExtentPage page = ExtentPage.parseFrom(value);
         yield page.toBuilder()
             .clearExtents()
-            .addAllExtents(convertExtents(page.getExtentsList()))
+            .addAllExtents(disownSources(page.getExtentsList()))
             .build()
             .toByteString();
       }
@@ -89,19 +87,28 @@ record RowRewriter(
     if (!entry.hasContent()) {
       return entry;
     }
-    FileContent content = entry.getContent();
+    FileContent content = contentConverter.apply(entry);
     return entry.toBuilder()
         .setContent(
             content.toBuilder()
                 .clearExtents()
-                .addAllExtents(convertExtents(content.getExtentsList()))
+                .addAllExtents(disownSources(content.getExtentsList()))
                 .clearWriters()
                 .addAllWriters(content.getWritersList().stream().map(this::revokeWriter).toList()))
         .build();
   }
 
-  private List<Extent> convertExtents(List<Extent> extents) {
-    return extents.stream().map(extentConverter).toList();
+  /** The original cluster may still use the sources. */
+  private static List<Extent> disownSources(List<Extent> extents) {
+    return extents.stream()
+        .map(
+            extent ->
+                extent.hasSource()
+                    ? extent.toBuilder()
+                        .setSource(extent.getSource().toBuilder().clearOwned())
+                        .build()
+                    : extent)
+        .toList();
   }
 
   private ContentWriter revokeWriter(ContentWriter writer) {

@@ -5,6 +5,7 @@ import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.BackupBlock;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Table;
@@ -57,6 +58,10 @@ record Segment(Path file, int firstPartition, int endPartition) {
     List<Integer> indexes = new ArrayList<>(IntStream.range(0, segmentCount).boxed().toList());
     Collections.shuffle(indexes);
     return indexes;
+  }
+
+  static boolean isPage(Mutation row) {
+    return row.getTable() == Table.NAMESPACE && row.getKey().byteAt(0) == RecordKeys.PAGE_TAG;
   }
 
   static Mutation createRow(Table table, ByteString key, ByteString value) {

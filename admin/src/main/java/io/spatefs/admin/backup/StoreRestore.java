@@ -1,5 +1,6 @@
 package io.spatefs.admin.backup;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.OfflineStore;
@@ -15,6 +16,7 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreCut;
+import java.io.IOException;
 import java.util.Iterator;
 
 /** Loads the rows of a generation into a store. */
@@ -47,22 +49,25 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     commitMarker(Partitioning.ROOT_PARTITION, true);
   }
 
-  void loadPartitions(RowRewriter rewriter, ProgressMeter progress) {
-    generation.readPartitions(
-        threadCount,
-        (partition, header, rows) -> {
-          try (PartitionLoader loader = store.claimPartition(partition)) {
-            // The marker stops the partition's background work, such as aborting a rename whose
-            // decision is not restored yet.
-            loader.setHeader(convertHeader(header, true));
-            while (rows.hasNext()) {
-              Mutation row = rows.next();
-              loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
-              progress.addCount(1);
+  void loadPartitions(ContentRestore contents, ProgressMeter progress) throws IOException {
+    try (var savedPages = new Generation.PageIndex(generation, threadCount)) {
+      generation.readPartitions(
+          threadCount,
+          (partition, header, rows) -> {
+            try (PartitionLoader loader = store.claimPartition(partition)) {
+              // The marker stops the partition's background work, such as aborting a rename whose
+              // decision is not restored yet.
+              loader.setHeader(convertHeader(header, true));
+              RowRewriter rewriter = contents.createRewriter(savedPages, partition, loader);
+              while (rows.hasNext()) {
+                Mutation row = rows.next();
+                loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
+                progress.addCount(1);
+              }
+              loader.commitHeader(loader.getHeader());
             }
-            loader.commitHeader(loader.getHeader());
-          }
-        });
+          });
+    }
     TaskForker.runRange(
         MARKER_THREAD_COUNT,
         Partitioning.ROOT_PARTITION + 1,
@@ -98,13 +103,16 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     if (decodeIdCount(cut.readState(partition).getHeader()) > decodeIdCount(header)) {
       refusal.run();
     }
+    // A restore adds pages, and a page is reachable only through another row.
+    Iterator<Mutation> saved = Iterators.filter(rows, row -> !Segment.isPage(row));
     for (Table table : Segment.TABLES) {
       cut.scanTable(
           partition,
           table,
           (key, value) -> {
-            if (!rows.hasNext()
-                || !isRestoredFrom(Segment.createRow(table, key, value), rows.next())) {
+            Mutation stored = Segment.createRow(table, key, value);
+            if (!Segment.isPage(stored)
+                && (!saved.hasNext() || !isRestoredFrom(stored, saved.next()))) {
               refusal.run();
             }
           });

@@ -18,11 +18,13 @@ public record ContentCheck(ContentDirectory directory, boolean verifiesChecksums
   public void processStorage(long fileId, List<Extent> extents) throws IOException {
     Extent first = extents.getFirst();
     BlobStore store = directory.getBlobStore(first);
-    if (ExtentMap.isExternal(first) || (first.hasSeal() && !verifiesChecksums)) {
+    boolean external = ExtentMap.isExternal(first);
+    if ((external || first.hasSeal()) && !verifiesChecksums) {
       StoredContents.checkExtent(store, fileId, first);
       return;
     }
-    for (Extent extent : extents) {
+    // The checksum of a source covers all its extents.
+    for (Extent extent : external ? List.of(first) : extents) {
       StoredContents.verifyExtent(store, fileId, extent);
     }
   }

@@ -4,12 +4,13 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.content.BlobStore;
+import io.spatefs.client.content.DataRuns;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Extent;
 import java.io.IOException;
-import java.io.InputStream;
 import java.security.SecureRandom;
+import java.util.List;
 
 /**
  * Blobs whose keys and secrets follow from a secret seed and a label. A repeated command therefore
@@ -34,8 +35,7 @@ public final class DerivedBlobs {
   }
 
   /** Writes a durable blob, or none. A {@code label} must always come with the same bytes. */
-  public FileContent writeBlob(long fileId, ByteString label, InputStream bytes)
-      throws IOException {
+  public List<Extent> writeBlob(long fileId, ByteString label, DataRuns bytes) throws IOException {
     ByteString material = deriveMaterial(label);
     ByteString key = material.substring(0, ExtentMap.KEY_BYTES);
     store.deleteBlob(fileId, key);

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.FileErrors;
 import io.spatefs.protocol.wire.EntryRow;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,17 @@ public final class FileScanner {
   /** Finds the rows of extent pages. */
   public interface PageRows {
     @Nullable ByteString readRow(int partition, ByteString key);
+
+    default ExtentPage loadPage(PageReference reference) throws IOException {
+      ByteString value =
+          readRow(reference.getPartition(), RecordKeys.encodePageKey(reference.getKey()));
+      if (value == null) {
+        throw new ContentException(
+            ContentException.Kind.MISSING,
+            "a page of its extents is not in partition " + reference.getPartition());
+      }
+      return ExtentPage.parseFrom(value);
+    }
   }
 
   private final TaskForker forker;
@@ -72,13 +85,13 @@ public final class FileScanner {
     return new Scan();
   }
 
-  private void processBatch(List<EntryRow> files) {
+  private void processBatch(List<EntryRow> files, LongAdder adoptedCount) {
     List<UnreadableFile> failures = new ArrayList<>();
     for (EntryRow file : files) {
       Lock lock = fileLocks.get(file.getId());
       lock.lock();
       try {
-        processFile(file, failures);
+        processFile(file, failures, adoptedCount);
       } finally {
         lock.unlock();
       }
@@ -88,20 +101,23 @@ public final class FileScanner {
     }
   }
 
-  private void processFile(EntryRow file, List<UnreadableFile> failures) {
+  private void processFile(EntryRow file, List<UnreadableFile> failures, LongAdder adoptedCount) {
     IOException failure = null;
     Map<ByteString, List<Extent>> extentsByKey = new LinkedHashMap<>();
     try {
       StoredContents.visitExtents(
           file.getContent().getExtentsList(),
-          this::loadPage,
+          pages::loadPage,
           extent ->
               extentsByKey
                   .computeIfAbsent(StorageKeys.getKey(extent), _ -> new ArrayList<>())
                   .add(extent));
-      task.checkFile(file, this::loadPage);
+      task.checkFile(file, pages::loadPage);
     } catch (IOException e) {
       failure = e;
+    }
+    if (extentsByKey.values().stream().map(List::getFirst).anyMatch(ExtentMap::isExternal)) {
+      adoptedCount.increment();
     }
     for (List<Extent> extents : extentsByKey.values()) {
       try {
@@ -113,17 +129,6 @@ public final class FileScanner {
     if (failure != null) {
       failures.add(createFailure(file, classifyFailure(failure), describeFailure(failure)));
     }
-  }
-
-  private ExtentPage loadPage(PageReference reference) throws IOException {
-    ByteString value =
-        pages.readRow(reference.getPartition(), RecordKeys.encodePageKey(reference.getKey()));
-    if (value == null) {
-      throw new ContentException(
-          ContentException.Kind.MISSING,
-          "a page of its extents is not in partition " + reference.getPartition());
-    }
-    return ExtentPage.parseFrom(value);
   }
 
   private static ProblemKind classifyFailure(IOException failure) {
@@ -152,6 +157,7 @@ public final class FileScanner {
   /** The entries that one thread adds. Closing it waits for their tasks. */
   public final class Scan implements AutoCloseable {
     private final TaskForker.Group group = forker.openGroup();
+    private final LongAdder adoptedCount = new LongAdder();
     private List<EntryRow> batch = new ArrayList<>();
     private long batchBytes;
     private long sizeOnlyCount;
@@ -173,11 +179,16 @@ public final class FileScanner {
       return sizeOnlyCount;
     }
 
+    /** Returns the number of files that have bytes in an adopted source. Valid once closed. */
+    public long getAdoptedCount() {
+      return adoptedCount.sum();
+    }
+
     private void forkBatch() {
       List<EntryRow> files = batch;
       batch = new ArrayList<>();
       batchBytes = 0;
-      group.forkTask(() -> processBatch(files));
+      group.forkTask(() -> processBatch(files, adoptedCount));
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.ProblemGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param unpublishedCount entries of unfinished bulk imports
  * @param unreachableCount entries below a missing directory or a cycle
  * @param sizeOnlyCount files that never had bytes to match their size, and so cannot be read
+ * @param adoptedCount files that still depend on an adopted source, if contents were checked
  * @param openIntents renames in progress, which are a problem only if they persist
  */
 public record FsckReport(
@@ -27,6 +29,7 @@ public record FsckReport(
     long unpublishedCount,
     long unreachableCount,
     long sizeOnlyCount,
+    OptionalLong adoptedCount,
     List<OpenIntent> openIntents,
     List<ProblemGroup> problems) {
 
@@ -49,6 +52,7 @@ public record FsckReport(
         unpublishedCount,
         unreachableCount,
         sizeOnlyCount,
+        adoptedCount,
         openIntents,
         Stream.concat(problems.stream(), added.stream()).toList());
   }
@@ -63,6 +67,7 @@ public record FsckReport(
     lines.add(formatCount("in unfinished imports", unpublishedCount));
     lines.add(formatCount("unreachable", unreachableCount));
     lines.add(formatCount("without contents", sizeOnlyCount));
+    adoptedCount.ifPresent(count -> lines.add(formatCount("need adopted source", count)));
     lines.add(formatCount("renames in progress", openIntents.size()));
     lines.addAll(Problems.formatGroups(problems));
     lines.add("fsck: " + formatVerdict());

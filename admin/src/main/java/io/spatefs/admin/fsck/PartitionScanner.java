@@ -96,6 +96,9 @@ final class PartitionScanner {
               "partition %d has %d pending records, but pending_record_count is %d"
                   .formatted(partition, pendingRecordCount, header.getPendingRecordCount()));
     }
+    if (files != null) {
+      writer.getSummary().setAdoptedCount(files.getAdoptedCount());
+    }
     pendingNames.values().forEach(writer.getSummary()::addPendingNames);
     writer
         .getSummary()

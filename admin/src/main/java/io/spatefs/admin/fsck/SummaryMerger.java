@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -44,6 +45,7 @@ final class SummaryMerger {
   private final Set<Decision> decisions = new HashSet<>();
   private final List<ImportPlan> unpublishedImports = new ArrayList<>();
   private long sizeOnlyCount;
+  private OptionalLong adoptedCount = OptionalLong.empty();
 
   SummaryMerger(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -72,6 +74,9 @@ final class SummaryMerger {
     if (summary.hasHeader()) {
       headers.put(partition, summary.getHeader());
       sizeOnlyCount += summary.getSizeOnlyCount();
+      if (summary.hasAdoptedCount()) {
+        adoptedCount = OptionalLong.of(adoptedCount.orElse(0) + summary.getAdoptedCount());
+      }
       pendingNames.put(partition, summary.getPendingNamesList());
     }
   }
@@ -97,6 +102,7 @@ final class SummaryMerger {
         tree.getEntryCount(Anchor.IMPORT),
         tree.getEntryCount(Anchor.LOST),
         sizeOnlyCount,
+        adoptedCount,
         openIntents,
         problems.listGroups());
   }

@@ -4,31 +4,36 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.content.PageWriter;
+import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.task.TaskForker;
+import io.spatefs.client.content.ExternalSources;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ImportPlan;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Collection;
+import java.util.List;
 
 /** The blobs of a bulk import with {@code --copy}. Their names follow from the plan. */
 final class BulkCopy {
-  private final ContentDirectory contents;
   private final ImportPlan plan;
   private final DerivedBlobs blobs;
   private final int threadCount;
   private final TaskForker forker;
 
   BulkCopy(ContentDirectory contents, ImportPlan plan, int threadCount) {
-    this.contents = contents;
     this.plan = plan;
     this.threadCount = threadCount;
     blobs = new DerivedBlobs(contents.getBlobStore(), plan.getKeySeed());
     forker = new TaskForker(threadCount, Thread.ofPlatform().factory());
   }
 
-  /** Replaces the source of each adopted file among {@code entries} by a durable blob. */
+  /**
+   * Replaces the source of each adopted file among {@code entries} by a durable blob. The contents
+   * still need a {@link PageWriter}.
+   */
   void copyFiles(Collection<EntryRow.Builder> entries) {
     try (TaskForker.Group group = forker.openGroup()) {
       for (EntryRow.Builder entry : entries) {
@@ -53,9 +58,16 @@ final class BulkCopy {
   }
 
   private void copyFile(EntryRow.Builder file) throws IOException {
-    try (InputStream bytes = contents.openSource(file.getContent().getExtents(0).getSource())) {
-      file.setContent(blobs.writeBlob(file.getId(), encodeLabel(file.getId()), bytes));
-    }
+    List<Extent> extents =
+        blobs.writeBlob(
+            file.getId(),
+            encodeLabel(file.getId()),
+            ExternalSources.getData(
+                file.getContent().getExtents(0).getSource(), LocalHoles::findData));
+    file.getContentBuilder()
+        .clearExtents()
+        .addAllExtents(extents)
+        .addAllReferenceCounts(PageWriter.countReferences(extents));
   }
 
   /** The plan names one version of the source, so an id always comes with the same bytes. */

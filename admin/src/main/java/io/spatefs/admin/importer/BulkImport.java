@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.DerivedBlobs;
+import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.NamespaceRows;
@@ -157,7 +158,8 @@ public final class BulkImport {
         return;
       }
       AtomicLong rowCount = new AtomicLong();
-      PartitionWriter writer = new PartitionWriter(loader, copy);
+      PartitionWriter writer =
+          new PartitionWriter(loader, copy, new PageWriter(plan.getKeySeed(), partition, loader));
       for (long directory : placement.listDirectories(partition)) {
         var childPartitions = placement.createChildHasher(directory);
         source.visitChildren(

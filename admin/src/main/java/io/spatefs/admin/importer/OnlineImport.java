@@ -50,7 +50,7 @@ final class OnlineImport {
   OnlineImport(SpateClient client, ImportJob job, @Nullable FileContents files) {
     this.client = client;
     this.job = job;
-    copy = files == null ? null : new OnlineCopy(files, job.contents(), job.threadCount());
+    copy = files == null ? null : new OnlineCopy(files, job.threadCount());
   }
 
   void importTree() throws IOException {

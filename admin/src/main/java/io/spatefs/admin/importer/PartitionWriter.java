@@ -1,6 +1,7 @@
 package io.spatefs.admin.importer;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.PageWriter;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
@@ -21,10 +22,12 @@ final class PartitionWriter {
 
   private final PartitionLoader loader;
   private final @Nullable BulkCopy copy;
+  private final PageWriter pages;
   private final Map<ByteString, EntryRow.Builder> entries = createBatch();
   private final Map<ByteString, EntryRow.Builder> inodes = createBatch();
 
-  PartitionWriter(PartitionLoader loader, @Nullable BulkCopy copy) {
+  PartitionWriter(PartitionLoader loader, @Nullable BulkCopy copy, PageWriter pages) {
+    this.pages = pages;
     this.loader = loader;
     this.copy = copy;
   }
@@ -58,6 +61,9 @@ final class PartitionWriter {
   private void flushBatch(Map<ByteString, EntryRow.Builder> batch) {
     if (copy != null) {
       copy.copyFiles(batch.values());
+      batch.values().stream()
+          .filter(EntryRow.Builder::hasContent)
+          .forEach(file -> file.setContent(pages.packContent(file.getContent())));
     }
     batch.forEach(this::addRow);
     batch.clear();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.spatefs.admin.source.AbsoluteLinks;
 import io.spatefs.admin.source.Adoption;
+import io.spatefs.admin.source.ChecksummingReader;
 import io.spatefs.admin.source.DirectoryReader;
 import io.spatefs.admin.source.EntryReader;
 import io.spatefs.admin.source.ListedFiles;
@@ -62,6 +63,15 @@ final class SourceOptions {
   @Option(names = "--metadata-only", description = "Gives files a size, and no bytes to read.")
   private boolean metadataOnly;
 
+  // Makes the time of an import independent of the amount of data. Off because a link or chmod of a
+  // source then makes its file unreadable. Set it for a read-only snapshot. See
+  // journal/adopted-sources.md.
+  @Option(
+      names = "--skip-checksums",
+      description =
+          "Adopts files without reading them. Any change of a source's ctime then makes its file unreadable.")
+  private boolean skipChecksums;
+
   @Option(
       names = "--temp-dir",
       paramLabel = "DIRECTORY",
@@ -108,11 +118,17 @@ final class SourceOptions {
             ? new DirectoryReader(tree, adoption, threadCount, progress::printMessage)
             : new ListingReader(
                 Objects.requireNonNull(listing),
-                listedDirectory == null || metadataOnly
+                listedDirectory == null
                     ? null
-                    : new ListedFiles(listedDirectory, adoption),
+                    : new ListedFiles(listedDirectory, adoption, progress::printMessage),
                 progress::printMessage);
     Path directory = getSourceDirectory();
+    if (directory == null) {
+      progress.printMessage(
+          "modes are imported as listed; pass --source DIRECTORY to reduce them by its ACLs and ancestors");
+    } else if (!copy && !skipChecksums) {
+      reader = new ChecksummingReader(reader, threadCount, progress::printMessage);
+    }
     return StagedTree.stageEntries(
         directory == null ? reader : new AbsoluteLinks(reader, directory, destination),
         destination,
@@ -132,8 +148,8 @@ final class SourceOptions {
     }
     return copy
         ? "the files are copies, and do not need " + directory
-        : "the files' bytes stay in %s: do not change, chmod, move or delete anything there"
-            .formatted(directory);
+        : "the files' bytes stay in %s: do not %s, move or delete anything there"
+            .formatted(directory, skipChecksums ? "change, chmod, link" : "change");
   }
 
   private Adoption getAdoption() {

@@ -2,6 +2,7 @@ package io.spatefs.admin.importer;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.ImportedIds;
 import io.spatefs.admin.storage.KeyRange;
@@ -89,6 +90,9 @@ record UnfinishedImports(OfflineStore store, ContentDirectory contents, int thre
             loader.deleteRow(Table.NAMESPACE, key);
           }
         });
+    if (!plan.getKeySeed().isEmpty()) {
+      new PageWriter(plan.getKeySeed(), partition, loader).deletePages(new CutRows(cut)::readRow);
+    }
     loader.deleteRow(
         Table.NAMESPACE, RecordKeys.encodeImportKey(RecordKeys.IMPORT_MARKER_TAG, topId));
   }

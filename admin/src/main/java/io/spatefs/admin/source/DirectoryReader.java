@@ -22,12 +22,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.UserPrincipal;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Reads a local directory tree, without following symbolic links or opening files. */
 public final class DirectoryReader implements EntryReader {
@@ -46,8 +45,7 @@ public final class DirectoryReader implements EntryReader {
   private final Path directory;
   private final Adoption adoption;
   private final TaskForker forker;
-  private final Consumer<String> warnings;
-  private final LongAdder aclCount = new LongAdder();
+  private final SourcePermissions permissions;
 
   /** A lookup in the account database costs several times as much as the lstat. */
   private final Map<String, String> accountNames = new ConcurrentHashMap<>();
@@ -56,7 +54,7 @@ public final class DirectoryReader implements EntryReader {
       Path directory, Adoption adoption, int threadCount, Consumer<String> warnings) {
     this.directory = directory;
     this.adoption = adoption;
-    this.warnings = warnings;
+    permissions = new SourcePermissions(warnings);
     forker = new TaskForker(threadCount, Thread.ofPlatform().daemon().factory());
   }
 
@@ -68,23 +66,23 @@ public final class DirectoryReader implements EntryReader {
     try (TaskForker.Group group = forker.openGroup()) {
       readEntry(directory.toRealPath(), "/", sink, group);
     }
-    if (aclCount.sum() > 0) {
-      warnings.accept(
-          aclCount + " entries have an ACL; each gets a mode that grants no more than its ACL");
-    }
+    permissions.reportAcls();
   }
 
   private void readEntry(Path file, String path, EntrySink sink, TaskForker.Group siblings)
       throws IOException {
     Map<String, Object> local = Files.readAttributes(file, ATTRIBUTES, NOFOLLOW_LINKS);
-    EntryRow attributes = createAttributes(file, local);
+    EntryRow.Builder attributes = createAttributes(file, local);
+    if (path.equals("/")) {
+      permissions.applyAncestors(file, attributes);
+    }
     boolean linked =
         attributes.getType() != EntryType.DIRECTORY
             && (Integer) requireNonNull(local.get("nlink")) > 1;
     try {
       sink.addEntry(
           SpatePath.parse(path),
-          attributes,
+          attributes.build(),
           "",
           linked ? local.get("dev") + ":" + local.get("ino") : "");
     } catch (IllegalArgumentException e) {
@@ -106,7 +104,8 @@ public final class DirectoryReader implements EntryReader {
     }
   }
 
-  private EntryRow createAttributes(Path file, Map<String, Object> local) throws IOException {
+  private EntryRow.Builder createAttributes(Path file, Map<String, Object> local)
+      throws IOException {
     int mode = (Integer) requireNonNull(local.get("mode"));
     EntryType type = requireNonNull(TYPES.get(mode & TYPE_MASK));
     Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();
@@ -119,7 +118,7 @@ public final class DirectoryReader implements EntryReader {
             .setCtimeMicros(Timestamps.toMicros(mtime));
     Timestamps.setTimes(attributes, mtime, mtime);
     if (type == EntryType.SYMLINK) {
-      return attributes.setSymlinkTarget(escapePath(Files.readSymbolicLink(file))).build();
+      return attributes.setSymlinkTarget(escapePath(Files.readSymbolicLink(file)));
     }
     if (EntryTypes.isDevice(type)) {
       attributes.setDevice((Long) requireNonNull(local.get("rdev")));
@@ -132,26 +131,21 @@ public final class DirectoryReader implements EntryReader {
       }
     }
     addXattrs(file, attributes);
-    return attributes.build();
+    return attributes;
   }
 
   private void addXattrs(Path file, EntryRow.Builder attributes) throws IOException {
-    List<ExtendedAttribute> userXattrs = new ArrayList<>();
-    for (ExtendedAttribute xattr :
+    Map<Boolean, List<ExtendedAttribute>> xattrsByIsAcl =
         LocalXattrs.readAll(
-            file,
-            name ->
-                name.startsWith(ExtendedAttributes.USER_PREFIX)
-                    || name.equals(PosixAcl.XATTR_NAME))) {
-      if (xattr.getName().equals(PosixAcl.XATTR_NAME)) {
-        attributes.setMode(PosixAcl.restrictMode(attributes.getMode(), xattr.getValue()));
-        aclCount.increment();
-      } else {
-        userXattrs.add(xattr);
-      }
-    }
+                file,
+                name ->
+                    name.startsWith(ExtendedAttributes.USER_PREFIX)
+                        || SourcePermissions.isAcl(name))
+            .stream()
+            .collect(Collectors.partitioningBy(xattr -> SourcePermissions.isAcl(xattr.getName())));
+    permissions.applyAcls(requireNonNull(xattrsByIsAcl.get(true)), attributes);
     try {
-      ExtendedAttributes.setAll(attributes, userXattrs);
+      ExtendedAttributes.setAll(attributes, requireNonNull(xattrsByIsAcl.get(false)));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(Problems.escapeControls(file + ": " + e.getMessage()), e);
     }

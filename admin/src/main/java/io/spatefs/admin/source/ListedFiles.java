@@ -1,83 +1,151 @@
 package io.spatefs.admin.source;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.Problems;
-import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ExternalSources;
-import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.config.FileErrors;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adopts the files of a listing from the directory that it describes. A listing exists to save a
- * system call per file, so only a sample is examined, to catch a wrong directory.
+ * Completes the entries of a listing from the directory that it describes. A listing shows neither
+ * ACLs, nor the inode and ctime by which a reader notices a change.
  */
 public final class ListedFiles {
+  /** If this many files differ before the first one matches, the directory is the wrong one. */
   private static final int SAMPLE_SIZE = 100;
+
+  /** No file has this ctime, so a source that could not be examined is never read. */
+  private static final long UNMATCHED_CTIME_NANOS = -1;
 
   private final Path directory;
   private final ByteString prefix;
   private final Adoption adoption;
-  private final List<ExternalSource> sample = new ArrayList<>();
+  private final Consumer<String> warnings;
+  private final SourcePermissions permissions;
+  private @Nullable Path lastRealParent;
+  private boolean anyFileMatches;
+  private long fileCount;
+  private long mismatchCount;
+  private String lastMismatch = "";
 
-  public ListedFiles(Path directory, Adoption adoption) throws IOException {
+  public ListedFiles(Path directory, Adoption adoption, Consumer<String> warnings)
+      throws IOException {
     this.directory = directory.toRealPath();
     this.adoption = adoption;
+    this.warnings = warnings;
+    permissions = new SourcePermissions(warnings);
     prefix =
         this.directory.getNameCount() == 0
             ? ByteString.EMPTY
             : ByteString.copyFrom(LocalPaths.getBytes(this.directory));
   }
 
-  /** Returns {@code entry}, with contents if it is a file that has bytes. */
-  EntryRow adoptFile(SpatePath path, EntryRow entry) {
-    if (entry.getType() != EntryType.FILE || entry.getSize() == 0) {
-      return entry;
+  /** Returns {@code listed} with a mode that the source allows, and with its contents. */
+  EntryRow completeEntry(SpatePath path, EntryRow listed) throws IOException {
+    if (listed.getType() == EntryType.SYMLINK) {
+      return listed;
     }
     ExternalSource source =
         ExternalSource.newBuilder()
             .setPath(prefix.concat(ByteString.copyFrom(FileNames.unescape(path.toString()))))
-            .setSize(entry.getSize())
-            .setMtimeNanos(FileTime.from(Timestamps.getMtime(entry)).to(TimeUnit.NANOSECONDS))
-            .setOwned(adoption == Adoption.OWNED)
+            .setSize(listed.getSize())
+            .setMtimeNanos(FileTime.from(Timestamps.getMtime(listed)).to(TimeUnit.NANOSECONDS))
             .build();
-    if (sample.size() < SAMPLE_SIZE) {
-      sample.add(source);
+    Path file = path.isRoot() ? directory : ExternalSources.getPath(source);
+    boolean adopted =
+        adoption != Adoption.NONE && listed.getType() == EntryType.FILE && listed.getSize() > 0;
+    EntryRow.Builder entry = listed.toBuilder();
+    try {
+      Map<String, Object> local = restrictMode(file, entry);
+      if (adopted) {
+        source = identifySource(source, file, local);
+        anyFileMatches = true;
+      }
+    } catch (IOException e) {
+      source = source.toBuilder().setCtimeNanos(UNMATCHED_CTIME_NANOS).build();
+      mismatchCount++;
+      lastMismatch = Problems.escapeControls(file + ": " + FileErrors.getReason(e));
     }
-    return entry.toBuilder().setContent(ExternalSources.createContent(source)).build();
-  }
-
-  void requireMatch() throws IOException {
-    IOException lastFailure = null;
-    for (ExternalSource source : sample) {
-      try {
-        // The check of a source uses neither a blob store nor a file id.
-        StoredContents.checkExtent(
-            new DirectoryBlobStore(directory), 0, Extent.newBuilder().setSource(source).build());
-        return;
-      } catch (IOException e) {
-        lastFailure = e;
+    if (path.isRoot()) {
+      permissions.applyAncestors(directory, entry);
+    }
+    if (adopted) {
+      entry.setContent(ExternalSources.createContent(source));
+      if (++fileCount == SAMPLE_SIZE) {
+        requireMatch();
       }
     }
-    if (lastFailure != null) {
+    return entry.build();
+  }
+
+  void finishListing() throws IOException {
+    requireMatch();
+    permissions.reportAcls();
+    if (mismatchCount > 0) {
+      warnings.accept(
+          "%d entries of the listing do not match --source; such a file cannot be read, and a missing entry becomes private. The last is %s"
+              .formatted(mismatchCount, lastMismatch));
+    }
+  }
+
+  /** Returns the attributes of {@code file}. On a failure, only the owner keeps any access. */
+  private Map<String, Object> restrictMode(Path file, EntryRow.Builder entry) throws IOException {
+    try {
+      requireRealParent(file);
+      Map<String, Object> local =
+          Files.readAttributes(file, ExternalSources.ATTRIBUTES + ",mode", NOFOLLOW_LINKS);
+      entry.setMode(entry.getMode() & ((Integer) requireNonNull(local.get("mode")) | ~077));
+      permissions.applyAcls(LocalXattrs.readAll(file, SourcePermissions::isAcl), entry);
+      return local;
+    } catch (IOException e) {
+      entry.setMode(entry.getMode() & ~077);
+      throw e;
+    }
+  }
+
+  /** A directory that has become a link would give the listed owner a file outside the source. */
+  private void requireRealParent(Path file) throws IOException {
+    Path parent = file.getParent();
+    if (parent != null && !parent.equals(lastRealParent)) {
+      if (!parent.toRealPath().equals(parent)) {
+        throw new FileSystemException(file.toString(), null, "its path has a symbolic link");
+      }
+      lastRealParent = parent;
+    }
+  }
+
+  private ExternalSource identifySource(ExternalSource listed, Path file, Map<String, Object> local)
+      throws IOException {
+    ExternalSource actual = ExternalSources.describeFile(file, local, adoption == Adoption.OWNED);
+    String change = ExternalSources.describeChange(listed, actual);
+    if (change != null) {
+      throw new FileSystemException(file.toString(), null, change);
+    }
+    return actual;
+  }
+
+  private void requireMatch() throws IOException {
+    if (fileCount > 0 && !anyFileMatches) {
       throw new IOException(
           "--source is %s, where none of the listing's first %d files can be read: %s"
-              .formatted(
-                  directory,
-                  sample.size(),
-                  Problems.escapeControls(String.valueOf(lastFailure.getMessage()))),
-          lastFailure);
+              .formatted(directory, fileCount, lastMismatch));
     }
   }
 }

@@ -52,8 +52,10 @@ public final class ListingReader implements EntryReader {
   private final @Nullable ListedFiles listedFiles;
   private final Consumer<String> warnings;
   private final LineEndingCheck lineEndings = new LineEndingCheck();
+  private boolean hasEntries;
+  private boolean hasTop;
 
-  /** Without {@code listedFiles}, the files have no contents. */
+  /** Without {@code listedFiles}, files have no contents and modes are taken as listed. */
   public ListingReader(Path file, @Nullable ListedFiles listedFiles, Consumer<String> warnings) {
     this.file = file;
     this.listedFiles = listedFiles;
@@ -86,7 +88,14 @@ public final class ListingReader implements EntryReader {
       }
     }
     if (listedFiles != null) {
-      listedFiles.requireMatch();
+      if (hasEntries && !hasTop) {
+        sink.addEntry(
+            SpatePath.ROOT,
+            listedFiles.completeEntry(SpatePath.ROOT, StagedTree.DEFAULT_TOP),
+            "",
+            "");
+      }
+      listedFiles.finishListing();
     }
   }
 
@@ -104,7 +113,8 @@ public final class ListingReader implements EntryReader {
     addEntry(fields, parseAttributes(fields, target), origin, sink);
   }
 
-  private void parseLine(String text, boolean terminated, String origin, EntrySink sink) {
+  private void parseLine(String text, boolean terminated, String origin, EntrySink sink)
+      throws IOException {
     String line = text.endsWith("\r") ? text.substring(0, text.length() - 1) : text;
     String ending = text.substring(line.length()) + (terminated ? "\n" : "");
     if (line.isBlank()) {
@@ -172,7 +182,8 @@ public final class ListingReader implements EntryReader {
     return Timestamps.setTimes(attributes, mtime, mtime).build();
   }
 
-  private void addEntry(List<String> fields, EntryRow attributes, String origin, EntrySink sink) {
+  private void addEntry(List<String> fields, EntryRow attributes, String origin, EntrySink sink)
+      throws IOException {
     if (EntryTypes.isDevice(attributes.getType())) {
       warnings.accept(origin + ": skipped a device, whose number only --tree can read");
       return;
@@ -181,9 +192,11 @@ public final class ListingReader implements EntryReader {
     SpatePath path =
         SpatePath.parse(
             "/" + (text.equals(".") || text.startsWith("./") ? text.substring(1) : text));
+    hasEntries = true;
+    hasTop |= path.isRoot();
     sink.addEntry(
         path,
-        listedFiles == null ? attributes : listedFiles.adoptFile(path, attributes),
+        listedFiles == null ? attributes : listedFiles.completeEntry(path, attributes),
         origin,
         "");
   }

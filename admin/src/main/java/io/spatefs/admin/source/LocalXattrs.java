@@ -12,9 +12,7 @@ import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -28,19 +26,15 @@ import java.util.function.Predicate;
  * Reads extended attributes through libc. The JDK sees only the {@code user} namespace, which does
  * not hold ACLs, and opens every file to do so.
  */
-@SuppressWarnings("restricted")
 final class LocalXattrs {
   /** Linux's limit for a value, and for the list of names. */
   private static final int MAX_BYTES = 1 << 16;
 
   private static final int EOPNOTSUPP = 95;
-  private static final MethodHandle LIST = bindFunction("llistxattr", ADDRESS, ADDRESS, JAVA_LONG);
+  private static final MethodHandle LIST =
+      LibC.bindFunction("llistxattr", ADDRESS, ADDRESS, JAVA_LONG);
   private static final MethodHandle GET =
-      bindFunction("lgetxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG);
-
-  private interface NativeCall {
-    long invoke() throws Throwable;
-  }
+      LibC.bindFunction("lgetxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG);
 
   private LocalXattrs() {}
 
@@ -77,13 +71,9 @@ final class LocalXattrs {
   }
 
   /** Returns the length that {@code function} returns, or 0 on a file system without xattrs. */
-  private static long call(Path file, MemorySegment errno, NativeCall function) throws IOException {
-    long length;
-    try {
-      length = function.invoke();
-    } catch (Throwable e) {
-      throw new LinkageError("a libc call failed", e);
-    }
+  private static long call(Path file, MemorySegment errno, LibC.NativeCall function)
+      throws IOException {
+    long length = LibC.callFunction(function);
     if (length < 0 && errno.get(JAVA_INT, 0) != EOPNOTSUPP) {
       throw new IOException(
           file + ": cannot read extended attributes: errno " + errno.get(JAVA_INT, 0));
@@ -93,13 +83,5 @@ final class LocalXattrs {
 
   private static MemorySegment allocateString(Arena arena, byte[] bytes) {
     return arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(bytes, bytes.length + 1));
-  }
-
-  private static MethodHandle bindFunction(String name, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_LONG, parameters),
-        Linker.Option.captureCallState("errno"));
   }
 }

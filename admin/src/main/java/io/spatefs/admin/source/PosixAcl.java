@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
  */
 final class PosixAcl {
   static final String XATTR_NAME = "system.posix_acl_access";
+  static final String DEFAULT_XATTR_NAME = "system.posix_acl_default";
 
   // The encoding of linux/posix_acl_xattr.h: a version, then (tag, permissions, id) entries.
   private static final int HEADER_BYTES = 4;
@@ -17,6 +18,8 @@ final class PosixAcl {
   private static final int NAMED_USER_TAG = 0x02;
   private static final int OWNING_GROUP_TAG = 0x04;
   private static final int NAMED_GROUP_TAG = 0x08;
+  private static final int MASK_TAG = 0x10;
+  private static final int OTHER_TAG = 0x20;
 
   private PosixAcl() {}
 
@@ -36,5 +39,28 @@ final class PosixAcl {
           };
     }
     return restricted;
+  }
+
+  /**
+   * Returns a directory's {@code mode} without the bits of each class that {@code defaultAcl} keeps
+   * from reading new files. In Spate those get their mode from the umask, so only the directory can
+   * keep them private.
+   */
+  static int restrictDirectoryMode(int mode, ByteString defaultAcl) {
+    int inherited =
+        restrictMode(
+            getPermissions(defaultAcl, MASK_TAG) << 3 | getPermissions(defaultAcl, OTHER_TAG),
+            defaultAcl);
+    return mode & ~((inherited & 040) == 0 ? 070 : 0) & ~((inherited & 04) == 0 ? 07 : 0);
+  }
+
+  /** An absent entry restricts nothing. */
+  private static int getPermissions(ByteString acl, int tag) {
+    for (int offset = HEADER_BYTES; offset + ENTRY_BYTES <= acl.size(); offset += ENTRY_BYTES) {
+      if (acl.byteAt(offset) == tag) {
+        return acl.byteAt(offset + Short.BYTES);
+      }
+    }
+    return 7;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.protocol.ExtentMap;
@@ -20,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +41,14 @@ public final class StagedTree implements SourceTree {
   /** Sorts before every name. A name has NUL only at the start of an escape, and never two. */
   private static final String NAME_SEPARATOR = "\0\0";
 
-  private static final EntryRow DEFAULT_TOP =
+  static final EntryRow DEFAULT_TOP =
       RecordKeys.DEFAULT_ROOT.toBuilder().clearId().setMode(0755).build();
 
   private final ScratchTable table;
   private final StagedLinks links;
   private final SpatePath destination;
   private final Hasher hasher = Hashing.sha256().newHasher();
+  private final Striped<Lock> pathLocks = Striped.lock(1024);
   private String identity = "";
   private @Nullable EntryRow top;
   private long entryCount = 1;
@@ -106,8 +109,14 @@ public final class StagedTree implements SourceTree {
         SpatePath.MAX_DEPTH,
         SpatePath.MAX_PATH_BYTES);
     ByteString key = encodePathKey(path);
-    checkArgument(table.findValue(key) == null, "path %s appears twice", path);
-    table.putRow(key, entry.build().toByteString());
+    Lock lock = pathLocks.get(key);
+    lock.lock();
+    try {
+      checkArgument(table.findValue(key) == null, "path %s appears twice", path);
+      table.putRow(key, entry.build().toByteString());
+    } finally {
+      lock.unlock();
+    }
     if (!inodeKey.isEmpty()) {
       links.addName(inodeKey, path);
     }

@@ -74,16 +74,17 @@ public final class TaskForker {
     }
   }
 
-  /** The tasks that one thread forks. */
+  /** Tasks that are awaited together. Any thread may fork one until the group is closed. */
   public final class Group implements AutoCloseable {
     private final Semaphore finishedTasks = new Semaphore(0);
-    private int forkedCount;
-    private boolean failureThrown;
+    private final AtomicInteger forkedCount = new AtomicInteger();
+    private volatile boolean failureThrown;
 
     public void forkTask(Task task) {
-      failureThrown = true;
-      throwFirstFailure();
-      failureThrown = false;
+      if (firstFailure.get() != null) {
+        failureThrown = true;
+        throwFirstFailure();
+      }
       if (!spareThreads.tryAcquire()) {
         runTask(task);
         return;
@@ -96,13 +97,14 @@ public final class TaskForker {
                 finishedTasks.release();
               })
           .start();
-      forkedCount++;
+      // Subtracting the finished tasks keeps the count from overflowing.
+      forkedCount.addAndGet(1 - finishedTasks.drainPermits());
     }
 
     /** Waits for the group's tasks, and throws the first failure of any task. */
     @Override
     public void close() {
-      finishedTasks.acquireUninterruptibly(forkedCount);
+      finishedTasks.acquireUninterruptibly(forkedCount.get());
       // An exception cannot suppress itself.
       if (!failureThrown) {
         throwFirstFailure();

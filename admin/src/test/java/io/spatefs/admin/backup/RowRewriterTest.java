@@ -21,7 +21,7 @@ class RowRewriterTest {
   private static final ByteString KEY = ByteString.fromHex("01".repeat(16));
 
   private static ByteString rewriteRow(ByteString key, Message value) {
-    return new RowRewriter(extent -> extent)
+    return new RowRewriter(EntryRow::getContent)
         .rewriteValue(Segment.createRow(Table.NAMESPACE, key, value.toByteString()));
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 /** Copies extents into new blobs, in batches that each fit one edit and share no blob. */
 final class ExtentCopier {
   private static final int BUFFER_BYTES = 128 << 10;
-  private static final ByteBuffer ZEROS = ByteBuffer.allocate(BUFFER_BYTES);
 
   private final FileBlobs blobs;
   private final WriterRegistration owner;
@@ -17,6 +16,7 @@ final class ExtentCopier {
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private ExtentMap batch = new ExtentMap(List.of());
   private BlobAppender appender;
+  private long copiedEnd;
 
   interface BatchConsumer {
     void acceptBatch(List<Extent> extents) throws IOException;
@@ -38,6 +38,7 @@ final class ExtentCopier {
     // A source or a blob of format 1 may be a sparse file.
     boolean maybeSparse =
         !extent.hasSeal() && !blobs.getUnpublishedKeys().contains(extent.getBlobKey());
+    copiedEnd = extent.getFileOffset();
     for (long done = 0; done < extent.getLength(); done += BUFFER_BYTES) {
       int length = (int) Math.min(BUFFER_BYTES, extent.getLength() - done);
       blobs
@@ -45,10 +46,23 @@ final class ExtentCopier {
           .readFully(extent, extent.getBlobOffset() + done, buffer.clear().limit(length));
       buffer.flip();
       long fileOffset = extent.getFileOffset() + done;
-      addToBatch(
-          maybeSparse && buffer.equals(ZEROS)
-              ? ExtentMap.createHole(fileOffset, length)
-              : appender.append(buffer, fileOffset, owner));
+      if (maybeSparse) {
+        ZeroBlocks.visitData(fileOffset, buffer, this::copyRun);
+      } else {
+        copyRun(fileOffset, buffer);
+      }
+    }
+    addHoleUntil(ExtentMap.getEnd(extent));
+  }
+
+  private void copyRun(long fileOffset, ByteBuffer bytes) throws IOException {
+    addHoleUntil(fileOffset);
+    addToBatch(appender.append(bytes, fileOffset, owner));
+  }
+
+  private void addHoleUntil(long end) throws IOException {
+    if (copiedEnd < end) {
+      addToBatch(ExtentMap.createHole(copiedEnd, end - copiedEnd));
     }
   }
 
@@ -64,6 +78,7 @@ final class ExtentCopier {
 
   private void addToBatch(Extent extent) throws IOException {
     batch.put(extent);
+    copiedEnd = ExtentMap.getEnd(extent);
     if (batch.size() == ExtentMap.MAX_EDIT_EXTENTS) {
       flushBatch();
     }

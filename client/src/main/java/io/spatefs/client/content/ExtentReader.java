@@ -13,8 +13,13 @@ interface ExtentReader extends Closeable {
   void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
 
   static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
+    return open(store, SourceOpener.DIRECT, fileId, extent);
+  }
+
+  static ExtentReader open(BlobStore store, SourceOpener opener, long fileId, Extent extent)
+      throws IOException {
     if (ExtentMap.isExternal(extent)) {
-      return new SourceReader(extent.getSource());
+      return new SourceReader(extent.getSource(), opener, fileId);
     }
     BlobStore.Blob blob = openBlob(store, fileId, extent);
     if (extent.hasSeal()) {

@@ -7,12 +7,15 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.ExternalSourceOrBuilder;
 import io.spatefs.protocol.wire.FileContent;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +38,7 @@ public final class ExternalSources {
 
   /**
    * Describes {@code path} from its {@link #ATTRIBUTES}. A file with several links is never owned,
-   * because deleting one link changes the ctime of the others.
+   * because deleting one link frees nothing, and changes the ctime of the others.
    */
   public static ExternalSource describeFile(
       Path path, Map<String, Object> attributes, boolean owned) {
@@ -58,6 +61,31 @@ public final class ExternalSources {
     return FileNames.toLocalPath(source.getPath().toByteArray());
   }
 
+  /** Opens the source {@code path} with the calling thread's credentials. */
+  public static FileChannel openChannel(Path path) throws IOException {
+    // Opening a FIFO would block.
+    SourceReader.requireRegularFile(path);
+    return FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Returns the data of {@code source}. A visit fails, at the latest at its end, on a change. */
+  public static DataRuns getData(ExternalSource source, DataSeeker seeker) {
+    return visitor -> {
+      try (SourceReader reader = new SourceReader(source)) {
+        reader.visitData(seeker, visitor);
+      }
+    };
+  }
+
+  /** Reads {@code source}, and returns it with its checksum. */
+  public static ExternalSource addChecksum(ExternalSource source, DataSeeker seeker)
+      throws IOException {
+    SourceChecksum checksum = new SourceChecksum();
+    // If the ctime changes meanwhile, readers notice that and verify the checksum.
+    getData(source.toBuilder().clearCtimeNanos().build(), seeker).visitRuns(checksum);
+    return source.toBuilder().setChecksum(checksum.computeValue()).build();
+  }
+
   /** Deletes {@code source} unless it has changed. */
   static void deleteSource(ExternalSource source) throws IOException {
     try (SourceReader reader = new SourceReader(source)) {
@@ -70,9 +98,13 @@ public final class ExternalSources {
     }
   }
 
-  /** Returns how the file at {@code link} differs from {@code source}, or null. */
-  static @Nullable String describeChange(ExternalSource source, Path link) throws IOException {
-    ExternalSource.Builder actual = describeIdentity(Files.readAttributes(link, ATTRIBUTES));
+  static ExternalSourceOrBuilder readIdentity(Path link) throws IOException {
+    return describeIdentity(Files.readAttributes(link, ATTRIBUTES));
+  }
+
+  /** Returns why the attributes {@code actual} cannot be those of {@code source}, or null. */
+  public static @Nullable String describeChange(
+      ExternalSource source, ExternalSourceOrBuilder actual) {
     if (actual.getSize() != source.getSize()) {
       return "its size is %d; expected %d".formatted(actual.getSize(), source.getSize());
     }
@@ -84,7 +116,9 @@ public final class ExternalSources {
       return "it is another file";
     }
     // The owner of a file can restore its mtime after a write, but not its ctime.
-    return source.getCtimeNanos() != 0 && actual.getCtimeNanos() != source.getCtimeNanos()
+    return source.getChecksum().isEmpty()
+            && source.getCtimeNanos() != 0
+            && actual.getCtimeNanos() != source.getCtimeNanos()
         ? "its ctime differs"
         : null;
   }

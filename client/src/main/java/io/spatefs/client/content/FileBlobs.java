@@ -20,6 +20,7 @@ final class FileBlobs {
   private static final int MAX_READER_COUNT = 32;
 
   private final BlobStore store;
+  private final SourceOpener sourceOpener;
   private final long fileId;
 
   /** By blob key, or by the path of a source. The least recently used comes first. */
@@ -39,7 +40,8 @@ final class FileBlobs {
     }
   }
 
-  FileBlobs(BlobStore store, long fileId) {
+  FileBlobs(BlobStore store, SourceOpener sourceOpener, long fileId) {
+    this.sourceOpener = sourceOpener;
     this.store = store;
     this.fileId = fileId;
   }
@@ -72,7 +74,7 @@ final class FileBlobs {
     UnpublishedBlob unpublished = unpublishedBlobs.get(extent.getBlobKey());
     ExtentReader reader = unpublished != null ? unpublished.writer : readers.get(getName(extent));
     if (reader == null) {
-      reader = ExtentReader.open(store, fileId, extent);
+      reader = ExtentReader.open(store, sourceOpener, fileId, extent);
       addReader(getName(extent), reader);
     }
     return reader;

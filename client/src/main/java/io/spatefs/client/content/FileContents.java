@@ -3,12 +3,17 @@ package io.spatefs.client.content;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,7 @@ public final class FileContents implements AutoCloseable {
   private final ClusterCheck clusterCheck;
   private final @Nullable RequestExecutor resumer;
   private final Leases leases;
+  private volatile SourceOpener sourceOpener = SourceOpener.DIRECT;
 
   public FileContents(SpateClient client, BlobStore blobStore) {
     this(client, blobStore, Settings.DEFAULTS);
@@ -85,6 +91,30 @@ public final class FileContents implements AutoCloseable {
 
   public BlobStore getBlobStore() {
     return blobStore;
+  }
+
+  /** Sets how the files that this object opens from now on open their adopted sources. */
+  public void setSourceOpener(SourceOpener opener) {
+    sourceOpener = opener;
+  }
+
+  SourceOpener getSourceOpener() {
+    return sourceOpener;
+  }
+
+  /** Returns the adopted source that holds bytes of {@code snapshot}. A file has one at most. */
+  public @Nullable ExternalSource findSource(FileSnapshot snapshot) throws SpateException {
+    Deque<Extent> extents = new ArrayDeque<>(snapshot.getExtents());
+    while (!extents.isEmpty()) {
+      Extent extent = extents.removeLast();
+      if (ExtentMap.isExternal(extent)) {
+        return extent.getSource();
+      }
+      if (extent.hasPage() && !extent.getPage().getSourceFree()) {
+        extents.addAll(ContentCalls.readPage(client, extent.getPage()).getExtentsList());
+      }
+    }
+    return null;
   }
 
   /** Runs a mutation under the next request id of this view. */

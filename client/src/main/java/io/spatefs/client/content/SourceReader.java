@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
+import io.spatefs.protocol.wire.ExternalSourceOrBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,10 +18,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -41,15 +42,35 @@ final class SourceReader implements ExtentReader {
    */
   private static final Map<String, Boolean> RECENT_DESCRIPTORS = new LruMap<>(64);
 
+  /** For each source whose ctime has changed, the last ctime under which its checksum matched. */
+  private static final Map<ExternalSource, Long> VERIFIED_CTIMES =
+      Collections.synchronizedMap(new LruMap<>(1 << 14));
+
   private final ExternalSource source;
   private final Path path;
+  private final SourceOpener opener;
+  private final long fileId;
   private FileChannel channel;
   private Path descriptor = DESCRIPTORS;
+  private long verifiedCtimeNanos;
 
   SourceReader(ExternalSource source) throws IOException {
+    this(source, SourceOpener.DIRECT, 0);
+  }
+
+  SourceReader(ExternalSource source, SourceOpener opener, long fileId) throws IOException {
     this.source = source;
+    this.opener = opener;
+    this.fileId = fileId;
     path = ExternalSources.getPath(source);
+    verifiedCtimeNanos = VERIFIED_CTIMES.getOrDefault(source, source.getCtimeNanos());
     channel = openChannel();
+    try {
+      verifyIfCtimeChanged(0, ByteBuffer.allocate(0));
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   @Override
@@ -58,13 +79,71 @@ final class SourceReader implements ExtentReader {
       // An interrupted read closes the channel.
       channel = openChannel();
     }
-    long end = blobOffset + destination.remaining();
+    ByteBuffer range = destination.slice();
+    readUnverified(blobOffset, destination);
+    verifyIfCtimeChanged(blobOffset, range);
+  }
+
+  /** Visits all data. If this throws, the visited bytes may be wrong. */
+  void visitData(DataSeeker seeker, DataRuns.Visitor visitor) throws IOException {
+    boolean hasChecksum = !source.getChecksum().isEmpty();
+    SourceChecksum checksum = new SourceChecksum();
+    int descriptorNumber = Integer.parseInt(String.valueOf(descriptor.getFileName()));
+    long size = source.getSize();
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(DataRuns.BUFFER_BYTES, size));
+    for (long offset = seeker.findData(descriptorNumber, 0);
+        offset < size;
+        offset = seeker.findData(descriptorNumber, offset + buffer.limit())) {
+      offset -= offset % DataRuns.BLOCK_BYTES;
+      readUnverified(
+          offset, buffer.clear().limit((int) Math.min(buffer.capacity(), size - offset)));
+      ZeroBlocks.visitData(
+          offset,
+          buffer.flip(),
+          (runOffset, run) -> {
+            if (hasChecksum) {
+              checksum.visitRun(runOffset, run);
+            }
+            visitor.visitRun(runOffset, run);
+          });
+    }
+    requireUnchanged(source, path, descriptor);
+    if (hasChecksum && !checksum.computeValue().equals(source.getChecksum())) {
+      throw createChangedException(path, "its checksum differs");
+    }
+  }
+
+  /**
+   * A link or a chmod changes the ctime, but so does a write whose mtime was restored, so only the
+   * checksum can tell. {@code range}, the bytes at {@code offset}, is refilled from the hashed
+   * bytes, which makes it right even if the ctime keeps changing.
+   */
+  private void verifyIfCtimeChanged(long offset, ByteBuffer range) throws IOException {
+    long ctimeNanos = requireUnchanged(source, path, descriptor);
+    if (source.getChecksum().isEmpty() || ctimeNanos == verifiedCtimeNanos) {
+      return;
+    }
+    range.put(0, new byte[range.limit()]);
+    visitData(
+        DataSeeker.NONE,
+        (runOffset, run) -> {
+          long start = Math.max(offset, runOffset);
+          long end = Math.min(offset + range.limit(), runOffset + run.limit());
+          if (start < end) {
+            range.put((int) (start - offset), run, (int) (start - runOffset), (int) (end - start));
+          }
+        });
+    verifiedCtimeNanos = ctimeNanos;
+    VERIFIED_CTIMES.put(source, ctimeNanos);
+  }
+
+  private void readUnverified(long offset, ByteBuffer destination) throws IOException {
+    long end = offset + destination.remaining();
     while (destination.hasRemaining()) {
       if (channel.read(destination, end - destination.remaining()) < 0) {
         throw createChangedException(path, "it is shorter");
       }
     }
-    requireUnchanged(source, path, descriptor);
   }
 
   /** Deletes the source, unless its name now belongs to another file. */
@@ -89,14 +168,17 @@ final class SourceReader implements ExtentReader {
     channel.close();
   }
 
-  /** Checks {@code source} by its path, which is enough for a caller that reads no byte. */
+  /** Checks {@code source} by its path, and reads it only if its ctime has changed. */
   static void checkSource(ExternalSource source) throws IOException {
     Path path = ExternalSources.getPath(source);
     try {
       requireRegularFile(path);
       path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
-      requireUnchanged(source, path, path);
+      long ctimeNanos = requireUnchanged(source, path, path);
       requireDirectPath(source, path, path);
+      if (!source.getChecksum().isEmpty() && ctimeNanos != source.getCtimeNanos()) {
+        new SourceReader(source).close();
+      }
     } catch (FileSystemException e) {
       throw explainFailure(path, e);
     }
@@ -105,15 +187,12 @@ final class SourceReader implements ExtentReader {
   private FileChannel openChannel() throws IOException {
     FileChannel opened;
     try {
-      // Opening a FIFO would block.
-      requireRegularFile(path);
-      opened = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+      opened = opener.openSource(fileId, path);
     } catch (FileSystemException e) {
       throw explainFailure(path, e);
     }
     try {
       descriptor = findDescriptor(opened);
-      requireUnchanged(source, path, descriptor);
       requireDirectPath(source, path, descriptor);
       return opened;
     } catch (IOException e) {
@@ -135,19 +214,22 @@ final class SourceReader implements ExtentReader {
         : failure;
   }
 
-  private static void requireRegularFile(Path path) throws IOException {
+  static void requireRegularFile(Path path) throws IOException {
     if (!Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
         .isRegularFile()) {
       throw createChangedException(path, "it is not a regular file");
     }
   }
 
-  private static void requireUnchanged(ExternalSource source, Path path, Path link)
+  /** Compares the attributes of the file at {@code link}, and returns its ctime. */
+  private static long requireUnchanged(ExternalSource source, Path path, Path link)
       throws IOException {
-    String change = ExternalSources.describeChange(source, link);
+    ExternalSourceOrBuilder actual = ExternalSources.readIdentity(link);
+    String change = ExternalSources.describeChange(source, actual);
     if (change != null) {
       throw createChangedException(path, change);
     }
+    return actual.getCtimeNanos();
   }
 
   /** Without an inode number, only the path identifies the source. */

@@ -2,9 +2,9 @@ package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
-import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.PageReference;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,28 +41,27 @@ public final class StoredContents {
   }
 
   /**
-   * Writes {@code source} to a new durable blob, and returns the contents of a file with these
+   * Writes {@code source} to a new durable blob, and returns the extents of a file with these
    * bytes. Equal arguments give an equal blob.
    *
    * @param key 16 bytes that name the blob
    * @param secret 16 unpredictable bytes that encrypt it, and must never encrypt other bytes
    */
-  public static FileContent writeBlob(
-      BlobStore store, long fileId, ByteString key, ByteString secret, InputStream source)
+  public static List<Extent> writeBlob(
+      BlobStore store, long fileId, ByteString key, ByteString secret, DataRuns source)
       throws IOException {
-    FileContent.Builder content = FileContent.newBuilder().setVersion(1);
-    byte[] buffer = source.readNBytes(BUFFER_BYTES);
-    if (buffer.length == 0) {
-      return content.build();
-    }
+    ExtentMap extents = new ExtentMap(List.of());
     try (BlobWriter writer = new BlobWriter(store, fileId, key, secret)) {
-      for (int length = buffer.length; length > 0; length = source.read(buffer)) {
-        writer.append(ByteBuffer.wrap(buffer, 0, length), 0);
+      source.visitRuns((offset, bytes) -> extents.put(writer.append(bytes, offset)));
+      if (extents.size() > 0) {
+        BlobSeal seal = writer.seal();
+        return extents.toList().stream()
+            .map(extent -> extent.toBuilder().setSeal(seal).build())
+            .toList();
       }
-      content.addExtents(
-          Extent.newBuilder().setLength(writer.getLength()).setBlobKey(key).setSeal(writer.seal()));
     }
-    return content.build();
+    store.deleteBlob(fileId, key);
+    return List.of();
   }
 
   /** Returns the bytes of {@code extent}, verified and decrypted. */
@@ -112,12 +111,16 @@ public final class StoredContents {
   }
 
   /**
-   * Reads {@code extent} and verifies its checksums. A source or a blob of format 1 has none, and
-   * is only checked as by {@link #checkExtent}.
+   * Reads {@code extent} and verifies its checksums. A blob of format 1, or a source without a
+   * checksum, is only checked as by {@link #checkExtent}.
    *
    * @throws ContentException if the bytes are missing, damaged or changed
    */
   public static void verifyExtent(BlobStore store, long fileId, Extent extent) throws IOException {
+    if (ExtentMap.isExternal(extent) && !extent.getSource().getChecksum().isEmpty()) {
+      ExternalSources.getData(extent.getSource(), DataSeeker.NONE).visitRuns((offset, bytes) -> {});
+      return;
+    }
     if (!extent.hasSeal()) {
       checkExtent(store, fileId, extent);
       return;

@@ -8,7 +8,6 @@ import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -102,7 +101,7 @@ class BlobFormatTest {
     Extent extent = writeBlob(100_000);
     deleteBlob();
     StoredContents.writeBlob(
-        store, FILE_ID, KEY, SECRET, new ByteArrayInputStream(new byte[100_000]));
+        store, FILE_ID, KEY, SECRET, visitor -> visitor.visitRun(0, ByteBuffer.allocate(100_000)));
     assertDamaged(() -> readExtent(store, FILE_ID, extent));
   }
 
@@ -176,8 +175,12 @@ class BlobFormatTest {
 
   private static Extent writeBlob(int length) throws IOException {
     return StoredContents.writeBlob(
-            store, FILE_ID, KEY, SECRET, new ByteArrayInputStream(createBytes(length)))
-        .getExtents(0);
+            store,
+            FILE_ID,
+            KEY,
+            SECRET,
+            visitor -> visitor.visitRun(0, ByteBuffer.wrap(createBytes(length))))
+        .get(0);
   }
 
   private static byte[] createBytes(int length) {

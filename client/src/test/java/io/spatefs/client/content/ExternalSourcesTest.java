@@ -1,6 +1,7 @@
 package io.spatefs.client.content;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.protocol.wire.Extent;
@@ -47,6 +48,37 @@ class ExternalSourcesTest {
       assertChanged(() -> opened.readFully(extent, 0, ByteBuffer.allocate(5)));
     }
     assertChanged(() -> readSource(source));
+  }
+
+  @Test
+  void checksumDistinguishesNewLinkFromEdit() throws IOException {
+    String text = "\0".repeat(10_000) + "bytes";
+    Path file = writeFile(directory.resolve("f"), text);
+    ExternalSource source =
+        ExternalSources.addChecksum(ExternalSources.describeFile(file, false), DataSeeker.NONE);
+    Extent extent = ExternalSources.createContent(source).getExtents(0);
+    try (SourceReader opened = new SourceReader(source)) {
+      repeatUntilCtimeChanges(
+          file, () -> Files.deleteIfExists(Files.createLink(directory.resolve("link"), file)));
+      ByteBuffer range = ByteBuffer.allocate(4);
+      opened.readFully(extent, 9_999, range);
+      assertThat(range.array()).asString(StandardCharsets.UTF_8).isEqualTo("\0byt");
+      assertThat(readSource(source)).isEqualTo(text);
+      SourceReader.checkSource(source);
+
+      repeatUntilCtimeChanges(file, () -> writeFile(file, "x" + text.substring(1)));
+      assertChanged(() -> opened.readFully(extent, 9_999, range.clear()));
+    }
+    assertChanged(() -> readSource(source));
+    assertChanged(() -> SourceReader.checkSource(source));
+  }
+
+  private static void repeatUntilCtimeChanges(Path file, ThrowingCallable change)
+      throws IOException {
+    Object ctime = Files.getAttribute(file, "unix:ctime");
+    while (Files.getAttribute(file, "unix:ctime").equals(ctime)) {
+      assertThatCode(change).doesNotThrowAnyException();
+    }
   }
 
   @Test

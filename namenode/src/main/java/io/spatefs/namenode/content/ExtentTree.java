@@ -1,5 +1,7 @@
 package io.spatefs.namenode.content;
 
+import static io.spatefs.protocol.ExtentPages.MAX_PAGE_EXTENTS;
+
 import com.google.common.math.IntMath;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
@@ -15,8 +17,6 @@ import java.util.Objects;
  * packs it into pages again.
  */
 final class ExtentTree {
-  private static final int MAX_PAGE_EXTENTS = 32;
-
   private final PageBuffer pages;
   private final ExtentMap items;
 

@@ -2,6 +2,7 @@ package io.spatefs.namenode.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.PageReference;
@@ -68,15 +69,7 @@ public final class PageBuffer {
 
   /** Returns the extent that stands for {@code children} in their parent. */
   Extent createPage(List<Extent> children) {
-    Extent first = children.getFirst();
-    return Extent.newBuilder()
-        .setFileOffset(first.getFileOffset())
-        .setLength(ExtentMap.getEnd(children.getLast()) - first.getFileOffset())
-        .setPage(
-            addPage(ExtentPage.newBuilder().addAllExtents(children).build()).toBuilder()
-                .setHeight(first.getPage().getHeight() + 1)
-                .setDataBytes(ExtentMap.countDataBytes(children))
-                .setHasPlaintext(children.stream().anyMatch(ExtentMap::hasPlaintext)))
-        .build();
+    return ExtentPages.createParent(
+        children, addPage(ExtentPage.newBuilder().addAllExtents(children).build()));
   }
 }

@@ -1,11 +1,10 @@
 package io.spatefs.namenode.content;
 
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.store.ReferenceCountItems;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,8 +87,7 @@ final class ReferenceCounts {
     long count = unseenCount + usage.newCount;
     counts.removeRange(hash, hash + 1);
     if (count > 1) {
-      counts.put(
-          Extent.newBuilder().setFileOffset(hash).setLength(1).setReferenceCount(count).build());
+      counts.put(ReferenceCountItems.createItem(hash, count));
     }
     return count;
   }
@@ -103,8 +101,7 @@ final class ReferenceCounts {
   }
 
   private Usage getUsage(Extent extent) {
-    ByteString name = extent.hasSource() ? extent.getSource().getPath() : extent.getBlobKey();
-    long hash = Hashing.farmHashFingerprint64().hashBytes(name.toByteArray()).asLong() >>> 2;
+    long hash = ReferenceCountItems.computeHash(extent);
     return usagesByHash.computeIfAbsent(hash, _ -> new Usage(extent));
   }
 }

@@ -1,0 +1,10 @@
+package io.spatefs.client.content;
+
+/** {@code lseek(SEEK_DATA)}, which Java 17 cannot call. */
+public interface DataSeeker {
+  /** Skips nothing, so holes are read as zeros. */
+  DataSeeker NONE = (descriptor, offset) -> offset;
+
+  /** Returns where the hole at {@code offset} ends: {@link Long#MAX_VALUE} if no data follows. */
+  long findData(int descriptor, long offset);
+}

@@ -1,0 +1,78 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.MapMaker;
+import io.spatefs.client.content.ExternalSources;
+import io.spatefs.client.content.SourceOpener;
+import io.spatefs.fuse.libfuse.Credentials;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.protocol.wire.ExternalSource;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Applies the permissions of adopted sources to the users of a shared mount. The mount's own
+ * account is no substitute: root may read every local file, and under NFS's root_squash almost
+ * none.
+ */
+final class SourceAccess implements SourceOpener {
+  private final MountState mount;
+
+  /** For each adopted file, the last user who could open its source. */
+  private final Map<Inode, Credentials> authorizedUsers = new MapMaker().weakKeys().makeMap();
+
+  SourceAccess(MountState mount) {
+    this.mount = mount;
+  }
+
+  /**
+   * Throws {@code EACCES} if {@code descriptor} would read a source that {@code caller} cannot
+   * open. A check of each read would not do, because all descriptors share the page cache.
+   */
+  void authorizeOpen(Caller caller, Inode inode, FileInfo descriptor) throws IOException {
+    ExternalSource source =
+        mount.identities.isShared() && !descriptor.isTruncating()
+            ? mount.contents.findSource(inode.getSnapshot())
+            : null;
+    if (source == null) {
+      return;
+    }
+    List<Integer> groupIds = new ArrayList<>();
+    for (String group : caller.principal().groups()) {
+      groupIds.add(mount.identities.groups.getId(group));
+    }
+    Credentials user = new Credentials(caller.thread().uid(), caller.thread().gid(), groupIds);
+    try {
+      openAs(user, ExternalSources.getPath(source)).close();
+      authorizedUsers.put(inode, user);
+    } catch (IOException e) {
+      if (descriptor.isReadable()) {
+        throw e instanceof AccessDeniedException ? new ErrnoException(Errno.EACCES) : e;
+      }
+    }
+  }
+
+  @Override
+  public FileChannel openSource(long fileId, Path path) throws IOException {
+    try {
+      return ExternalSources.openChannel(path);
+    } catch (AccessDeniedException e) {
+      Inode inode = mount.inodes.findInode(fileId);
+      Credentials user = inode == null ? null : authorizedUsers.get(inode);
+      if (user == null) {
+        throw e;
+      }
+      return openAs(user, path);
+    }
+  }
+
+  private static FileChannel openAs(Credentials user, Path path) throws IOException {
+    return user.callTask(() -> ExternalSources.openChannel(path));
+  }
+}

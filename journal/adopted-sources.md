@@ -1,0 +1,36 @@
+# Adopted sources: changes, access and holes
+
+## A changed ctime
+
+`cp -al`, a local `git clone` or the removal of a link outside the tree changed the ctime of a source, and the file was unreadable for good. A listing recorded no
+ctime, so there an edit with a restored mtime was served.
+
+| Option | Result |
+|---|---|
+| Ignore the ctime | Serves altered bytes |
+| Accept a new ctime if the link count or mode differs too | A link that comes and goes still loses the file, and a link hides an edit |
+| Refuse or copy files with several links | Does nothing about later links |
+| Record a checksum at the first read | The ctime usually changes before that |
+| Record a checksum in the import (chosen) | Right in all these cases. The import reads all data once |
+
+The checksum is one SHA-256 over the blocks that are not all zeros, with their offsets, so the importer can skip holes with `SEEK_DATA`. A tree of hashes would let
+a reader verify only its range, but needs a blob per file. So a reader verifies the whole file, once per process and ctime, and the client, which runs on Java 17, reads
+the holes too. Retrying until the ctime is stable would never end for a large file that is linked every second; instead the read is answered from the bytes that were hashed.
+An edit within the same timestamp tick as a verification goes unnoticed until `fsck --checksums`.
+
+Reading petabytes is not always possible, so `--skip-checksums` keeps the earlier behavior, which refuses and never answers wrongly.
+
+## Access
+
+A shared mount opened sources as root: too much on a local disk, and too little under `root_squash`. Evaluating modes in the mount would miss what a file server decides,
+so a short-lived thread takes the caller's ids and opens the source. That happens at `open`, because the page cache is shared. To find a file's source without reading
+all its pages, a page reference says that it has none below it; older references lack the flag and are read.
+
+That does not protect a copy, or the names. So the directories above the source narrow the destination's mode. A default ACL cannot be kept, and a warning would leave
+new files readable, so it narrows its directory. A listing now costs two system calls per entry, because a sample cannot show that no entry has an ACL.
+
+## Holes
+
+Sparse blobs would have saved the space with no change of extents, but `du` and `SEEK_HOLE` would still show a full file, and the blob format would change. So a bulk
+import and a restore write pages of extents themselves. Page keys follow from the seed, the partition and a counter, so a repeated command overwrites its pages and
+`--abandon` finds them. A restore builds a new tree for each file whose source it replaces. The old pages of such a file stay unreferenced, since another row may share them.
