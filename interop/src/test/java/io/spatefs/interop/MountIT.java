@@ -80,6 +80,17 @@ class MountIT {
   }
 
   @Test
+  void importKeepsRestrictionsBytesAndHoles() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runPythonTests(
+        "imported_files.py",
+        getTestMount("shared"),
+        getOperatorMount(),
+        TestCluster.SPATE,
+        cluster.getOperatorConfig().toString());
+  }
+
+  @Test
   void survivesKilledCallersAndStopsCleanly() throws IOException {
     String disposable = getTestMount("disposable");
     ProcessHandle mount =

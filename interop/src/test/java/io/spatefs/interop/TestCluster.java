@@ -27,7 +27,7 @@ public final class TestCluster {
   static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
   static final Path SCRIPTS = REPOSITORY.resolve("interop/src/test/scripts");
 
-  private static final String SPATE = REPOSITORY.resolve("bin/spate").toString();
+  static final String SPATE = REPOSITORY.resolve("bin/spate").toString();
   private static final long COMMAND_TIMEOUT_MINUTES = 3;
   private static TestCluster shared;
 
