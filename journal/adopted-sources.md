@@ -20,6 +20,13 @@ An edit within the same timestamp tick as a verification goes unnoticed until `f
 
 Reading petabytes is not always possible, so `--skip-checksums` keeps the earlier behavior, which refuses and never answers wrongly.
 
+`spate import --dry-run --threads 4 --tree`, three alternating runs from the page cache on a busy, shared 32-core machine, in seconds:
+
+| Source | `--skip-checksums` | Default |
+|---|---|---|
+| 50,000 files of 4 KiB | 1.8, 2.7, 2.7 | 8.1, 9.7, 7.4 |
+| 8 files of 256 MiB | 0.7, 0.8, 0.8 | 1.4, 1.5, 1.6 |
+
 ## Access
 
 A shared mount opened sources as root: too much on a local disk, and too little under `root_squash`. Evaluating modes in the mount would miss what a file server decides,
