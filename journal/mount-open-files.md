@@ -21,7 +21,8 @@ as two requests, and another process's `close` published between them. No reques
 | Wait after a request that ends at a page boundary | 900 of 900. But with a freshly mapped source buffer 543 of 600: a page fault ends a request at any offset. |
 | Read `syscw` in `/proc/TID/io` with each request; the call has ended when it changes | 600 of 600 with plain, vectored and mapped buffers. Chosen. |
 
-The page rule remains for a thread whose count cannot be read. A publication waits at most a second for the rest of a call.
+The page rule remains for a thread whose count cannot be read. A publication waits at most a second for the next request of a call.
+Appends later moved to direct I/O, for the sake of their readers: see [mount-page-cache.md](mount-page-cache.md).
 
 ## Killed callers
 

@@ -22,13 +22,18 @@ os.fsync(descriptor)
 """
 
 LOCK_HOLDER = """
-import errno, fcntl, os, sys
+import errno, fcntl, mmap, os, sys
 os.chdir(sys.argv[1])
 lock, data = os.open("lock", os.O_RDONLY | os.O_CREAT), os.open("f", os.O_WRONLY)
+mapping = mmap.mmap(os.open("mapped", os.O_RDWR), 0)
 fcntl.flock(lock, fcntl.LOCK_EX)
 print(flush=True)
 input()
-for change in (lambda: (os.write(data, b"stale"), os.fsync(data)), lambda: os.unlink("f")):
+for change in (
+    lambda: (os.write(data, b"stale"), os.fsync(data)),
+    lambda: (mapping.write(b"stale"), mapping.flush()),
+    lambda: os.unlink("f"),
+):
     try:
         change()
     except OSError as error:
@@ -55,6 +60,7 @@ class FaultTest(MountTest):
     """The tests run in the order of their names, and the last one ends the mount."""
 
     def test_frozen_mount_loses_lock_and_cannot_write(self):
+        (self.first / "mapped").write_bytes(b"old bytes")
         command = [sys.executable, "-c", LOCK_HOLDER, self.first]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as holder:
             holder.stdout.readline()
@@ -62,7 +68,8 @@ class FaultTest(MountTest):
                 holder.stdin.write(b"\n")
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 (self.second / "f").write_bytes(b"new bytes")
-            self.assertEqual(holder.stdout.read().split(), [b"EIO", b"EIO"])
+            self.assertEqual(holder.stdout.read().split(), [b"EIO"] * 3)
+        self.assertEqual((self.second / "mapped").read_bytes(), b"old bytes")
         with open(self.first / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             self.assertEqual((self.second / "f").read_bytes(), b"new bytes")

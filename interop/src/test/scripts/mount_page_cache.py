@@ -133,16 +133,28 @@ class MappingTest(PageCacheTest):
 
 class GrowingFileTest(PageCacheTest):
     def test_readers_never_get_page_padding(self):
+        # The more pages the kernel drops before the last one, the longer its padding is exposed.
+        self.file.write_bytes(b"-" * (1 << 21))
         writer = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
         reader = self.open_file(self.second / "f", os.O_RDONLY)
 
         def check_contents():
-            self.assertNotIn(0, os.pread(reader, PAGE_BYTES, 0))
+            self.assertEqual(os.pread(reader, 1 << 22, 0).count(0), 0)
 
         with repeat_in_background(*[check_contents] * 4, lambda: os.fstat(reader)):
             for _ in range(150):
                 os.write(writer, b"line\n")
                 os.fsync(writer)
+
+    def test_reader_gets_no_zeros_after_other_mount_truncates_log(self):
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
+        os.write(appender, b"." * 2 * PAGE_BYTES)
+        os.fsync(appender)
+        reader = self.open_file(self.file, os.O_RDONLY)
+        with repeat_in_background(lambda: os.write(appender, b".")):
+            os.truncate(self.second / "f", 0)
+            for _ in range(100):
+                self.assertEqual(os.pread(reader, 1 << 20, 0).count(0), 0)
 
     def test_lock_updates_size_without_stat(self):
         reader = self.open_file(self.second / "f", os.O_RDONLY)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,8 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.IntFunction;
 
 /**
  * Turns the writeback of shared mappings into writes. A writeback request has whole pages and no
@@ -98,22 +98,25 @@ final class MappedWrites {
   /** Returns the files that {@code threadId}, or an opener with {@code uid}, may have mapped. */
   Set<Inode> listMappedFiles(int uid, int threadId) {
     Map<Integer, Optional<Set<Long>>> idsByThread = new HashMap<>();
-    Function<Integer, Optional<Set<Long>>> mappedIds =
-        id -> idsByThread.computeIfAbsent(id, Processes::listMappedInodes);
-    return files.entrySet().stream()
-        .filter(entry -> entry.getValue().copies.getByteCount() > 0)
-        .filter(
-            entry -> {
-              Function<Integer, Optional<Boolean>> mapped =
-                  id -> mappedIds.apply(id).map(ids -> ids.contains(entry.getKey().getId()));
-              return mapped.apply(threadId).orElse(false)
-                  || entry.getValue().openersByHandle.values().stream()
+    Set<Inode> mappedFiles = new HashSet<>();
+    files.forEach(
+        (inode, file) -> {
+          IntFunction<Optional<Boolean>> mappedBy =
+              id ->
+                  idsByThread
+                      .computeIfAbsent(id, Processes::listMappedInodes)
+                      .map(ids -> ids.contains(inode.getId()));
+          // The mapping of an opener that has ended may live on in another thread or a child.
+          if (file.copies.getByteCount() > 0
+              && (mappedBy.apply(threadId).orElse(false)
+                  || file.openersByHandle.values().stream()
                       .map(Caller::thread)
-                      .anyMatch(
-                          opener -> opener.uid() == uid && mapped.apply(opener.id()).orElse(true));
-            })
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+                      .filter(opener -> opener.uid() == uid)
+                      .anyMatch(opener -> mappedBy.apply(opener.id()).orElse(true)))) {
+            mappedFiles.add(inode);
+          }
+        });
+    return mappedFiles;
   }
 
   /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
