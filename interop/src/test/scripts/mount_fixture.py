@@ -7,6 +7,7 @@ On private mounts the tests run as the user who mounted, and the second mount ha
 
 import contextlib
 import errno
+import functools
 import os
 import pathlib
 import sys
@@ -17,7 +18,9 @@ TIMEOUT_SECONDS = 20
 ROOT, ADA, BOB, LAB = 0, 54321, 54322, 54400
 
 
+@functools.cache
 def is_mount_shared():
+    """The result is cached, because resolving the path blocks while a test has paused the mount."""
     mounts = (line.split() for line in pathlib.Path("/proc/mounts").read_text().splitlines())
     mount_point = os.path.realpath(sys.argv[1])
     return any(fields[1] == mount_point and "allow_other" in fields[3] for fields in mounts)

@@ -133,18 +133,21 @@ class MappingTest(PageCacheTest):
 
 class GrowingFileTest(PageCacheTest):
     def test_readers_never_get_page_padding(self):
-        # The more pages the kernel drops before the last one, the longer its padding is exposed.
-        self.file.write_bytes(b"-" * (1 << 21))
+        size = 256 * PAGE_BYTES + 1
+        self.file.write_bytes(b"-" * size)
         writer = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
-        reader = self.open_file(self.second / "f", os.O_RDONLY)
+        reader = self.open_file(self.second / "f", os.O_RDWR)
 
-        def check_contents():
-            self.assertEqual(os.pread(reader, 1 << 22, 0).count(0), 0)
+        def check_tail():
+            self.assertEqual(os.pread(reader, 100, size - 1).count(0), 0)
 
-        with repeat_in_background(*[check_contents] * 4, lambda: os.fstat(reader)):
-            for _ in range(150):
-                os.write(writer, b"line\n")
+        with map_shared(reader, size) as mapping, repeat_in_background(*[check_tail] * 3):
+            for index in range(3):
+                # The kernel writes these pages back before it drops the last one, which widens the race.
+                mapping[:-1] = b"%d" % index * (size - 1)
+                os.write(writer, b"!")
                 os.fsync(writer)
+                self.wait_until(lambda: os.pread(reader, 1, size + index) == b"!")
 
     def test_reader_gets_no_zeros_after_other_mount_truncates_log(self):
         appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
