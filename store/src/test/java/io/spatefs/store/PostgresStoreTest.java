@@ -84,13 +84,13 @@ class PostgresStoreTest extends MetadataStoreConformance {
   void upgradesFormat1AndRefusesLaterOne(@TempDir Path directory) throws IOException {
     String update =
         "UPDATE spate_shard_1.format SET description = replace(description, 'version %d', 'version %d') RETURNING 1";
-    String query = "SELECT FROM spate_shard_1.format WHERE description LIKE 'format version 2,%'";
+    String query = "SELECT FROM spate_shard_1.format WHERE description LIKE 'format version 3,%'";
     String address = cluster.getAddress(3);
     Settings settings = cluster.getSettings().with(Setting.STORE_ADDRESSES, address);
-    postgres.executeSql(update.formatted(2, 3));
+    postgres.executeSql(update.formatted(3, 4));
     assertThatThrownBy(() -> StoreNode.start(settings, address, directory))
-        .hasMessageContainingAll("has format version 3", "expected format version 2");
-    postgres.executeSql(update.formatted(3, 1));
+        .hasMessageContainingAll("has format version 4", "expected format version 3");
+    postgres.executeSql(update.formatted(4, 1));
     assertThat(postgres.executeSql(query)).isFalse();
     StoreNode.start(settings, address, directory).close();
     assertThat(postgres.executeSql(query)).isTrue();

@@ -30,7 +30,7 @@ record Manifest(
     String keySeed,
     List<String> secret,
     Origin origin) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final String FILE_NAME = "manifest.json";
 
   /** Identifies the cluster, by its secret's public key ids, its store and its blobs' directory. */
@@ -64,7 +64,7 @@ record Manifest(
       JsonNode version = json.path("format_version");
       if (version.asInt() == 1) {
         ((ObjectNode) json).setAll(MAPPER.<ObjectNode>valueToTree(VERSION_1_FIELDS));
-      } else if (version.asInt() != FORMAT_VERSION) {
+      } else if (version.asInt() < 1 || version.asInt() > FORMAT_VERSION) {
         throw new IOException(
             "%s has format_version '%s'; expected 1 to %d"
                 .formatted(file, version, FORMAT_VERSION));

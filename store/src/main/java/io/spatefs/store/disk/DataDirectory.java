@@ -23,10 +23,10 @@ import java.util.stream.IntStream;
 
 /** A store node's locked data directory: its format version, identity and shard directories. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT = "spate-store 2";
+  private static final String FORMAT = "spate-store 3";
 
-  /** A subset of {@link #FORMAT}, so its upgrade rewrites only the format file. */
-  private static final String PREVIOUS_FORMAT = "spate-store 1";
+  /** Subsets of {@link #FORMAT}, so an upgrade rewrites only the format file. */
+  private static final Set<String> EARLIER_FORMATS = Set.of("spate-store 1", "spate-store 2");
 
   private static final String FORMAT_FILE = "FORMAT";
   private static final Set<String> IGNORED_NAMES =
@@ -70,10 +70,10 @@ public final class DataDirectory implements AutoCloseable {
     Path formatFile = root.resolve(FORMAT_FILE);
     if (Files.exists(formatFile)) {
       String format = new String(Files.readAllBytes(formatFile), StandardCharsets.UTF_8).strip();
-      if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
+      if (!format.equals(FORMAT) && !EARLIER_FORMATS.contains(format)) {
         throw new StoreException(
-            "data directory %s has format '%s'; this version reads '%s' and '%s'"
-                .formatted(root, format, PREVIOUS_FORMAT, FORMAT));
+            "data directory %s has format '%s'; this version reads '%s' and earlier formats"
+                .formatted(root, format, FORMAT));
       }
       return format;
     } else if (MoreFiles.listFiles(root).stream()

@@ -10,13 +10,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** The tables of one shard. */
 record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
-  private static final int FORMAT_VERSION = 2;
-
-  /** Has the same tables and a subset of the rows, so its upgrade changes only the description. */
-  private static final int PREVIOUS_FORMAT_VERSION = 1;
+  /** Earlier versions have a subset of the rows, so an upgrade changes only the description. */
+  private static final int FORMAT_VERSION = 3;
 
   /** Replaces {@code $shard} by the name of this schema. */
   String qualifySql(String sql) {
@@ -57,8 +56,8 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     try (Connection connection = server.openTransaction()) {
       executeSql(
           connection,
-          qualifySql("UPDATE $shard.format SET description = '%s' WHERE description = '%s'")
-              .formatted(describeFormat(FORMAT_VERSION), describeFormat(PREVIOUS_FORMAT_VERSION)));
+          qualifySql("UPDATE $shard.format SET description = '%s' WHERE description <> '%<s'")
+              .formatted(describeFormat(FORMAT_VERSION)));
       connection.commit();
     }
   }
@@ -105,8 +104,9 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
       return false;
     }
     String actual = queryText(connection, qualifySql("SELECT description FROM $shard.format"));
-    if (!actual.equals(describeFormat(FORMAT_VERSION))
-        && !actual.equals(describeFormat(PREVIOUS_FORMAT_VERSION))) {
+    if (IntStream.rangeClosed(1, FORMAT_VERSION)
+        .mapToObj(this::describeFormat)
+        .noneMatch(actual::equals)) {
       throw new StoreException(
           qualifySql("schema $shard has ")
               + actual
