@@ -56,8 +56,15 @@ public final class Admission {
   /** An idle session's request of this iteration waits for the store or a peer. */
   private boolean idleSessionRequestPending;
 
-  /** The delay of the last dequeued request of a heavy sender, or 0 if the queues are empty. */
-  private long queueDelayMillis;
+  /** When a heavy sender's request was last queued. */
+  private long lastHeavyArrivalNanos;
+
+  /**
+   * The time over which the queued requests of heavy senders arrived, or 0 if the queues are empty.
+   * Under sustained overload it is the queue delay. After one burst it is short, so that the
+   * refused requests return before the instance idles.
+   */
+  private long backlogSpanMillis;
 
   public Admission(
       Environment environment, FleetView fleet, OperationExecutor executor, Procedures procedures) {
@@ -163,7 +170,7 @@ public final class Admission {
         environment.meter().recordRefusal();
         reply
             .setRetryDelayMillis(
-                Math.clamp(queueDelayMillis, MIN_RETRY_DELAY_MILLIS, MAX_QUEUE_DELAY_MILLIS))
+                Math.clamp(backlogSpanMillis, MIN_RETRY_DELAY_MILLIS, MAX_QUEUE_DELAY_MILLIS))
             .setRoutingVersion(fleet.getRouting().getVersion());
       }
       case NOT_OWNER, UNAVAILABLE -> reply.setRoutingVersion(fleet.getRouting().getVersion());
@@ -177,7 +184,7 @@ public final class Admission {
   private void endIteration() {
     if (getQueuedCount() == 0) {
       iterationStarted = false;
-      queueDelayMillis = 0;
+      backlogSpanMillis = 0;
     } else {
       // A timer, unlike a task, lets the loop read its sockets first.
       environment.loop().schedule(Duration.ofNanos(1), this::serveQueue);
@@ -222,6 +229,9 @@ public final class Admission {
       this.responder = responder;
       this.startNanos = startNanos;
       sessionIdle = queue.isIdle(connection, request.getSessionId());
+      if (!sessionIdle) {
+        lastHeavyArrivalNanos = startNanos;
+      }
     }
 
     @Override
@@ -229,7 +239,7 @@ public final class Admission {
       queuedBytes -= request.getSerializedSize();
       long delayMillis = (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
       if (!sessionIdle) {
-        queueDelayMillis = delayMillis;
+        backlogSpanMillis = (lastHeavyArrivalNanos - startNanos) / 1_000_000;
       }
       if (delayMillis >= MAX_QUEUE_DELAY_MILLIS) {
         responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
