@@ -5,10 +5,15 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RenameScenarioTest {
@@ -35,5 +40,55 @@ class RenameScenarioTest {
 
     assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
     ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void aStepStoresNoIntentAfterItsSenderHasTimedOut() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+    SpatePath parent = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    SpatePath target = parent.resolve("target");
+    SpatePath replaced = SpatePath.parse("/replaced");
+    runSuccessfully(
+        scenario.first,
+        Requests.rename(scenario.makeDirectoryOnOtherInstance(parent), replaced, false));
+    SpatePath replacement = scenario.makeDirectory(SpatePath.parse("/replacement"));
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    var firstOutcome = scenario.startOperation(Requests.rename(replaced, target, false));
+    var resolution =
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasResolve());
+    var secondOutcome = scenario.startOperation(Requests.rename(replacement, target, true));
+    scenario
+        .interceptNext(envelope -> envelope.getPeer().getRequest().hasPrepare())
+        .deliverMessage();
+    List<Scenario.Intercepted> inspections = new ArrayList<>();
+    List<Long> intentIds = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) -> {
+              PartitionRequest request = envelope.getPeer().getRequest();
+              if (request.hasInspectDirectory()) {
+                inspections.add(new Scenario.Intercepted(sender, envelope));
+              } else if (envelope.getPeer().getReply().getIntentId() != 0) {
+                intentIds.add(envelope.getPeer().getReply().getIntentId());
+              }
+              return request.hasInspectDirectory()
+                  || request.hasPrepare()
+                  || request.hasQueryOutcome();
+            });
+
+    // The step waits for the first intent, and then for its inspection. Neither wait is too long.
+    long waitNanos = PeerClient.TIMEOUT.toNanos() * 2 / 3;
+    scenario.scheduler.runFor(waitNanos);
+    resolution.deliverMessage();
+    scenario.scheduler.runFor(waitNanos);
+    inspections.getFirst().deliverMessage();
+    scenario.scheduler.runFor(100 * Scheduler.MILLISECOND);
+
+    assertThat(intentIds).isEmpty();
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    assertThat(firstOutcome.get().getStatus()).isEqualTo(Status.OK);
+    assertThat(secondOutcome.get().getStatus()).isEqualTo(Status.OK);
   }
 }
