@@ -23,9 +23,27 @@ in the first pass after a long outage, so the collector now waits for two renewa
 
 ## Open readers
 
-Registering each open would turn a cached read into a commit. Garbage outlives its commit by `content.retention` anyway, so a client pins only the files that are open at its
-timer's tick, all in one row. The collector reads all pins at the start of a pass, and collects only records that were already old enough then. It queues a held record again, so that
+The collector reads all pins at the start of a pass, and collects only records that were already old enough then. It queues a held record again, so that
 it blocks no other. A pin has a version, so a writer that publishes for hours does not hold its own old blobs.
+
+The first design pinned only the files that were open at a timer's tick, because garbage outlives its commit by `content.retention` anyway. It deleted open files in two reproduced ways, and two found by reading:
+
+| Fault | Fix |
+|---|---|
+| A client that froze before the tick had only `content.retention`, not `content.lease.timeout` | The pin is stored before the open returns |
+| Above 2,000 files, each renewal moved the pins to new rows in random partitions, and a scan could miss both the old and the new row | A file stays in one set, and a set in one partition |
+| A request of unknown outcome could overwrite a later set | After a failure the set continues under the next key |
+| The collector asked for garbage by age, so a delayed request selected records younger than its scan | It sends an absolute time |
+
+| How to pin in time | Verdict, on paper |
+|---|---|
+| Send the pin at once, in the background | A freeze just after the open still wins |
+| Keep all garbage for `content.lease.timeout` | `content.retention` could no longer free space early |
+| One commit per open | Turns an open of 0.2 to 0.6 ms into a commit, for each file of a `tar` or a Python import |
+| Always mark the set as incomplete since some time, as in epoch-based reclamation | Free opens, but each killed `cat` delays all reclamation by an hour |
+| **A commit for the first four opens of a burst, and the mark for the rest** | Chosen. Only a client that dies during a burst delays reclamation, and the namenode bounds that |
+
+Each set has its own mark. With one mark per client, a scan could read a set before it lists a file, and the mark after its withdrawal.
 
 ## The marker file
 

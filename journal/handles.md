@@ -57,3 +57,10 @@ The two builds ran alternately, after one run each to warm up. The noise is larg
 
 On that machine the first `fstat` of a directory after another mount renamed its parent took 26 ms, and the next 4 ms (medians of 50).
 Finding a file after 120 unseen renames between directories took 0.28 s.
+
+## Gaps in the departures
+
+A replacing create, the reclamation of a deleted tree and the expiry of a temporary file stored no departure, because storing it and scheduling the garbage were two calls. `Disposal.disposeEntry` now does both.
+
+The simulator sent no `locate_entry`. Once it did, 1 of 1,500 seeds reported a live directory as deleted: a time repair had left its departure under a key ten days ahead, and the search took the missing record as proof.
+A handle now has its time epoch, and the answer across a repair is `UNKNOWN`.

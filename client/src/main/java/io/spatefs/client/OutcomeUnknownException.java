@@ -11,6 +11,11 @@ public final class OutcomeUnknownException extends SpateException {
 
   private final @Nullable ClientRequest request;
 
+  /** For a call of several requests, which cannot be resumed. */
+  public OutcomeUnknownException(String message) {
+    this(message, null);
+  }
+
   OutcomeUnknownException(String message, @Nullable ClientRequest request) {
     super(Status.OUTCOME_UNKNOWN, message);
     this.request = request;
@@ -18,7 +23,8 @@ public final class OutcomeUnknownException extends SpateException {
 
   /**
    * Returns the argument for {@link SpateClient#resume}, which another process may use too. Empty
-   * for {@code mkdirs}, which is idempotent: call it again.
+   * for {@code mkdirs}, which is idempotent: call it again. Also empty if a file was opened for
+   * writing, but not pinned.
    */
   public Optional<ClientRequest> getRequest() {
     return Optional.ofNullable(request);

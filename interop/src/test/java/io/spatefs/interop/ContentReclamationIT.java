@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.Requests;
+import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.SpatePath;
@@ -54,16 +55,12 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   @Test
-  void pinsLongOpenFileInBackground() throws IOException {
+  void pinsFileBeforeOpenReturns() throws IOException {
     alice.writeFile(path, createBytes(10));
     long id = alice.client.stat(path).getId();
-    Settings settings =
-        Settings.load(cluster.getUserConfig("bob")).with(Setting.CONTENT_RETENTION, "1s");
-    try (FileContents contents = new FileContents(bob.client, settings);
-        OpenFile reader = contents.openForRead(path)) {
-      while (!isPinned(id)) {
-        assertThat(findBlobs(id)).hasSize(1);
-      }
+    alice.contents.close();
+    try (OpenFile reader = bob.contents.openForRead(path)) {
+      assertThat(isPinned(id)).isTrue();
       alice.client.delete(path);
       collectGarbage(Duration.ZERO);
       // On NFS an open descriptor would not keep a deleted blob.
@@ -71,6 +68,28 @@ class ContentReclamationIT extends ContentsFixture {
       assertThat(JavaDriver.readAllBytes(reader)).isEqualTo(createBytes(10));
     }
     collectUntilNoBlobs(id);
+  }
+
+  @Test
+  void keepsFileThatSilentClientOpenedInBurst() throws IOException {
+    alice.client.create(directory + "/other");
+    alice.writeFile(path, createBytes(10));
+    long id = alice.client.stat(path).getId();
+    try (SpateClient silent = SpateClient.connect(cluster.getUserConfig("bob"))) {
+      FileContents contents = new FileContents(silent, bob.contents.getBlobStore());
+      for (int index = 0; index < 10; index++) {
+        contents.openForRead(directory + "/other").close();
+      }
+      contents.openForRead(path);
+    }
+    alice.client.delete(path);
+
+    collectGarbage(Duration.ZERO);
+    List<Path> keptBlobs = findBlobs(id);
+    collectGarbage(Duration.ZERO, Duration.ZERO);
+
+    assertThat(keptBlobs).hasSize(1);
+    assertThat(findBlobs(id)).isEmpty();
   }
 
   @Test

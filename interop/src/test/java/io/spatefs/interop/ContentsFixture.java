@@ -68,6 +68,8 @@ abstract class ContentsFixture {
   }
 
   final void collectGarbage(Duration retention, Duration leaseTimeout) throws IOException {
+    // Closed files are unpinned in the background.
+    List.of(alice, bob, root).forEach(user -> user.contents.close());
     GarbageCollector collector =
         new GarbageCollector(root.client, root.contents.getBlobStore(), retention, leaseTimeout);
     int partitionCount =

@@ -12,6 +12,7 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class Workload {
   private final Scheduler scheduler;
   private final RequestGenerator generator;
   private final @Nullable LockRequestGenerator lockGenerator;
+  private final @Nullable OpenFileRequestGenerator openFileGenerator;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
@@ -43,6 +45,7 @@ final class Workload {
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
     lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler) : null;
+    openFileGenerator = scheduler.drawBoolean(0.3) ? new OpenFileRequestGenerator(cluster) : null;
     users = USERS.subList(0, scheduler.getRandom().nextInt(1, USERS.size() + 1));
     roundNanos = scheduler.drawNanos(8 * Scheduler.MILLISECOND, 60 * Scheduler.MILLISECOND);
     for (int index = 0; index < clientCount; index++) {
@@ -90,10 +93,13 @@ final class Workload {
       return;
     }
     String user = client.getProcess().getPrincipal().user();
+    Supplier<ClientRequest.Builder> requests =
+        () ->
+            lockGenerator == null
+                ? generator.drawRequest()
+                : lockGenerator.drawRequest(user, generator::drawRequest);
     ClientRequest.Builder request =
-        lockGenerator == null
-            ? generator.drawRequest()
-            : lockGenerator.drawRequest(user, generator::drawRequest);
+        openFileGenerator == null ? requests.get() : openFileGenerator.drawRequest(user, requests);
     if (staleAnswersAllowed) {
       DurabilityChecker.restrictRequest(request);
     }
@@ -103,6 +109,9 @@ final class Workload {
           generator.recordReply(request.build(), reply);
           if (lockGenerator != null) {
             lockGenerator.recordReply(user, request.build(), reply);
+          }
+          if (openFileGenerator != null) {
+            openFileGenerator.recordReply(user, request.build(), reply);
           }
           // Clients mostly start together, so that they race even if operations are short.
           long delayNanos =

@@ -48,6 +48,7 @@ public final class PartitionRepair {
         .setNewestOutcomeMicros(Math.min(header.getNewestOutcomeMicros(), plan.getNowMicros()))
         .setRetryWatermarkMicros(Math.min(header.getRetryWatermarkMicros(), plan.getNowMicros()))
         .setCreationWatermarkMicros(limitTime(header.getCreationWatermarkMicros()))
+        .setRemovalWatermarkMicros(limitTime(header.getRemovalWatermarkMicros()))
         .setFleetTimeMicros(plan.getTargetEndMicros())
         .build();
   }

@@ -58,6 +58,11 @@ final class StoredTimes {
               Intents.mapRows(
                   record.getIntent(),
                   (rowKey, row) -> mapRow(rowKey, row, timestampMapper, delayStartMapper)));
+        } else if (record.hasReclamation()) {
+          record
+              .getReclamationBuilder()
+              .setCreationTimeMicros(
+                  timestampMapper.applyAsLong(record.getReclamation().getCreationTimeMicros()));
         }
         yield record.build().toByteString();
       }

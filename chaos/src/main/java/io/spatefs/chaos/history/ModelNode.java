@@ -132,7 +132,7 @@ record ModelNode(
     return child == null ? 0 : hashBytes(child.fingerprint, name);
   }
 
-  private static long hashBytes(long seed, ByteString bytes) {
+  static long hashBytes(long seed, ByteString bytes) {
     long hash = seed;
     for (int index = 0; index < bytes.size(); index++) {
       hash = Long.rotateLeft((hash + 257 + bytes.byteAt(index)) * 0x9E3779B97F4A7C15L, 29);

@@ -5,10 +5,10 @@ import io.spatefs.protocol.wire.Status;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The namespace and the locks, which a fenced mutation must observe at one instant. */
-record ModelState(ModelNode root, ModelLocks locks) {
+/** The pins, the namespace and the locks. A fenced mutation observes the last two at once. */
+record ModelState(ModelNode root, ModelLocks locks, ModelPins pins) {
   long computeFingerprint() {
-    return root.fingerprint() + locks.getFingerprint();
+    return root.fingerprint() + locks.getFingerprint() + pins.computeFingerprint();
   }
 
   /**
@@ -16,9 +16,13 @@ record ModelState(ModelNode root, ModelLocks locks) {
    * state cannot yield the reply.
    */
   @Nullable ModelState applyOperation(Operation operation, Set<Long> acknowledgedIds) {
+    if (ModelPins.isPinOperation(operation.request())) {
+      ModelPins changed = pins.applyOperation(operation);
+      return changed == null ? null : changed == pins ? this : new ModelState(root, locks, changed);
+    }
     if (ModelLocks.isLockOperation(operation.request())) {
       ModelLocks changed = locks.applyOperation(operation);
-      return changed == null ? null : changed == locks ? this : new ModelState(root, changed);
+      return changed == null ? null : changed == locks ? this : new ModelState(root, changed, pins);
     }
     if (!locks.hasSessions(operation.request().getLockSessionIdsList())) {
       ClientReply reply = operation.reply();
@@ -28,11 +32,11 @@ record ModelState(ModelNode root, ModelLocks locks) {
       }
     }
     ModelNode changed = ModelStep.applyOperation(root, operation, acknowledgedIds);
-    return changed == null ? null : changed == root ? this : new ModelState(changed, locks);
+    return changed == null ? null : changed == root ? this : new ModelState(changed, locks, pins);
   }
 
   @Override
   public String toString() {
-    return root + "\n" + locks;
+    return root + "\n" + locks + "\n" + pins;
   }
 }

@@ -12,9 +12,11 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.LocateReply;
 import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.XattrChange;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +91,7 @@ final class ModelStep {
       case OPEN_FOR_WRITE -> openFile(path);
       case COMMIT_CONTENT -> commitEdit();
       case STAT, OPEN_FOR_READ -> readEntry(path);
+      case LOCATE_ENTRY -> locateEntry();
       case LIST -> listDirectory(path);
       case CREATE -> createEntry(path, request.getCreate().getEntryType(), 0644);
       case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
@@ -118,6 +122,36 @@ final class ModelStep {
               .equals(reply.getXattrsList()));
     }
     putNode(path, matchReply(node));
+  }
+
+  private void locateEntry() throws StepFailure {
+    ClientReply reply = Objects.requireNonNull(operation.reply());
+    long handleAgeMicros = reply.getTimestampMicros() - request.getHandles(0).getIssueMicros();
+    require(
+        reply.getStatus() == Status.OK || handleAgeMicros < TimeUnit.DAYS.toMicros(1),
+        Status.PERMISSION_DENIED);
+    LocateReply location = reply.getLocation();
+    List<ByteString> path = new ArrayList<>();
+    ModelNode node = root.findDescendant(request.getExpectedId(), path);
+    switch (location.getResult()) {
+      case FOUND ->
+          requireMatch(
+              node != null
+                  && path.equals(
+                      location.getPath().getLocatorsList().stream()
+                          .map(EntryLocator::getName)
+                          .toList()));
+      // An inode outlives its last path until the names below a deleted directory are reclaimed.
+      case INODE -> requireMatch(node == null || node.getLinkKey() != 0);
+      case DELETED -> requireMatch(node == null);
+      default -> {
+        // The other results state nothing.
+        return;
+      }
+    }
+    if (node != null) {
+      putNode(path, matchReply(node));
+    }
   }
 
   private void listDirectory(List<ByteString> path) throws StepFailure {

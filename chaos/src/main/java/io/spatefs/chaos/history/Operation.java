@@ -43,7 +43,14 @@ public record Operation(
   /** Returns whether the operation may have changed the namespace. */
   public boolean mayMutate() {
     return switch (request.getOperationCase()) {
-      case STAT, OPEN_FOR_READ, LIST, GET_CHILD_CHANGE_TIME, TEST_LOCK -> false;
+      case STAT,
+          OPEN_FOR_READ,
+          LIST,
+          GET_CHILD_CHANGE_TIME,
+          TEST_LOCK,
+          LOCATE_ENTRY,
+          LIST_CONTENT_RECORDS ->
+          false;
       default -> reply == null || reply.getStatus() == Status.OK;
     };
   }
@@ -69,6 +76,12 @@ public record Operation(
     Attributes attributes = getAttributes();
     if (attributes != null) {
       result.append(' ').append(ModelNode.fromAttributes(EntryRows.fromAttributes(attributes)));
+    }
+    if (reply != null && reply.hasLocation()) {
+      result.append(' ').append(printer.printToString(reply.getLocation()));
+    }
+    if (reply != null && request.hasListContentRecords()) {
+      result.append(' ').append(printer.printToString(reply.getContent()));
     }
     if (reply != null && reply.hasLock()) {
       result.append(' ').append(printer.printToString(reply.getLock()));

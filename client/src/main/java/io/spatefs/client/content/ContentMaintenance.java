@@ -1,7 +1,9 @@
 package io.spatefs.client.content;
 
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryLocator;
@@ -28,15 +30,11 @@ final class ContentMaintenance {
   private final long leaseTimeoutMicros;
   private Duration partitionDelay = Duration.ZERO;
 
-  /** The oldest pinned version of each file, at some time after {@code readNanos}. */
-  record Pins(Map<Long, Long> versionsByFileId, long readNanos) {
+  /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
+  record Pins(Map<Long, Long> versionsByFileId, long completeMicros) {
     boolean holds(Garbage garbage) {
       return versionsByFileId.getOrDefault(garbage.getFileId(), Long.MAX_VALUE)
           < garbage.getVersion();
-    }
-
-    Duration getAge() {
-      return Duration.ofNanos(System.nanoTime() - readNanos);
     }
   }
 
@@ -76,7 +74,9 @@ final class ContentMaintenance {
 
   private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries)
       throws SpateException {
-    Pins pins = new Pins(new HashMap<>(), System.nanoTime());
+    Map<Long, Long> versionsByFileId = new HashMap<>();
+    long completeMicros =
+        client.withoutDirectoryTimes().execute(Requests.stat(SpatePath.ROOT)).getTimestampMicros();
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
       LockSupport.parkNanos(partitionDelay.toNanos());
@@ -86,13 +86,14 @@ final class ContentMaintenance {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
         page.getPinsList()
-            .forEach(
-                pin -> pins.versionsByFileId().merge(pin.getFileId(), pin.getVersion(), Math::min));
+            .forEach(pin -> versionsByFileId.merge(pin.getFileId(), pin.getVersion(), Math::min));
+        completeMicros =
+            page.getIncompleteSinceMicrosList().stream().reduce(completeMicros, Math::min);
         dueEntries.addAll(page.getMaintainedEntriesList());
         request.getListContentRecordsBuilder().setStartKey(page.getNextKey());
       } while (!request.getListContentRecords().getStartKey().isEmpty());
     }
-    return pins;
+    return new Pins(versionsByFileId, completeMicros);
   }
 
   private void maintainEntry(EntryLocator entry) throws IOException {

@@ -1,5 +1,6 @@
 package io.spatefs.client.content;
 
+import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
@@ -41,7 +42,7 @@ public final class FileContents implements AutoCloseable {
 
   /** Renews open files often enough for the collector's timeouts in {@code settings}. */
   public FileContents(SpateClient client, BlobStore blobStore, Settings settings) {
-    this(client, blobStore, new ClusterCheck(client), null, new Leases(client, settings));
+    this(client, blobStore, new ClusterCheck(client), null, new Leases(client::execute, settings));
   }
 
   private FileContents(
@@ -133,6 +134,7 @@ public final class FileContents implements AutoCloseable {
   public OpenFile openSnapshot(FileSnapshot snapshot) throws IOException {
     OpenFile file = new OpenFile(this, snapshot, null);
     try {
+      file.awaitPin();
       file.openBlobs();
     } catch (IOException e) {
       file.close();
@@ -153,7 +155,14 @@ public final class FileContents implements AutoCloseable {
   /** Opens a file with a {@code CREATE} or an {@code OPEN_FOR_WRITE} request. */
   public OpenFile openForWrite(ClientRequest.Builder request) throws SpateException {
     WriterRegistration writer = registerWriter(request);
-    return new OpenFile(this, FileSnapshot.decode(writer.getInitialReply()), writer);
+    OpenFile file = new OpenFile(this, FileSnapshot.decode(writer.getInitialReply()), writer);
+    try {
+      file.awaitPin();
+    } catch (SpateException e) {
+      // Any other exception would promise that the file was neither created nor truncated.
+      throw new OutcomeUnknownException("the file was opened but not pinned: " + e.getMessage());
+    }
+    return file;
   }
 
   /**

@@ -85,11 +85,11 @@ public final class GarbageCollector {
     ClientRequest.Builder request =
         ContentCalls.createRequest(partition)
             .setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
+    // An open file that the pins lack has only later garbage.
+    request
+        .getCollectGarbageBuilder()
+        .setMaxTimestampMicros(pins.completeMicros() - TimeUnit.MICROSECONDS.convert(retention));
     while (true) {
-      // A file that was pinned after the pins were read has only younger garbage.
-      request
-          .getCollectGarbageBuilder()
-          .setMinAgeMicros(TimeUnit.MICROSECONDS.convert(retention.plus(pins.getAge())));
       ContentReply page = client.execute(request).getContent();
       // CollectionLock must be tested after the records are fetched.
       if (page.getGarbageCount() == 0 || blobStore.isCollectionSuspended()) {

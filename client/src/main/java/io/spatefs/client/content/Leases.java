@@ -1,23 +1,19 @@
 package io.spatefs.client.content;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.client.OperationFailedException;
-import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Pin;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -27,16 +23,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the collector, in the background, that a client's open files are in use: it renews their
- * writers and pins their versions. A file that is open only briefly costs no request, because its
- * bytes outlive it by {@code content.retention} anyway. Thread-safe.
+ * Tells the collector that a client's open files are in use: it pins their versions, and renews the
+ * pins and the writers in the background. Thread-safe.
  */
 final class Leases {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leases.class);
   private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
   private static final Duration MIN_INTERVAL = Duration.ofMillis(250);
+
+  /** A burst of opens ends after one such interval without any. */
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(150);
+
   private static final int RENEWALS_PER_TIMEOUT = 4;
-  private static final int MAX_PINS_PER_REQUEST = 2000;
   private static final int MAX_PENDING_TASKS = 256;
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
@@ -48,25 +46,21 @@ final class Leases {
             return thread;
           });
 
-  private final SpateClient client;
+  private final RequestExecutor executor;
   private final Duration interval;
   private final Semaphore taskPermits = new Semaphore(MAX_PENDING_TASKS);
   private final Set<WriterRegistration> writers = ConcurrentHashMap.newKeySet();
-  private final Map<FileView, Pin> pins = new ConcurrentHashMap<>();
-  private final AtomicBoolean timerRunning = new AtomicBoolean();
-  private final AtomicBoolean pinUpdateQueued = new AtomicBoolean();
-
-  /** The files in the stored pin sets, and the tokens of those sets. */
-  private final Set<FileView> storedFiles = ConcurrentHashMap.newKeySet();
-
-  private final List<ByteString> storedTokens = new ArrayList<>();
+  private final List<PinGroup> groups = new CopyOnWriteArrayList<>();
+  private final Map<Object, PinGroup> groupsByFile = new ConcurrentHashMap<>();
+  private final AtomicBoolean renewalScheduled = new AtomicBoolean();
+  private final AtomicBoolean idleCheckScheduled = new AtomicBoolean();
 
   private interface Request {
     void send() throws SpateException;
   }
 
-  Leases(SpateClient client, Settings settings) {
-    this.client = client;
+  Leases(RequestExecutor executor, Settings settings) {
+    this.executor = executor;
     interval = getInterval(settings);
   }
 
@@ -81,20 +75,31 @@ final class Leases {
     return Collections.max(List.of(MIN_INTERVAL, interval));
   }
 
-  void pinFile(FileView file, FileSnapshot snapshot) {
-    pins.put(
-        file,
+  /** Pins {@code snapshot} for {@code file}. A stored pin covers all later versions too. */
+  void pinFile(Object file, FileSnapshot snapshot) {
+    Pin pin =
         Pin.newBuilder()
             .setFileId(snapshot.attributes().getId())
             .setVersion(snapshot.getVersion())
-            .build());
-    startTimer();
+            .build();
+    groupsByFile.computeIfAbsent(file, key -> assignGroup(file, pin)).putPin(file, pin);
+    scheduleRenewal();
   }
 
-  void unpinFile(FileView file) {
-    pins.remove(file);
-    if (storedFiles.remove(file) && !pinUpdateQueued.getAndSet(true)) {
-      sendInBackground(this::storePins);
+  /** Returns when the collector respects the pin of {@code file}, even if this process freezes. */
+  void awaitPin(Object file) throws SpateException {
+    try {
+      Objects.requireNonNull(groupsByFile.get(file)).awaitStored(file);
+    } finally {
+      scheduleIdleCheck();
+    }
+  }
+
+  void unpinFile(Object file) {
+    PinGroup group = groupsByFile.remove(file);
+    if (group != null) {
+      group.removePin(file);
+      scheduleIdleCheck();
     }
   }
 
@@ -113,31 +118,9 @@ final class Leases {
     sendInBackground(writer::unregister);
   }
 
-  /** Stores the pins of all open files. New sets are stored before the old ones are deleted. */
-  synchronized void storePins() throws SpateException {
-    pinUpdateQueued.set(false);
-    storedFiles.addAll(pins.keySet());
-    List<Pin> current = pins.values().stream().distinct().toList();
-    int oldCount = storedTokens.size();
-    if (!current.isEmpty() && current.size() <= MAX_PINS_PER_REQUEST && oldCount > 0) {
-      sendPinSet(storedTokens.get(--oldCount), current);
-    } else {
-      for (int start = 0; start < current.size(); start += MAX_PINS_PER_REQUEST) {
-        ByteString token = ContentCalls.generateKey();
-        storedTokens.add(token);
-        sendPinSet(
-            token, current.subList(start, Math.min(current.size(), start + MAX_PINS_PER_REQUEST)));
-      }
-    }
-    for (; oldCount > 0; oldCount--) {
-      sendPinSet(storedTokens.get(0), List.of());
-      storedTokens.remove(0);
-    }
-    storedFiles.retainAll(pins.keySet());
-  }
-
   /** Waits briefly for the requests of closed files. What they do not end will expire. */
   void awaitRequests() {
+    groups.forEach(group -> sendInBackground(group::endBurst));
     try {
       if (taskPermits.tryAcquire(MAX_PENDING_TASKS, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         taskPermits.release(MAX_PENDING_TASKS);
@@ -147,35 +130,74 @@ final class Leases {
     }
   }
 
-  private void sendPinSet(ByteString token, List<Pin> setPins) throws SpateException {
-    // The path is never resolved. It only spreads the clients over the partitions.
-    SpatePath path = SpatePath.parse("/" + HexFormat.of().formatHex(token.toByteArray()) + "/pins");
-    ClientRequest.Builder request = ClientRequest.newBuilder().setPath(path.encode());
-    request.getPinFilesBuilder().setToken(token).addAllPins(setPins);
-    client.execute(request);
+  private synchronized PinGroup assignGroup(Object file, Pin pin) {
+    for (int index = 0; ; index++) {
+      if (index == groups.size()) {
+        groups.add(new PinGroup(executor));
+      }
+      if (groups.get(index).putPin(file, pin)) {
+        return groups.get(index);
+      }
+    }
   }
 
-  private void startTimer() {
-    if (!pins.isEmpty() && !timerRunning.getAndSet(true)) {
-      CompletableFuture.delayedExecutor(interval.toNanos(), TimeUnit.NANOSECONDS, THREADS)
-          .execute(this::renewLeases);
+  private void scheduleIdleCheck() {
+    scheduleTask(idleCheckScheduled, IDLE_CHECK_INTERVAL, this::endIdleBursts);
+  }
+
+  private void scheduleRenewal() {
+    scheduleTask(renewalScheduled, interval, this::renewLeases);
+  }
+
+  /** Runs {@code task} after {@code delay}, unless a run that has not begun is scheduled. */
+  private static void scheduleTask(AtomicBoolean scheduled, Duration delay, Runnable task) {
+    if (scheduled.getAndSet(true)) {
+      return;
+    }
+    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, THREADS)
+        .execute(
+            () -> {
+              // During an outage, at most one more run waits here.
+              synchronized (scheduled) {
+                scheduled.set(false);
+                try {
+                  task.run();
+                } catch (IllegalStateException e) {
+                  LOGGER.debug("the client was closed before its files", e);
+                }
+              }
+            });
+  }
+
+  private void endIdleBursts() {
+    for (PinGroup group : groups) {
+      sendAndLog(
+          () -> {
+            if (!group.endBurstIfIdle()) {
+              scheduleIdleCheck();
+            }
+          });
     }
   }
 
   private void renewLeases() {
-    try {
-      sendAndLog(this::storePins);
-      for (WriterRegistration writer : writers) {
-        if (writer.isIdleFor(interval)) {
-          sendAndLog(() -> renewWriter(writer));
-        }
+    boolean needed = false;
+    for (PinGroup group : groups) {
+      try {
+        needed |= group.storePins();
+      } catch (SpateException e) {
+        LOGGER.debug("a pin set was not renewed", e);
+        needed = true;
       }
-    } catch (IllegalStateException e) {
-      LOGGER.debug("the client was closed before its files", e);
-      return;
     }
-    timerRunning.set(false);
-    startTimer();
+    for (WriterRegistration writer : writers) {
+      if (writer.isIdleFor(interval)) {
+        sendAndLog(() -> renewWriter(writer));
+      }
+    }
+    if (needed) {
+      scheduleRenewal();
+    }
   }
 
   private void renewWriter(WriterRegistration writer) throws SpateException {

@@ -52,6 +52,8 @@ public final class CachedDirectory {
   private int pinCount;
   private int missCount;
   private boolean referenced;
+  private boolean confirmed;
+  private long confirmationSequence;
 
   CachedDirectory(PartitionCache partition, long id, boolean empty) {
     this.partition = partition;
@@ -81,6 +83,29 @@ public final class CachedDirectory {
       pathHash = hash;
       partition.onPathHashChange(this, previousHash);
     }
+  }
+
+  /** Returns whether the owner knows that no removal of this directory is under way (L8). */
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  public void markConfirmed() {
+    confirmed = true;
+  }
+
+  /** Also voids the confirmations that are in flight. */
+  public void revokeConfirmation() {
+    confirmed = false;
+    confirmationSequence = 0;
+  }
+
+  /** Returns a number that changes with each revocation, and with an eviction. */
+  public long getConfirmationSequence() {
+    if (confirmationSequence == 0) {
+      confirmationSequence = partition.allocateConfirmationSequence();
+    }
+    return confirmationSequence;
   }
 
   public boolean isFetching(Name name) {
@@ -386,7 +411,8 @@ public final class CachedDirectory {
         DirectorySnapshot.newBuilder()
             .setEntries(page)
             .setCreationTimeMicros(creationTimeMicros)
-            .setPathHash(pathHash);
+            .setPathHash(pathHash)
+            .setConfirmed(confirmed);
     if (filter != null) {
       filter.exportSegments(snapshot, maxFilterBytes);
     }

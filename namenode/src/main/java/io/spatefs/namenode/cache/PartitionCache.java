@@ -46,6 +46,8 @@ public final class PartitionCache {
   /** If owned: a directory that was created later and is not cached has never had a child. */
   private long uncachedCreationTimeMicros;
 
+  private long confirmationCount;
+
   PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
     this.cache = cache;
     this.durableSequence = durableSequence;
@@ -167,6 +169,9 @@ public final class PartitionCache {
       CachedDirectory directory =
           openDirectory(page.getDirectoryId(), snapshot.getCreationTimeMicros(), false);
       directory.setPathHash(snapshot.getPathHash());
+      if (snapshot.getConfirmed()) {
+        directory.markConfirmed();
+      }
       directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
       if (snapshot.getFiltersCount() > 0) {
         directory.getFilter().restoreSegments(snapshot.getFiltersList());
@@ -176,6 +181,17 @@ public final class PartitionCache {
 
   public long getUncachedCreationTimeMicros() {
     return uncachedCreationTimeMicros;
+  }
+
+  public void revokeConfirmation(long directoryId) {
+    CachedDirectory directory = directories.get(directoryId);
+    if (directory != null) {
+      directory.revokeConfirmation();
+    }
+  }
+
+  long allocateConfirmationSequence() {
+    return ++confirmationCount;
   }
 
   MetadataCache getCache() {

@@ -55,6 +55,7 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
         rights = Comparators.max(rights, held.getRights());
       }
     }
+    reply.getHandleBuilder().setTimeEpoch(reply.getTimeEpoch());
     addSignatures(reply.getHandleBuilder().setId(entry.getId()).setRights(rights), user);
   }
 

@@ -84,7 +84,7 @@ final class CollectGarbage extends ClientOperation {
 
   private void readPage(Transaction transaction, long startIndex, ContentReply.Builder reply) {
 
-    long maxMicros = transaction.getTimeMicros() - request.getCollectGarbage().getMinAgeMicros();
+    long maxMicros = request.getCollectGarbage().getMaxTimestampMicros();
     for (ByteString value :
         transaction
             .readRows(

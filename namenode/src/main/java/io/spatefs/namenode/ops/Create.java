@@ -112,6 +112,8 @@ final class Create extends UnlinkingOperation {
       Disposal.disposeEntry(transaction, replaced);
     }
 
+    transaction.confirmDirectory(
+        parent, () -> DirectoryChecks.locateDirectory(transaction, path.getParent()));
     EntryRow.Builder entry = createAttributes(transaction, parent);
     SubtreeGuard.prepareCreation(transaction, path, parent, entry);
     ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
@@ -135,7 +137,7 @@ final class Create extends UnlinkingOperation {
     ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     Step replacement =
         Steps.createStep(location)
-            .setPutEntry(Step.PutEntry.newBuilder().setEntry(entry).setReplace(true))
+            .setPutEntry(PutEntry.createStep(transaction, path, entry.build()).setReplace(true))
             .build();
     EntryRow replaced = getRemovedLink(Steps.runStep(transaction, replacement));
     Arguments.require(replacesLink(replaced), "the request follows the symbolic link");

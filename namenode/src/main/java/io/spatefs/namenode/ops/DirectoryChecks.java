@@ -7,14 +7,66 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RemovableSubtrees;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Checks of a directory's children, which no one changes until the transaction ends. */
+/** Checks of directories by the owners of their entries and of their children. */
 final class DirectoryChecks {
   private DirectoryChecks() {}
+
+  /** Returns where the entry of the directory {@code path} is. The root's locator is empty. */
+  static EntryLocator locateDirectory(Transaction transaction, SpatePath path) {
+    return path.isRoot()
+        ? EntryLocator.getDefaultInstance()
+        : new EntryLocation(transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path))
+            .toLocator();
+  }
+
+  /**
+   * Has the owners confirm each directory between the parents of {@code source} and {@code
+   * destination}, so that stale copies cannot hide a cycle (L8). The source must be locked: of two
+   * moves that would form a cycle, one then finds the other's lock or its result.
+   */
+  static void confirmMove(Transaction transaction, SpatePath source, SpatePath destination) {
+    List<PartitionRequest> requests = new ArrayList<>();
+    addConfirmations(transaction, source, destination, requests);
+    addConfirmations(transaction, destination, source, requests);
+    if (transaction.callAll(requests).stream().anyMatch(reply -> reply.getStatus() != Status.OK)) {
+      throw new OperationException(Status.UNAVAILABLE, "an ancestor was just moved or removed");
+    }
+  }
+
+  /** Adds a request for each ancestor of {@code path} that is not one of {@code otherPath}. */
+  private static void addConfirmations(
+      Transaction transaction,
+      SpatePath path,
+      SpatePath otherPath,
+      List<PartitionRequest> requests) {
+    EntryPath.Builder locators = Departures.resolvePath(transaction, path);
+    for (int depth = path.getDepth() - 1; !otherPath.startsWith(path.getPrefix(depth)); depth--) {
+      long id = locators.getLocators(depth).getDirectoryId();
+      requests.add(PeerClient.createConfirmation(locators.getLocators(depth - 1), id, 0).build());
+    }
+  }
+
+  static PartitionReply.Builder answerConfirmation(
+      Transaction transaction, PartitionRequest request) {
+    EntryRow entry = transaction.getEntry(request.getDirectory(), Name.decode(request.getName()));
+    if (entry.getId() != request.getConfirmDirectory().getId()) {
+      throw new OperationException(Status.ID_MISMATCH);
+    }
+    transaction.requireLatestEpoch();
+    return PartitionReply.newBuilder().setStatus(Status.OK);
+  }
 
   static void requireEmpty(Transaction transaction, EntryLocation location, EntryRow directory) {
     if (inspect(transaction, location, directory, 1).getEntryCount() > 0) {

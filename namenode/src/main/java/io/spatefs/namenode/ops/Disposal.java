@@ -30,7 +30,8 @@ final class Disposal {
               .setReclamation(
                   Reclamation.newBuilder()
                       .setDirectoryId(unlinked.getId())
-                      .setChildPartition(unlinked.getChildPartition()))
+                      .setChildPartition(unlinked.getChildPartition())
+                      .setCreationTimeMicros(unlinked.getCreationTimeMicros()))
               .build());
     }
   }

@@ -43,6 +43,7 @@ final class EntrySearch {
   private int queryCount;
   private int inodePartition;
   private long historyStartMicros;
+  private boolean deletionInferred;
   private @Nullable EntryRow leaf;
 
   EntrySearch(Transaction transaction, long leafId, EntryPath lastPath) {
@@ -64,6 +65,11 @@ final class EntrySearch {
   /** Returns the time before which a departure may have been missed, or 0 if none can have been. */
   long getHistoryStartMicros() {
     return historyStartMicros;
+  }
+
+  /** Returns whether {@code DELETED} follows only from the absence of a later departure. */
+  boolean isDeletionInferred() {
+    return deletionInferred;
   }
 
   /** Returns the path after {@code FOUND}, and the one to continue from after {@code PARTIAL}. */
@@ -131,10 +137,15 @@ final class EntrySearch {
       PartitionReply reply = queryDeparture(partition, id);
       if (reply.getRow().isEmpty()) {
         historyStartMicros = reply.getHistoryStartMicros();
+        deletionInferred = true;
+        return Result.DELETED;
+      }
+      if (adoptDeletedEntry(id, reply.getRow())) {
         return Result.DELETED;
       }
       // A record that is still the last one after it was followed leads to where the entry ended.
-      if (adoptDeletedEntry(id, reply.getRow()) || !followedRecords.add(reply.getRow())) {
+      if (!followedRecords.add(reply.getRow())) {
+        deletionInferred = true;
         return Result.DELETED;
       }
       addLocators(id, Messages.parse(Departure.parser(), reply.getRow()).getDestination());

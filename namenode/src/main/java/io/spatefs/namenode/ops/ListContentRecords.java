@@ -54,6 +54,11 @@ final class ListContentRecords extends ClientOperation {
         PinSet pins = Messages.parse(PinSet.parser(), rows.getValues(index));
         if (pins.getRenewalMicros() > expiredMicros) {
           reply.addAllPins(pins.getPinsList());
+          if (pins.hasIncompleteSinceMicros()) {
+            // No client can delay the reclamation of all files by more than the lease timeout.
+            reply.addIncompleteSinceMicros(
+                Math.max(pins.getIncompleteSinceMicros(), expiredMicros));
+          }
         } else {
           transaction.getWrites().writeRow(key, ByteString.EMPTY);
         }

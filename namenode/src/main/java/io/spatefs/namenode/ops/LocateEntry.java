@@ -47,12 +47,18 @@ final class LocateEntry extends ClientOperation {
       location.setPath(search.getPath());
     } else if (result == Result.INODE) {
       reply.getHandleBuilder().setInodePartition(search.getInodePartition());
-    } else if (search.getHistoryStartMicros() != 0
-        && search.getHistoryStartMicros() > handle.getIssueMicros() - TIME_MARGIN_MICROS) {
+    } else if (search.isDeletionInferred() && mayHaveMissedDeparture(transaction, search)) {
       return ClientReply.newBuilder()
           .setStatus(Status.OK)
           .setLocation(LocateReply.newBuilder().setResult(Result.UNKNOWN));
     }
     return reply;
+  }
+
+  /** Departures expire, and a time repair leaves them under keys that no search reads. */
+  private boolean mayHaveMissedDeparture(Transaction transaction, EntrySearch search) {
+    return search.getHistoryStartMicros()
+            > Math.max(0, handle.getIssueMicros() - TIME_MARGIN_MICROS)
+        || handle.getTimeEpoch() != transaction.getHeader().getTimeEpoch();
   }
 }

@@ -68,6 +68,8 @@ public final class Operations {
   public static Operation<PartitionReply.Builder> createOperation(PartitionRequest request) {
     return switch (request.getKindCase()) {
       case INSPECT_DIRECTORY -> new InspectDirectory(request);
+      case CONFIRM_DIRECTORY ->
+          transaction -> DirectoryChecks.answerConfirmation(transaction, request);
       case PROVE_OBSTACLE -> new ProveObstacle(request);
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));

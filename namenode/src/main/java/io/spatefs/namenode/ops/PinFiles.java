@@ -24,7 +24,7 @@ final class PinFiles extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     PinSet pins = request.getPinFiles();
     ByteString value =
-        pins.getPinsCount() == 0
+        pins.getPinsCount() == 0 && !pins.hasIncompleteSinceMicros()
             ? ByteString.EMPTY
             : pins.toBuilder().setRenewalMicros(transaction.getTimeMicros()).build().toByteString();
     transaction.getWrites().writeRow(RecordKeys.encodePinSetKey(pins.getToken()), value);

@@ -4,6 +4,7 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -13,6 +14,14 @@ import io.spatefs.protocol.wire.Step;
 /** Puts an entry at a name that may be taken, by the rules of POSIX rename. */
 record PutEntry(EntryLocation location, Step.PutEntry step)
     implements Operation<PartitionReply.Builder> {
+  /** Starts a step that puts {@code entry} at {@code destination}. */
+  static Step.PutEntry.Builder createStep(
+      Transaction transaction, SpatePath destination, EntryRow entry) {
+    return Step.PutEntry.newBuilder()
+        .setEntry(entry)
+        .setDirectoryLocator(DirectoryChecks.locateDirectory(transaction, destination.getParent()));
+  }
+
   static void requireReplaceable(EntryType type, EntryRow existing, boolean replace) {
     if (!replace) {
       throw new OperationException(Status.ALREADY_EXISTS);
@@ -26,6 +35,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     EntryRow replaced = location.findEntry(transaction);
+    transaction.confirmDirectory(location.directory(), step::getDirectoryLocator);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());

@@ -10,12 +10,14 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
+import java.util.List;
 
 /**
  * Moves an entry, and with it any subtree. It runs in the source's partition, unless it replaces a
- * link. Both paths are valid at the decision point, so comparing them is the whole cycle check.
+ * link. Both paths are valid at the decision point, so comparing them is the cycle check.
  */
 final class Rename extends UnlinkingOperation {
   private final SpatePath destination;
@@ -91,7 +93,17 @@ final class Rename extends UnlinkingOperation {
           Departures.resolvePath(transaction, destination).build());
     }
     try {
-      putDestination(transaction, target, moved);
+      if (entry.getType() == EntryType.DIRECTORY
+          && source.directory().getId() != target.directory().getId()) {
+        transaction.lockEntry(source.directory(), source.name());
+        transaction.<Runnable>forEachInParallel(
+            List.of(
+                () -> DirectoryChecks.confirmMove(transaction, path, destination),
+                () -> putDestination(transaction, target, moved)),
+            Runnable::run);
+      } else {
+        putDestination(transaction, target, moved);
+      }
     } catch (OperationException e) {
       if (e.getStatus() != Status.SAME_FILE || !source.isLocal(transaction)) {
         throw e;
@@ -105,8 +117,7 @@ final class Rename extends UnlinkingOperation {
   private void putDestination(Transaction transaction, EntryLocation target, EntryRow moved) {
     String requiredOwner = Permissions.getRequiredOwner(principal, target.directory());
     Step.PutEntry.Builder put =
-        Step.PutEntry.newBuilder()
-            .setEntry(moved)
+        PutEntry.createStep(transaction, destination, moved)
             .setReplace(request.getRename().getReplace())
             .setRequiredOwner(requiredOwner);
     if (!request.getRedirectedToInode()) {

@@ -24,6 +24,7 @@ public final class OwnedPartition {
   private final PartitionCache cache;
   private final SharerTable sharers;
   private final LockTable locks;
+  private final DirectoryRemovals removals;
   private final OwnedPartitions owner;
   private final RecordListener listener;
 
@@ -45,6 +46,7 @@ public final class OwnedPartition {
     this.cache = cache;
     this.sharers = sharers;
     this.locks = new LockTable(cache);
+    this.removals = new DirectoryRemovals(log.getHeader());
     this.owner = owner;
     this.listener = listener;
   }
@@ -82,6 +84,17 @@ public final class OwnedPartition {
             cache.getUncachedCreationTimeMicros(), log.getHeader().getCreationWatermarkMicros());
     return cache.openDirectory(
         directory.getId(), creationTimeMicros, creationTimeMicros > watermarkMicros);
+  }
+
+  /** Makes additions to {@code directory} need a confirmation that it exists (L8). */
+  public void recordPossibleRemoval(EntryRow directory) {
+    removals.add(directory);
+    cache.revokeConfirmation(directory.getId());
+  }
+
+  /** Returns false only if no epoch has reported {@code directory} as empty, or reclaimed it. */
+  public boolean mayBeRemoved(EntryRow directory) {
+    return directory.getId() != RecordKeys.ROOT_ID && removals.mayContain(directory);
   }
 
   /** Records that {@code directory} can no longer be assumed empty on a cache miss. */

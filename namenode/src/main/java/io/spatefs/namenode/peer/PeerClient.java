@@ -1,6 +1,8 @@
 package io.spatefs.namenode.peer;
 
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.wire.DirectoryConfirmation;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -24,6 +26,17 @@ public interface PeerClient {
         .setPartition(directory.getChildPartition())
         .setName(name.encode())
         .setDirectory(identifyDirectory(directory));
+  }
+
+  /** Asks whether the directory {@code id} is still at {@code locator} (L8). */
+  static PartitionRequest.Builder createConfirmation(EntryLocator locator, long id, long sequence) {
+    EntryRow parent =
+        EntryRow.newBuilder()
+            .setId(locator.getDirectoryId())
+            .setChildPartition(locator.getPartition())
+            .build();
+    return createRequest(parent, Name.decode(locator.getName()))
+        .setConfirmDirectory(DirectoryConfirmation.newBuilder().setId(id).setSequence(sequence));
   }
 
   /** Returns the fields of {@code directory} that the owner of its children needs. */

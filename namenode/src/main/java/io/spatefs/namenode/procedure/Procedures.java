@@ -99,6 +99,10 @@ public final class Procedures {
           case RESOLVE -> transaction -> resolveIntent(transaction, request);
           case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getTransactionId());
           case UPDATE_WATCH, ANNOUNCE_CHANGE -> new UpdateWatch(watches, request);
+          case INSPECT_DIRECTORY ->
+              transaction -> RemovalRequests.inspectDirectory(transaction, request);
+          case CONFIRM_DIRECTORY ->
+              transaction -> RemovalRequests.confirmDirectory(transaction, request);
           case RECLAIM_DIRECTORY ->
               transaction -> reclaimDirectory(transaction, request.getDirectory());
           default -> Operations.createOperation(request)::run;
@@ -138,8 +142,11 @@ public final class Procedures {
 
   private PartitionReply.Builder reclaimDirectory(
       OwnerTransaction transaction, EntryRow directory) {
+    RemovalRequests.stopAdditions(transaction, directory);
+    // A time repair does not adjust a record inside an intent, so its time cannot prove emptiness.
+    EntryRow reclaimed = directory.toBuilder().clearCreationTimeMicros().build();
     PartitionReply.Builder reply =
-        new ReclaimDirectory(directory, reclaimer.getPageLimit()).run(transaction);
+        new ReclaimDirectory(reclaimed, reclaimer.getPageLimit()).run(transaction);
     transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));
     return reply;
   }

@@ -58,10 +58,14 @@ final class AwaitedResults {
   List<PartitionReply> awaitReplies(List<PartitionRequest> requests) {
     List<Result<PartitionReply>> results = requests.stream().map(this::startCall).toList();
     List<PartitionReply> replies = results.stream().map(this::awaitValue).toList();
+    // A parallel call must find its own refusal, or it would be resent without a backoff.
     if (calls
         .values()
         .removeIf(
-            result -> result.value != null && Statuses.isRetryable(result.value.getStatus()))) {
+            result ->
+                result.value != null
+                    && Statuses.isRetryable(result.value.getStatus())
+                    && results.contains(result))) {
       throw transaction.backOff();
     }
     return replies;

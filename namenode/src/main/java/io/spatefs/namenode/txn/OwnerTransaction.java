@@ -3,6 +3,7 @@ package io.spatefs.namenode.txn;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
@@ -11,6 +12,7 @@ import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.resolve.ReadSet;
 import io.spatefs.namenode.resolve.Reader;
 import io.spatefs.namenode.resolve.RequestClass;
@@ -20,6 +22,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -463,6 +467,21 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public void requireLatestEpoch() {
     reads.requireDurable(getPartition().getLog().appendFence());
+  }
+
+  @Override
+  public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {
+    CachedDirectory cached = getPartition().openDirectory(directory);
+    if (!cached.isConfirmed() && getPartition().mayBeRemoved(directory)) {
+      PartitionRequest.Builder request =
+          PeerClient.createConfirmation(
+              locator.get(), directory.getId(), cached.getConfirmationSequence());
+      if (call(request.setPriority(getWaitPriority()).build()).getStatus() != Status.OK) {
+        throw new OperationException(
+            Status.UNAVAILABLE, "directory " + directory.getId() + " was just moved or removed");
+      }
+    }
+    cached.markConfirmed();
   }
 
   @Override

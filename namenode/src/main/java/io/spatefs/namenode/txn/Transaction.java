@@ -8,6 +8,7 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -19,6 +20,7 @@ import io.spatefs.protocol.wire.Step;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,4 +172,12 @@ public interface Transaction {
 
   /** Lets other instances prefetch the entries of {@code directory} by its path. */
   void recordPath(EntryRow directory, SpatePath path);
+
+  /**
+   * Returns only if an entry that this run adds to the owned {@code directory} cannot be lost to an
+   * earlier removal of that, even if the path was resolved from stale copies (L8).
+   *
+   * @param locator supplies where the entry of {@code directory} is, if its owner has to be asked
+   */
+  void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator);
 }

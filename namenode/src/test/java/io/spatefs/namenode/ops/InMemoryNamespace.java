@@ -13,6 +13,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -31,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -278,6 +280,9 @@ final class InMemoryNamespace {
     public long getEpoch() {
       return 1;
     }
+
+    @Override
+    public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {}
 
     @Override
     public void recordLoad(SpatePath path, int depth) {}

@@ -8,6 +8,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The namespace as the store has it at one instant. */
@@ -70,6 +72,28 @@ public final class StoredNamespace {
     Map<SpatePath, ListingPage> listings = new LinkedHashMap<>();
     visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, listings, new HashSet<>());
     return listings;
+  }
+
+  /** Returns the locators of {@code path}, if that names the entry {@code id} and not the root. */
+  public Optional<EntryPath> findPath(SpatePath path, long id) {
+    EntryPath.Builder locators = EntryPath.newBuilder();
+    EntryRow entry = RecordKeys.DEFAULT_ROOT;
+    for (int depth = 0; depth < path.getDepth(); depth++) {
+      ByteString name = ByteString.copyFrom(path.getNameBytes(depth));
+      ListingPage.Builder page =
+          directories.get(new DirectoryKey(entry.getChildPartition(), entry.getId()));
+      if (page == null || !page.getNamesList().contains(name)) {
+        return Optional.empty();
+      }
+      locators
+          .addLocatorsBuilder()
+          .setPartition(entry.getChildPartition())
+          .setDirectoryId(entry.getId())
+          .setName(name);
+      entry =
+          Messages.parse(EntryRow.parser(), page.getAttributes(page.getNamesList().indexOf(name)));
+    }
+    return entry.getId() == id && !path.isRoot() ? Optional.of(locators.build()) : Optional.empty();
   }
 
   /** Describes the directories that have rows and are not reachable from the root. */

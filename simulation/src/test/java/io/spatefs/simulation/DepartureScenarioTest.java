@@ -1,0 +1,60 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryPath;
+import io.spatefs.protocol.wire.LocateReply;
+import io.spatefs.simulation.check.StoredNamespace;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** However a file is removed, the holder of its handle learns its last state (H2). */
+class DepartureScenarioTest {
+  private static final SpatePath FILE = SpatePath.parse("/d/f");
+  private static final SpatePath OTHER_FILE = SpatePath.parse("/g");
+
+  static List<ClientRequest.Builder> listRemovals() {
+    return List.of(
+        Requests.delete(FILE, false),
+        Requests.rename(OTHER_FILE, FILE, true),
+        Requests.create(FILE, 0644, true),
+        Requests.delete(FILE.getParent(), true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRemovals")
+  void returnsLastState(ClientRequest.Builder removal) {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(2, 4));
+    scenario.makeDirectory(FILE.getParent());
+    runSuccessfully(scenario.first, createFile(FILE));
+    runSuccessfully(scenario.first, createFile(OTHER_FILE));
+    EntryHandle handle =
+        scenario.first.runOperation(Requests.openForRead(FILE).setWithHandle(true)).getHandle();
+    EntryPath lastPath =
+        new StoredNamespace(scenario.cluster.getStore().getContents(), 4)
+            .findPath(FILE, handle.getId())
+            .orElseThrow();
+    runSuccessfully(
+        scenario.second, Requests.setXattr(FILE, "user.key", ByteString.copyFromUtf8("last")));
+    runSuccessfully(scenario.second, removal);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.DELETED);
+    assertThat(reply.getXattrsList())
+        .extracting(xattr -> xattr.getValue().toStringUtf8())
+        .containsExactly("last");
+  }
+}

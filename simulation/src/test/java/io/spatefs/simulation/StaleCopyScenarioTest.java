@@ -1,0 +1,151 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.Scenario.Intercepted;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sharers keep their copies although the owner proceeds, as after a revocation during a pause that
+ * no clock revealed. No entry is lost (L8).
+ */
+class StaleCopyScenarioTest {
+  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+  private final Set<SimulatedProcess> usedOwners =
+      new HashSet<>(Set.of(scenario.getOwner(SpatePath.ROOT)));
+  private final SpatePath target = makeDirectoryWithUnusedOwner();
+  private final SpatePath source = makeDirectoryWithUnusedOwner();
+  private final List<Intercepted> invalidations = new ArrayList<>();
+
+  @ParameterizedTest(name = "recursive={0}")
+  @ValueSource(booleans = {false, true})
+  void createsNothingInRemovedDirectory(boolean recursive) {
+    runSuccessfully(scenario.first, createFile(target.resolve("earlier")));
+    runSuccessfully(scenario.first, Requests.delete(target.resolve("earlier"), false));
+    withholdInvalidations();
+    runSuccessfully(scenario.second, Requests.delete(target, recursive));
+    scenario.scheduler.runFor(recursive ? 100 * Scheduler.MILLISECOND : 0);
+
+    assertNotFound(createFile(target.resolve("f")));
+  }
+
+  @ParameterizedTest(name = "ownerReplaced={0}")
+  @ValueSource(booleans = {false, true})
+  void movesNothingIntoRemovedDirectory(boolean ownerReplaced) {
+    SpatePath file = shareWithSourceOwner(target);
+    withholdInvalidations();
+    runSuccessfully(scenario.second, Requests.delete(target, false));
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    if (ownerReplaced) {
+      scenario.getOwner(target).crash();
+    }
+
+    assertNotFound(Requests.rename(file, target.resolve("f"), false));
+  }
+
+  @Test
+  void linksNothingIntoRemovedDirectory() {
+    SpatePath file = shareWithSourceOwner(target);
+    withholdInvalidations();
+    runSuccessfully(scenario.second, Requests.delete(target, false));
+
+    assertNotFound(Requests.link(file, target.resolve("f")));
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void refusesRemovalOrConcurrentMove(int delayMillis) {
+    SpatePath file = shareWithSourceOwner(target);
+    withholdInvalidations();
+    Supplier<ClientReply> removal = scenario.startOperation(Requests.delete(target, false));
+    scenario.scheduler.runFor(delayMillis * Scheduler.MILLISECOND);
+
+    Status moveStatus = runOnStaleCopies(Requests.rename(file, target.resolve("f"), false));
+
+    assertThat(List.of(moveStatus, removal.get().getStatus())).containsOnlyOnce(Status.OK);
+  }
+
+  @Test
+  void movesNoDirectoryIntoItsOwnSubtree() {
+    SpatePath outer = scenario.makeDirectory(source.resolve("outer"));
+    SpatePath inner = scenario.makeDirectory(target.resolve("inner"));
+    shareWithSourceOwner(inner);
+    withholdInvalidations();
+    runSuccessfully(scenario.second, Requests.rename(inner, outer.resolve("inner"), false));
+
+    assertNotFound(Requests.rename(outer, inner.resolve("outer"), false));
+  }
+
+  private SpatePath makeDirectoryWithUnusedOwner() {
+    return scenario.makeDirectory(
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> SpatePath.ROOT.resolve("d" + index))
+            .filter(path -> usedOwners.add(scenario.getOwner(path)))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  /**
+   * Returns a file in {@link #source}, whose owner now has copies of the path {@code directory}.
+   */
+  private SpatePath shareWithSourceOwner(SpatePath directory) {
+    SpatePath file = source.resolve("f");
+    runSuccessfully(scenario.first, createFile(file));
+    runSuccessfully(scenario.first, Requests.rename(file, directory.resolve("f"), false));
+    runSuccessfully(scenario.first, Requests.rename(directory.resolve("f"), file, false));
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    return file;
+  }
+
+  /** Sharers get empty invalidations, which they acknowledge. */
+  private void withholdInvalidations() {
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) -> {
+              if (envelope.getPeer().getInvalidation().getPartitionsCount() == 0) {
+                return false;
+              }
+              Envelope.Builder emptied = envelope.toBuilder();
+              emptied.getPeerBuilder().getInvalidationBuilder().clearPartitions();
+              new Intercepted(sender, emptied.build()).deliverMessage();
+              return invalidations.add(new Intercepted(sender, envelope));
+            });
+  }
+
+  private Status runOnStaleCopies(ClientRequest.Builder request) {
+    Supplier<ClientReply> reply = scenario.startOperation(request);
+    scenario.scheduler.runFor(2 * Scheduler.SECOND);
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    assertThat(invalidations).isNotEmpty();
+    invalidations.forEach(Intercepted::deliverMessage);
+    Status status = reply.get().getStatus();
+    ClusterChecker.checkCluster(scenario.cluster);
+    return status;
+  }
+
+  private void assertNotFound(ClientRequest.Builder request) {
+    assertThat(runOnStaleCopies(request)).isEqualTo(Status.NOT_FOUND);
+  }
+}
