@@ -82,9 +82,31 @@
     </dependency>
   </dependencies>
 
+  <scm>
+    <connection>scm:git:file://${maven.multiModuleProjectDirectory}</connection>
+  </scm>
+
   <build>
     <finalName>spate</finalName>
     <plugins>
+      <!-- The commit tells apart the builds that have one version number. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>buildnumber-maven-plugin</artifactId>
+        <version>3.2.1</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>create</goal>
+            </goals>
+          </execution>
+        </executions>
+        <configuration>
+          <shortRevisionLength>7</shortRevisionLength>
+          <revisionOnScmFailure>unknown</revisionOnScmFailure>
+        </configuration>
+      </plugin>
       <!-- target/lib is the whole product. The manifest of spate.jar names the other jars, so a
            jar left over from an earlier build is never loaded. -->
       <plugin>
@@ -99,6 +121,9 @@
               <useUniqueVersions>false</useUniqueVersions>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
+            <manifestEntries>
+              <Implementation-Version>${project.version} (commit ${buildNumber})</Implementation-Version>
+            </manifestEntries>
           </archive>
         </configuration>
       </plugin>
