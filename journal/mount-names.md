@@ -16,3 +16,14 @@ The second choice was where to convert. Storing the raw bytes would have broken 
 needed a second field for link targets, and touched every place that turns a name into text. So the store holds the
 text form, and only the mount, the import and the command line convert. A stored name can have 765 bytes, and listings are
 in the order of the text form. Only the canonical escape is accepted, or two entries could show the same bytes.
+
+## Opens that race with other mounts
+
+The kernel repeats a call once after `ESTALE`, which eight processes that create and delete one lock file exceeded. A create that finds the file now opens it in the mount, after its own
+permission check, because the kernel makes none for a file that it believes new. An open whose file was deleted after the lookup gets the deleted file, as on a local disk.
+
+## Inode numbers
+
+Ids of one directory advance by 65,536, so their low 32 bits repeated after 65,536 entries, and cpio took two files for hard links of one. A random bijection would still give
+a directory of 66,000 entries a 40% chance of a collision. The low bits are instead the partition's counter plus a multiple of the golden ratio:
+8,192 partitions start more than 250,000 apart, and one directory repeats only after 2^32 ids.

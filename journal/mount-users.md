@@ -15,3 +15,11 @@ any request, so every user could have read another's FIFO. A shared mount theref
 kernel fetches the attributes of each path component after its lookup. A stat at depth 8 took 6.4 to 11.0 ms against
 3.8 to 5.0 ms on a private mount (three alternating runs, load average 30). An attribute timeout of one clock tick
 would remove that, but lets `fstat` be stale. A leased cache is the way to remove it.
+
+## Unknown accounts and groups
+
+A mount that could not resolve a uid stored it in decimal, and the same user on other mounts, under their name, could not read the file. Failing on NSS errors is not enough,
+because an outage can look like a missing account, and refusing every uid without an account would exclude containers. A request therefore also carries the decimal ids as aliases.
+
+A request from outside the mount's PID namespace has pid 0, so `/proc` cannot supply its groups. `getgrouplist` would miss the groups that a batch system or `--group-add` sets.
+The kernel has checked the real groups by then, so the request tells the namenode to accept group rights. A mount token could already claim any group except root.

@@ -34,3 +34,23 @@ have none, so a client also consults its mount table, where a mount is named aft
 
 `hadoop fs -chown -R` descends wherever a listing says "directory", and cannot be told that this one is a link. A user could therefore have a superuser give away
 any file. A superuser's change of mode or owner now stops at another user's link. Applying that to all users was rejected: jobs set permissions below shared project links.
+
+That left an ordinary user's own files exposed: `-chmod -R 755 share` followed `share/input -> ../private`, and a move by `FileUtil.copy` deleted what was behind the link.
+The file system sees the same calls as from a job that names `share/input/file` on purpose.
+
+| Option | Outcome |
+|---|---|
+| No change through any link | No job can commit its output below a linked directory. |
+| No listing follows a link to a directory | Simplest and complete, but the Spark example's input has such a link, and the job would fail. Chosen for WebHDFS, whose paths are only strings. |
+| The file system remembers the links that it has listed | A call's result would depend on unrelated earlier calls, and on which gateway answers. |
+| Listed paths carry their link, in a subclass of `Path` | Chosen for `spate://`. It stops the moves of `FileUtil` and `FileContext`, and a loop over `listFiles`. |
+
+The shell rebuilds every path from a string, so the subclass does not reach it. It walks with `listStatusIterator`, so I first made only that listing show a link to a directory as a file.
+Hadoop's `testRecursiveRootListing` failed, because all listings must agree. Now a change of mode or owner is refused behind a link while an iterator of that thread is positioned at it,
+and always at a link's own name. Skipping that link silently would leave a file exposed after an explicit `chmod 600 link`.
+Other changes by a program that rebuilds its paths, such as `distcp -delete`, still pass through links.
+
+## Absolute targets on the mount
+
+The kernel followed an imported link into the source tree, so a write altered the source. `readlink` now returns the path below the mount point, and `st_size` its length.
+A relative target would also work in a bind mount, but would break when the link is copied. A target that already leads to the right entry through a local mount is unchanged.

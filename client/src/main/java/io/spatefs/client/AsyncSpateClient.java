@@ -168,7 +168,16 @@ public final class AsyncSpateClient implements AutoCloseable {
   }
 
   public CompletableFuture<Attributes> delete(String path, boolean recursive) {
-    return requestAttributes(path, parsed -> Requests.delete(parsed, recursive));
+    // A directory's times are deleted with it, so they are read first.
+    CompletableFuture<Attributes> previous =
+        fetchesDirectoryTimes
+            ? Futures.recover(
+                statLink(path), failure -> completedFuture(Attributes.getDefaultInstance()))
+            : completedFuture(Attributes.getDefaultInstance());
+    return previous.thenCompose(
+        timed ->
+            requestAttributes(path, parsed -> Requests.delete(parsed, recursive))
+                .thenApply(deleted -> DirectoryTimes.copyTimes(timed, deleted)));
   }
 
   public CompletableFuture<Attributes> setAttributes(String path, AttributeChanges changes) {

@@ -40,6 +40,15 @@ public final class DirectoryTimes {
     return directory.setCtimeMicros(Math.max(childChangeMicros, stored.getCtimeMicros())).build();
   }
 
+  /** Returns {@code untimed}, with the times of {@code timed} if both are the same directory. */
+  static Attributes copyTimes(Attributes timed, Attributes untimed) {
+    return untimed.getType() == EntryType.DIRECTORY && timed.getId() == untimed.getId()
+        ? Timestamps.setMtime(untimed.toBuilder(), Timestamps.getMtime(timed))
+            .setCtimeMicros(timed.getCtimeMicros())
+            .build()
+        : untimed;
+  }
+
   /** A reply has no content field, so the type is encoded first and nothing has to be parsed. */
   static boolean isDirectory(ByteString encodedAttributes) {
     return encodedAttributes.startsWith(DIRECTORY_PREFIX);

@@ -23,13 +23,18 @@ import org.jspecify.annotations.Nullable;
  * source of an import. An absolute link target below one is translated before it is followed.
  *
  * @param namespacePaths by the absolute path on the host
+ * @param mountedPaths likewise, for the mounts alone
  */
-public record MountPoints(Map<String, String> namespacePaths) {
+public record MountPoints(Map<String, String> namespacePaths, Map<String, String> mountedPaths) {
   private static final long LIFETIME_NANOS = 1_000_000_000;
   private static final Path MOUNT_TABLE = Path.of("/proc/self/mountinfo");
   private static final Pattern MOUNT_LINE =
       Pattern.compile("(?m)^\\S+ \\S+ \\S+ (\\S+) (\\S+) .* - fuse\\.spate (\\S+) ");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  public MountPoints(Map<String, String> namespacePaths) {
+    this(namespacePaths, Map.of());
+  }
 
   /** Returns the name under which a mount of this cluster appears in the mount table. */
   public static String getSourceName(Settings settings) {
@@ -77,6 +82,7 @@ public record MountPoints(Map<String, String> namespacePaths) {
         paths.put(unescapeField(line.group(2)), unescapeField(line.group(1)));
       }
     }
+    Map<String, String> mountedPaths = Map.copyOf(paths);
     if (settings.isSet(Setting.MOUNT_POINTS)) {
       for (String item : settings.getString(Setting.MOUNT_POINTS).split("\\s*,\\s*", -1)) {
         String[] fields = item.split("\\s*=\\s*(?=/)", 2);
@@ -87,7 +93,7 @@ public record MountPoints(Map<String, String> namespacePaths) {
         paths.put(fields[0], fields.length == 2 ? fields[1] : "/");
       }
     }
-    return new MountPoints(paths);
+    return new MountPoints(paths, mountedPaths);
   }
 
   /** Returns the path in the namespace of a target below a mount point, and "" for any other. */
@@ -106,6 +112,11 @@ public record MountPoints(Map<String, String> namespacePaths) {
                     + String.join("/", names.subList(splitNames(hostPath).size(), names.size())))
         .map(path -> path.replaceAll("/+", "/").replaceFirst("(?<=.)/$", ""))
         .orElse("");
+  }
+
+  /** Like {@link #findNamespaceTarget}, only for a target that this host resolves in a mount. */
+  public String findMountedTarget(String target) {
+    return new MountPoints(mountedPaths).findNamespaceTarget(target);
   }
 
   private static boolean startsWith(List<String> names, List<String> prefix) {

@@ -152,8 +152,8 @@ public final class SpateClient implements AutoCloseable {
   }
 
   /**
-   * Deletes a file, a symbolic link or an empty directory, and returns its last attributes. The
-   * times of a directory are omitted.
+   * Deletes a file, a symbolic link or an empty directory, and returns its last attributes. Its
+   * times take a {@link #statLink} first, which {@link #withoutDirectoryTimes} saves.
    */
   public Attributes delete(String path) throws SpateException {
     return delete(path, false);

@@ -37,7 +37,7 @@ record Caller(
   }
 
   boolean isOwner(Attributes entry) {
-    return principal.superuser() || principal.user().equals(entry.getOwner());
+    return principal.superuser() || principal.hasName(entry.getOwner());
   }
 
   /** Throws {@code EACCES} unless the mode grants {@code access}, a mask of access(2). */

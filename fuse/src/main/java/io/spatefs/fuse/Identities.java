@@ -7,6 +7,7 @@ import io.spatefs.protocol.security.Delegation;
 import io.spatefs.protocol.wire.ActingUser;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Decides whom a mount serves, and as which Spate user each request runs. */
@@ -47,21 +48,31 @@ final class Identities {
     if (!shared) {
       return new Caller(thread, token, null);
     }
-    boolean superuser = squashRoot(thread.uid()) == 0;
-    List<Integer> supplementaryIds = superuser ? List.of() : thread.readGroupIds();
+    int uid = squashRoot(thread.uid());
+    Optional<List<Integer>> supplementaryIds =
+        uid == 0 ? Optional.of(List.of()) : thread.readGroupIds();
+    List<Integer> groupIds =
+        Stream.concat(Stream.of(thread.gid()), supplementaryIds.orElse(List.of()).stream())
+            .map(this::squashRoot)
+            .toList();
+    // The kernel's check says nothing about a squashed root, nor about nobody, who appears to own
+    // every entry whose owner this host does not know.
+    boolean checkedByKernel = uid != IdentityMap.NOBODY_ID && thread.gid() != IdentityMap.NOBODY_ID;
     ActingUser acting =
         ActingUser.newBuilder()
-            .setUser(users.getName(squashRoot(thread.uid())))
+            .setUser(users.getName(uid))
+            .setUserAlias(users.findAlias(uid).orElse(""))
             .addAllGroups(
-                Stream.concat(Stream.of(thread.gid()), supplementaryIds.stream())
-                    .map(id -> groups.getName(squashRoot(id)))
+                Stream.concat(
+                        groupIds.stream().map(groups::getName),
+                        groupIds.stream().flatMap(id -> groups.findAlias(id).stream()))
                     .distinct()
                     .limit(Delegation.MAX_GROUP_COUNT)
                     .toList())
-            .setSuperuser(superuser)
+            .setGroupsIncomplete(supplementaryIds.isEmpty() && checkedByKernel)
+            .setSuperuser(uid == 0)
             .build();
-    return new Caller(
-        thread, new Principal(acting.getUser(), acting.getGroupsList(), superuser, false), acting);
+    return new Caller(thread, Principal.fromActingUser(acting), acting);
   }
 
   /** Maps the user and group root to nobody unless the token covers them, as NFS does. */

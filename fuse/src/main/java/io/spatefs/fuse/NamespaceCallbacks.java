@@ -1,6 +1,5 @@
 package io.spatefs.fuse;
 
-import io.spatefs.client.MountPoints;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
@@ -11,7 +10,6 @@ import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.EntryTypes;
-import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -21,17 +19,15 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The requests that look up, add, remove and move names. */
 final class NamespaceCallbacks {
   private static final int RENAME_NOREPLACE = 1;
+  private static final int PATH_MAX = 4096;
 
   private final MountState mount;
-  private final Supplier<MountPoints> mountPoints;
 
-  NamespaceCallbacks(MountState mount, Supplier<MountPoints> mountPoints) {
-    this.mountPoints = mountPoints;
+  NamespaceCallbacks(MountState mount) {
     this.mount = mount;
   }
 
@@ -71,13 +67,18 @@ final class NamespaceCallbacks {
   void createSymlink(Request request, String target, long parentId, String name)
       throws IOException {
     createEntry(
-        request, parentId, name, path -> Requests.createSymlink(path, target, mountPoints.get()));
+        request,
+        parentId,
+        name,
+        path -> Requests.createSymlink(path, target, mount.symlinks.mountPoints().get()));
   }
 
   @Callback(Member.READLINK)
-  void readSymlink(Request request, long id) {
-    byte[] target =
-        FileNames.unescape(mount.inodes.getInode(id).getAttributes().getSymlinkTarget());
+  void readSymlink(Request request, long id) throws ErrnoException {
+    byte[] target = mount.symlinks.translateTarget(mount.inodes.getInode(id).getAttributes());
+    if (target.length >= PATH_MAX) {
+      throw new ErrnoException(Errno.ENAMETOOLONG);
+    }
     request.replyBuffer(request.allocateBuffer(target.length).put(target));
   }
 

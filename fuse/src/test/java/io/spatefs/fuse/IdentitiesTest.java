@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.Requests;
 import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CollectGarbageRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class IdentitiesTest {
@@ -41,5 +45,49 @@ class IdentitiesTest {
     request.setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
     assertThatThrownBy(() -> mount.delegation().authorizeRequest(request.build()))
         .hasMessageContaining("file system operations");
+  }
+
+  @Test
+  void failedLookupIsNotAMissingAccount() {
+    IdentityMap users =
+        new IdentityMap(IdentitiesTest::failLookup, IdentitiesTest::failLookup, "root", 0);
+    assertThatThrownBy(() -> users.getName(1000)).hasMessageContaining("outage");
+    assertThatThrownBy(() -> users.getId("ada")).hasMessageContaining("outage");
+  }
+
+  @Test
+  void aliasIsNeverAnotherAccountsName() {
+    IdentityMap users =
+        new IdentityMap(
+            name -> Optional.of(2000).filter(_ -> name.equals("1000")),
+            id -> Optional.of("user" + id),
+            "root",
+            0);
+    assertThat(users.findAlias(1000)).isEmpty();
+    assertThat(users.findAlias(1001)).contains("1001");
+  }
+
+  @Test
+  void callerOutsidePidNamespaceGetsGroupRightsUnlessSquashed() throws Exception {
+    Attributes file = Attributes.newBuilder().setMode(0640).setOwner("ada").setGroup("lab").build();
+    assertThat(authorizeHiddenCaller(54322).hasAccess(file, Stat.R_OK)).isTrue();
+    assertThat(authorizeHiddenCaller(54322).hasAccess(file, Stat.W_OK)).isFalse();
+    assertThat(
+            authorizeHiddenCaller(54322)
+                .hasAccess(file.toBuilder().setGroup("root").build(), Stat.R_OK))
+        .isFalse();
+    assertThat(authorizeHiddenCaller(0).hasAccess(file, Stat.R_OK)).isFalse();
+  }
+
+  private Principal authorizeHiddenCaller(int uid) throws Exception {
+    Principal mount = secret.issueMountToken("node", false, lifetime).getPrincipal();
+    Caller caller = new Identities(mount, 0, 0).identifyCaller(new CallingThread(0, uid, uid));
+    return mount
+        .delegation()
+        .authorizeRequest(caller.addIdentity(Requests.stat(SpatePath.ROOT)).build());
+  }
+
+  private static <T> Optional<T> failLookup(Object key) {
+    throw new UncheckedIOException(new IOException("outage during the lookup of " + key));
   }
 }

@@ -1,8 +1,8 @@
 package io.spatefs.gateway;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.hdfs.HdfsReader;
+import io.spatefs.client.hdfs.ListedEntry;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
@@ -24,18 +24,18 @@ record FileStatusJson(
     int replication,
     @Nullable String symlink) {
   /** Anything but a directory is a file. */
-  static FileStatusJson fromEntry(DirectoryEntry entry) {
+  static FileStatusJson fromEntry(ListedEntry entry) {
     return create(
         entry, entry.attributes().getType() == EntryType.DIRECTORY ? "DIRECTORY" : "FILE");
   }
 
   /** For {@code GETFILELINKSTATUS}, the one operation that reports the type of a link. */
   static FileStatusJson fromLink(Attributes attributes) {
-    DirectoryEntry entry = new DirectoryEntry("", attributes);
+    ListedEntry entry = new ListedEntry("", attributes, false);
     return attributes.getType() == EntryType.SYMLINK ? create(entry, "SYMLINK") : fromEntry(entry);
   }
 
-  private static FileStatusJson create(DirectoryEntry entry, String type) {
+  private static FileStatusJson create(ListedEntry entry, String type) {
     Attributes attributes = entry.attributes();
     boolean file = type.equals("FILE");
     return new FileStatusJson(

@@ -3,7 +3,6 @@ package io.spatefs.gateway;
 import static java.net.HttpURLConnection.HTTP_CREATED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.ContentStreams;
@@ -12,6 +11,7 @@ import io.spatefs.client.content.OpenFile;
 import io.spatefs.client.content.Upload;
 import io.spatefs.client.hdfs.HdfsOperations;
 import io.spatefs.client.hdfs.HdfsReader;
+import io.spatefs.client.hdfs.ListedEntry;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.security.Token;
 import java.io.IOException;
@@ -49,10 +49,13 @@ final class WebHdfsCall {
       case "GET GETFILESTATUS" ->
           response.sendJson(
               "FileStatus",
-              FileStatusJson.fromEntry(new DirectoryEntry("", client.stat(path.toString()))));
+              FileStatusJson.fromEntry(new ListedEntry("", client.stat(path.toString()), false)));
       case "GET LISTSTATUS" ->
           response.streamJson(
-              "FileStatuses", wrapStatuses(reader.list(path, FileStatusJson::fromEntry)));
+              "FileStatuses",
+              wrapStatuses(
+                  reader.list(
+                      path, /* followsDirectoryLinks= */ false, FileStatusJson::fromEntry)));
       case "GET LISTSTATUS_BATCH" -> sendListingPage();
       case "GET GETCONTENTSUMMARY" -> sendContentSummary();
       case "GET GETHOMEDIRECTORY" ->

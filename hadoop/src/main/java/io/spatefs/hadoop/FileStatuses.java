@@ -1,7 +1,7 @@
 package io.spatefs.hadoop;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.hdfs.HdfsReader;
+import io.spatefs.client.hdfs.ListedEntry;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.Attributes;
@@ -53,16 +53,23 @@ final class FileStatuses {
     return attributes.getType() == EntryType.SYMLINK ? new UnfollowedLink(status) : status;
   }
 
-  /** Returns the conversion of the entries of {@code directory}. */
-  static Function<DirectoryEntry, FileStatus> createConverter(URI fileSystem, SpatePath directory) {
+  /**
+   * Returns the conversion of the entries of {@code directory}, which the caller named {@code
+   * origin}.
+   */
+  static Function<ListedEntry, FileStatus> createConverter(
+      URI fileSystem, SpatePath directory, Path origin) {
     URI base =
         URI.create(toHadoopPath(fileSystem, directory).toUri() + (directory.isRoot() ? "" : "/"));
     // For a name that needs no escapes, resolving costs a third of building a path.
     return entry ->
         create(
-            isPlainName(entry.name())
-                ? new Path(base.resolve(entry.name()))
-                : toHadoopPath(fileSystem, directory.resolve(entry.name())),
+            LinkedPath.derivePath(
+                origin,
+                isPlainName(entry.name())
+                    ? new Path(base.resolve(entry.name()))
+                    : toHadoopPath(fileSystem, directory.resolve(entry.name())),
+                entry.followedLink()),
             entry.attributes());
   }
 

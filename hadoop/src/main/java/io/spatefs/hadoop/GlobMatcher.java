@@ -70,12 +70,14 @@ final class GlobMatcher {
       return;
     }
     Path parent = fileSystem.toHadoopPath(directory);
-    for (var children = fileSystem.listStatusIterator(parent); children.hasNext(); ) {
+    for (var children = fileSystem.listEntries(parent); children.hasNext(); ) {
       FileStatus child = children.next();
       if (child.getPath().equals(parent) || !glob.accept(child.getPath())) {
         continue;
       }
       if (rest.isEmpty()) {
+        // A match is an operand, so it may be changed even if it is a link.
+        child.setPath(new Path(child.getPath().toUri()));
         addMatch(child);
       } else if (child.isDirectory() || child instanceof FileStatuses.UnfollowedLink) {
         addMatches(directory.resolve(child.getPath().getName()), rest);

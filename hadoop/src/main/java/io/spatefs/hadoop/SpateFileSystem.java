@@ -73,7 +73,9 @@ public final class SpateFileSystem extends FileSystem {
   /** A {@code FileContext} is never closed, so all with equal settings share one client. */
   private static final Map<Settings, SpateClient> SHARED_CLIENTS = new ConcurrentHashMap<>();
 
-  private final boolean sharesClient;
+  /** The URI of the {@code FileContext} that this instance serves, if it serves one. */
+  private final @Nullable URI contextUri;
+
   private URI uri;
   private Path workingDirectory;
   private SpateClient client;
@@ -82,23 +84,24 @@ public final class SpateFileSystem extends FileSystem {
   private HdfsReader reader;
 
   public SpateFileSystem() {
-    this(false);
+    this(null);
   }
 
-  SpateFileSystem(boolean sharesClient) {
-    this.sharesClient = sharesClient;
+  SpateFileSystem(@Nullable URI contextUri) {
+    this.contextUri = contextUri;
   }
 
   @Override
   public void initialize(URI name, Configuration configuration) throws IOException {
     super.initialize(name, configuration);
     setConf(configuration);
-    uri = URI.create(SCHEME + "://" + Objects.requireNonNullElse(name.getRawAuthority(), "/"));
+    String authority = Objects.requireNonNullElse(contextUri, name).getRawAuthority();
+    uri = URI.create(SCHEME + "://" + Objects.requireNonNullElse(authority, "/"));
     try {
       Settings settings = HadoopSettings.load(uri, configuration);
       BlobStore blobStore = new DirectoryBlobStore(settings);
       client =
-          (sharesClient
+          (contextUri != null
                   ? SHARED_CLIENTS.computeIfAbsent(settings, SpateClient::connect)
                   : SpateClient.connect(settings))
               .withSymlinksFollowed();
@@ -174,7 +177,8 @@ public final class SpateFileSystem extends FileSystem {
   public FileStatus getFileLinkStatus(Path path) throws IOException {
     SpatePath link = toSpatePath(path);
     Attributes attributes = callTranslated(path, () -> client.statLink(link.toString()));
-    FileStatus status = FileStatuses.create(toHadoopPath(link), attributes);
+    FileStatus status =
+        FileStatuses.create(LinkedPath.derivePath(path, toHadoopPath(link), false), attributes);
     if (attributes.getType() == EntryType.SYMLINK) {
       status.setSymlink(
           new Path(null, null, attributes.getSymlinkTarget())
@@ -210,7 +214,9 @@ public final class SpateFileSystem extends FileSystem {
     checkPath(target);
     runCreating(
         link,
-        () -> operations.createSymlink(toSpatePath(link), target.toUri().getPath(), createParent));
+        () ->
+            operations.createSymlink(
+                toChangeableName(link), target.toUri().getPath(), createParent));
   }
 
   @Override
@@ -227,15 +233,24 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public FileStatus[] listStatus(Path path) throws IOException {
-    return RemoteIterators.toArray(listStatusIterator(path), new FileStatus[0]);
+    return RemoteIterators.toArray(listEntries(path), new FileStatus[0]);
   }
 
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
+    return ListingCursors.trackListing(toHadoopPath(toSpatePath(path)), listEntries(path));
+  }
+
+  RemoteIterator<FileStatus> listEntries(Path path) throws IOException {
     SpatePath directory = toSpatePath(path);
     Iterator<FileStatus> statuses =
         callTranslated(
-            path, () -> reader.list(directory, FileStatuses.createConverter(uri, directory)));
+            path,
+            () ->
+                reader.list(
+                    directory,
+                    /* followsDirectoryLinks= */ true,
+                    FileStatuses.createConverter(uri, directory, path)));
     return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
@@ -254,7 +269,7 @@ public final class SpateFileSystem extends FileSystem {
       throws IOException {
     return RemoteIterators.mappingRemoteIterator(
         RemoteIterators.filteringRemoteIterator(
-            listStatusIterator(path), status -> filter.accept(status.getPath())),
+            listEntries(path), status -> filter.accept(status.getPath())),
         status ->
             new LocatedFileStatus(
                 status,
@@ -351,7 +366,7 @@ public final class SpateFileSystem extends FileSystem {
       return append(path);
     }
     boolean overwrite = !append && flags.contains(CreateFlag.OVERWRITE);
-    SpatePath file = toSpatePath(path);
+    SpatePath file = toChangeableTarget(path);
     OptionalInt ancestorMode =
         createParent ? OptionalInt.of(applyUmask(null, 0777)) : OptionalInt.empty();
     try {
@@ -373,12 +388,13 @@ public final class SpateFileSystem extends FileSystem {
   public FSDataOutputStream append(Path path, int bufferSize, Progressable progress)
       throws IOException {
     return createStream(
-        path, callTranslated(path, () -> contents.openForWrite(toSpatePath(path).toString())));
+        path,
+        callTranslated(path, () -> contents.openForWrite(toChangeableTarget(path).toString())));
   }
 
   @Override
   public boolean truncate(Path path, long newLength) throws IOException {
-    runTranslated(path, () -> operations.truncate(toSpatePath(path), newLength));
+    runTranslated(path, () -> operations.truncate(toChangeableTarget(path), newLength));
     return true;
   }
 
@@ -390,13 +406,13 @@ public final class SpateFileSystem extends FileSystem {
 
   /** No umask is applied to {@code mode}. */
   void createDirectory(Path path, int mode, boolean createParent) throws IOException {
-    runCreating(path, () -> operations.mkdirs(toSpatePath(path), mode, createParent));
+    runCreating(path, () -> operations.mkdirs(toChangeableName(path), mode, createParent));
   }
 
   @Override
   public boolean rename(Path source, Path destination) throws IOException {
     return callTranslated(
-        source, () -> operations.rename(toSpatePath(source), toSpatePath(destination)));
+        source, () -> operations.rename(toChangeableName(source), toChangeableName(destination)));
   }
 
   /** Renames to exactly {@code destination}. Overwriting is atomic. */
@@ -407,17 +423,20 @@ public final class SpateFileSystem extends FileSystem {
             && !toSpatePath(source).equals(toSpatePath(destination));
     runCreating(
         destination,
-        () -> operations.renameExactly(toSpatePath(source), toSpatePath(destination), overwrite));
+        () ->
+            operations.renameExactly(
+                toChangeableName(source), toChangeableName(destination), overwrite));
   }
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    return callTranslated(path, () -> operations.delete(toSpatePath(path), recursive));
+    return callTranslated(path, () -> operations.delete(toChangeableName(path), recursive));
   }
 
   @Override
   public void setPermission(Path path, FsPermission permission) throws IOException {
-    runTranslated(path, () -> operations.setPermission(toSpatePath(path), permission.toShort()));
+    runTranslated(
+        path, () -> operations.setPermission(toPermissionTarget(path), permission.toShort()));
   }
 
   /** Changes nothing: the file system that holds the contents replicates them. */
@@ -429,18 +448,19 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public void setOwner(Path path, @Nullable String owner, @Nullable String group)
       throws IOException {
-    runTranslated(path, () -> operations.setOwner(toSpatePath(path), owner, group));
+    runTranslated(path, () -> operations.setOwner(toPermissionTarget(path), owner, group));
   }
 
   @Override
   public void setTimes(Path path, long mtimeMillis, long atimeMillis) throws IOException {
-    runTranslated(path, () -> operations.setTimes(toSpatePath(path), mtimeMillis, atimeMillis));
+    runTranslated(
+        path, () -> operations.setTimes(toChangeableTarget(path), mtimeMillis, atimeMillis));
   }
 
   @Override
   public void close() throws IOException {
     // Either is null if initialize failed.
-    try (SpateClient unusedClient = sharesClient ? null : client;
+    try (SpateClient unusedClient = contextUri != null ? null : client;
         FileContents unusedContents = contents) {
       super.close();
     }
@@ -448,6 +468,23 @@ public final class SpateFileSystem extends FileSystem {
 
   Path toHadoopPath(SpatePath path) {
     return FileStatuses.toHadoopPath(uri, path);
+  }
+
+  /** For a change that follows a link at the last name. */
+  private SpatePath toChangeableTarget(Path path) throws IOException {
+    LinkedPath.requireChangeable(path, /* followsLastName= */ true);
+    return toSpatePath(path);
+  }
+
+  /** For a change of mode or owner, which the shell applies recursively. */
+  private SpatePath toPermissionTarget(Path path) throws IOException {
+    return toChangeableTarget(ListingCursors.restoreLink(toHadoopPath(toChangeableTarget(path))));
+  }
+
+  /** For a change of the last name itself. */
+  private SpatePath toChangeableName(Path path) throws IOException {
+    LinkedPath.requireChangeable(path, /* followsLastName= */ false);
+    return toSpatePath(path);
   }
 
   private SpatePath toSpatePath(Path path) {
@@ -463,7 +500,8 @@ public final class SpateFileSystem extends FileSystem {
       throws IOException {
     SpatePath target = toSpatePath(path);
     return FileStatuses.create(
-        toHadoopPath(target), callTranslated(path, () -> stat.apply(target)));
+        LinkedPath.derivePath(path, toHadoopPath(target), false),
+        callTranslated(path, () -> stat.apply(target)));
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {

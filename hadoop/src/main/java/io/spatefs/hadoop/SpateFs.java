@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binding for {@code FileContext}: set {@code fs.AbstractFileSystem.spate.impl} to this class.
@@ -25,21 +26,38 @@ public final class SpateFs extends DelegateToFileSystem {
   private final SpateFileSystem fileSystem;
 
   public SpateFs(URI uri, Configuration configuration) throws IOException, URISyntaxException {
-    // Hadoop would require a default port of a file system that requires an authority.
+    // The superclass rejects an authority that is not a host name, so it is given none.
     super(
-        uri,
-        new SpateFileSystem(/* sharesClient= */ true),
+        URI.create(SpateFileSystem.SCHEME + ":///"),
+        new SpateFileSystem(uri),
         configuration,
         SpateFileSystem.SCHEME,
         /* authorityRequired= */ false);
     fileSystem = (SpateFileSystem) fsImpl;
   }
 
+  @Override
+  public URI getUri() {
+    return fileSystem.getUri().resolve("/");
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SpateFs that && getUri().equals(that.getUri());
+  }
+
+  @Override
+  public int hashCode() {
+    return getUri().hashCode();
+  }
+
   /** The inherited check takes an authority that is not a host name for no authority at all. */
   @Override
   public void checkPath(Path path) {
-    super.checkPath(path);
-    if (path.toUri().getAuthority() != null && getUri().getAuthority() == null) {
+    URI uri = path.toUri();
+    if (uri.getScheme() == null) {
+      super.checkPath(path);
+    } else if (!uri.resolve("/").equals(getUri())) {
       throw new InvalidPathException("Wrong FS: " + path + ", expected: " + getUri());
     }
   }
@@ -87,7 +105,7 @@ public final class SpateFs extends DelegateToFileSystem {
 
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
-    return fileSystem.listStatusIterator(path);
+    return fileSystem.listEntries(path);
   }
 
   @Override

@@ -88,11 +88,11 @@ class DirectoryTimesIT {
               client.withoutDirectoryTimes().stat(directory),
               client.withoutDirectoryTimes().list(parent).iterator().next().attributes(),
               Attributes.parseFrom(
-                  client.execute(Requests.stat(SpatePath.parse(directory))).getAttributes()),
-              client.delete(directory, true)
+                  client.execute(Requests.stat(SpatePath.parse(directory))).getAttributes())
             })
         .extracting(Attributes::getMtimeMicros)
         .containsOnly(0L);
+    assertThat(client.delete(directory, true).getMtimeMicros()).isEqualTo(childMicros);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spatefs.client.AttributeChanges;
+import io.spatefs.client.SpateClient;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -55,6 +57,7 @@ class MountIT {
     runPythonTests("mount_handles.py", userMount, getOperatorMount());
     runPythonTests(
         "mount_system_calls.py", userMount, getOperatorMount(), "-kattributes", "-kerrors");
+    runPythonTests("mount_names.py", userMount, getOperatorMount(), "-kowner");
   }
 
   @Test
@@ -77,6 +80,22 @@ class MountIT {
     Path limited =
         cluster.getMount("node", cluster.getUserConfig("alice"), "--set=token.file=" + token);
     runPythonTests("mount_users.py", getOperatorMount(), limited.toString());
+  }
+
+  /** A host that lacks the account of uid 65534 stores that number as the owner and group. */
+  @Test
+  void matchesDecimalOwnerAndGroupWithTheirAccounts() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    try (SpateClient operator = SpateClient.connect(cluster.getOperatorConfig())) {
+      operator.mkdir("/decimal", 01777);
+      operator.create("/decimal/owned", 0600, false);
+      operator.create("/decimal/shared", 0660, false);
+      operator.setAttributes("/decimal/owned", new AttributeChanges().setOwner("65534"));
+      operator.setAttributes("/decimal/shared", new AttributeChanges().setGroup("65534"));
+    }
+    String script =
+        "set -e; cd $0/decimal; echo a >> owned; cat owned; chmod 400 owned; rm -f owned; cat shared; ls";
+    assertThat(TestCluster.runScriptAsNobody(script, getOperatorMount())).isEqualTo("a\nshared\n");
   }
 
   @Test

@@ -7,13 +7,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Attributes;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,8 +95,8 @@ class SymlinkIT {
         .containsExactly(6L, 9L);
     for (String operation : List.of("LISTSTATUS", "LISTSTATUS_BATCH")) {
       assertThat(gateway.sendRequest("GET", root + "/staged?op=" + operation))
-          .containsSubsequence("DIRECTORY", "\"length\":6", "\"length\":4", "\"length\":9")
-          .doesNotContain("SYMLINK");
+          .containsSubsequence("\"length\":6", "\"length\":4", "\"length\":9")
+          .doesNotContain("SYMLINK", "DIRECTORY");
     }
     assertThat(gateway.sendRequest("GET", root + "/staged/file?op=GETFILELINKSTATUS"))
         .contains("SYMLINK", "../data/rows");
@@ -131,14 +140,48 @@ class SymlinkIT {
     }
     hadoop.writeFile(root + "/staged/file", new byte[2]);
     gateway.sendRequest("POST", root + "/staged/file?op=APPEND", null, new byte[1]);
-    gateway.sendRequest("PUT", root + "/staged/file?op=SETPERMISSION&permission=600");
+    gateway.sendRequest("PUT", root + "/staged/directory/a?op=SETPERMISSION&permission=700");
     assertThat(java.readFile(root + "/data/rows")).hasSize(3);
-    assertThat(client.stat(root + "/data/rows").getMode()).isEqualTo(0600);
+    assertThat(client.stat(root + "/data/sub/a").getMode()).isEqualTo(0700);
     gateway.sendRequest("PUT", root + "/staged/file?op=CREATE&overwrite=true", null, new byte[5]);
     assertThat(java.readFile(root + "/data/rows")).hasSize(5);
     gateway.sendRequest("DELETE", root + "/staged/directory?op=DELETE&recursive=true");
     assertThat(java.listNames(root + "/staged")).containsExactly("file");
     assertThat(java.listNames(root + "/data/sub")).containsExactly("a");
+  }
+
+  @Test
+  void recursiveToolsChangeNothingOutsideOperand() throws Exception {
+    java.writeFile(root + "/data/sub/rows", ROWS);
+    List<Attributes> expected = statLinkTargets();
+    Configuration configuration = new Configuration(hadoop.fileSystem.getConf());
+    configuration.setBoolean("fs.spate.impl.disable.cache", true);
+    configuration.set("fs.AbstractFileSystem.spate.impl", "io.spatefs.hadoop.SpateFs");
+    var staged = new org.apache.hadoop.fs.Path("spate://" + root + "/staged");
+    FileSystem fileSystem = hadoop.fileSystem;
+    FileContext context = FileContext.getFileContext(staged.toUri(), configuration);
+
+    for (String command : List.of("-chmod -R 777 ", "-chgrp -R lab ")) {
+      assertThat(new FsShell(configuration).run((command + staged).split(" "))).isEqualTo(1);
+    }
+    assertThat(client.stat(root + "/staged").getGroup()).isEqualTo("lab");
+    assertThatThrownBy(
+            () ->
+                FileUtil.copy(
+                    fileSystem, staged, fileSystem, staged.suffix("1"), true, configuration))
+        .hasMessageContaining("through the symbolic link");
+    assertThatThrownBy(() -> context.util().copy(staged, staged.suffix("2"), true, false))
+        .hasMessageContaining("through the symbolic link");
+    List<LocatedFileStatus> files = RemoteIterators.toList(fileSystem.listFiles(staged, true));
+    assertThat(files).extracting(LocatedFileStatus::getLen).containsExactly(6L, 6L);
+    for (LocatedFileStatus file : files) {
+      assertThatThrownBy(() -> fileSystem.setTimes(file.getPath(), 0, 0))
+          .hasMessageContaining("through the symbolic link");
+    }
+    assertThat(gateway.sendRequest("PUT", root + "/staged/file?op=SETPERMISSION&permission=777"))
+        .contains("is a symbolic link");
+    TestCluster.runSpate(config, "fs", "chmod", "-R", "700", root + "/staged");
+    assertThat(statLinkTargets()).isEqualTo(expected);
   }
 
   @Test
@@ -206,6 +249,13 @@ class SymlinkIT {
     try (HadoopDriver operator = new HadoopDriver(operatorConfig.toString())) {
       assertThat(operator.readFile(root + "/imported/link")).isEqualTo(ROWS);
     }
+
+    Path link = Path.of(cluster.getMount("operator", operatorConfig) + root, "imported/link");
+    Files.writeString(link, "new");
+    assertThat(link.resolveSibling("rows")).hasContent("new");
+    assertThat(tree.resolve("rows")).hasBinaryContent(ROWS);
+    assertThat(Files.getAttribute(link, "size", LinkOption.NOFOLLOW_LINKS))
+        .isEqualTo((long) Files.readSymbolicLink(link).toString().length());
   }
 
   @Test
@@ -220,5 +270,12 @@ class SymlinkIT {
     assertThat(client.readSymlink(root + "/recorded")).isEqualTo(target.toString());
     assertThat(hadoop.readFile(root + "/recorded")).isEqualTo(ROWS);
     assertThat(hadoop.readFile(root + "/plain")).isEqualTo(ROWS);
+  }
+
+  private List<Attributes> statLinkTargets() throws IOException {
+    return List.of(
+        client.stat(root + "/data/rows"),
+        client.stat(root + "/data/sub"),
+        client.stat(root + "/data/sub/rows"));
   }
 }

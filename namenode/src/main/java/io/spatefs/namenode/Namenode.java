@@ -259,7 +259,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     admission.admit(
         connection,
         relayed.getRequest().toBuilder().setHopCount(request.getHopCount()).build(),
-        new Principal(relayed.getUser(), relayed.getGroupsList(), relayed.getSuperuser(), false),
+        relayed.getRequest().hasActingUser()
+            ? Principal.fromActingUser(relayed.getRequest().getActingUser())
+            : new Principal(
+                relayed.getUser(), relayed.getGroupsList(), relayed.getSuperuser(), false),
         reply ->
             responder.accept(
                 PartitionReply.newBuilder().setStatus(Status.OK).setClientReply(reply)));

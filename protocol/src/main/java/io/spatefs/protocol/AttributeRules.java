@@ -93,6 +93,6 @@ public final class AttributeRules {
   }
 
   private static boolean isGroupMember(EntryRowOrBuilder entry, Principal caller) {
-    return caller.superuser() || caller.groups().contains(entry.getGroup());
+    return caller.superuser() || caller.isMemberOf(entry.getGroup());
   }
 }

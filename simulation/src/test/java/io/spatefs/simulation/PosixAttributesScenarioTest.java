@@ -57,9 +57,9 @@ class PosixAttributesScenarioTest {
   }
 
   @Test
-  void onlyOwnerSetsExplicitTimes() {
+  void onlyOwnerAndWritersSetTimes() {
     Instant created =
-        Timestamps.getAtime(runSuccessfully(alice, Requests.create(FILE, 0666, false)));
+        Timestamps.getAtime(runSuccessfully(alice, Requests.create(FILE, 0444, false)));
     Instant time = Instant.ofEpochSecond(-5, 123_456_789);
     assertStatus(
         bob, new AttributeChanges().setMtime(time).createRequest(FILE), Status.PERMISSION_DENIED);
@@ -68,6 +68,10 @@ class PosixAttributesScenarioTest {
     assertThat(runSuccessfully(alice, new AttributeChanges().setMtime(time).createRequest(FILE)))
         .extracting(Timestamps::getAtime, Timestamps::getMtime)
         .containsExactly(created, time);
+    runSuccessfully(alice, new AttributeChanges().setMode(0666).createRequest(FILE));
+    assertThat(runSuccessfully(bob, new AttributeChanges().setAtime(time).createRequest(FILE)))
+        .extracting(Timestamps::getAtime)
+        .isEqualTo(time);
     Attributes touched =
         runSuccessfully(bob, new AttributeChanges().setTimesToNow().createRequest(FILE));
     assertThat(Timestamps.getAtime(touched))

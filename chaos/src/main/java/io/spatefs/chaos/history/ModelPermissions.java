@@ -68,12 +68,7 @@ record ModelPermissions(Principal caller) {
     return caller.superuser()
         || (!changesOwner
             && (!changesGroup || caller.groups().contains(request.getGroup()))
-            && (isOwner(node)
-                || !(request.hasMode()
-                    || request.hasOwner()
-                    || request.hasGroup()
-                    || request.hasMtimeMicros()
-                    || request.hasAtimeMicros()))
+            && (isOwner(node) || !(request.hasMode() || request.hasOwner() || request.hasGroup()))
             && (!request.hasSize() || mayAccess(node, WRITE))
             && (isOwner(node) || mayAccess(node, WRITE)));
   }

@@ -75,7 +75,10 @@ final class DuCommand extends OperandCommand {
     boolean directory = Entries.isDirectory(attributes);
     if (directory) {
       visitChildren(
-          client, path, (childPath, child) -> sumTree(client, childPath, child, depth + 1));
+          client,
+          path,
+          attributes.getId(),
+          (childPath, child) -> sumTree(client, childPath, child, depth + 1));
     }
     if (depth == 0 || (!summarize && depth <= maxDepth && (directory || all))) {
       printLine(formatTotal(runningTotal - startTotal) + "\t" + path);

@@ -5,8 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code spate fs}: the namespace through the commands of coreutils. */
 @Command(
     name = "fs",
-    description =
-        "Reads and changes the namespace, as coreutils do. Paths are absolute, and symbolic links are not followed.",
+    description = "Reads and changes the namespace, as coreutils do. Paths are absolute.",
     subcommands = {
       LsCommand.class,
       StatCommand.class,

@@ -3,12 +3,16 @@ package io.spatefs.cli.fs;
 import io.spatefs.cli.ErrorReporter;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.ContentException;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
@@ -75,16 +79,31 @@ abstract class OperandCommand implements Callable<Integer> {
     runStep(() -> visitor.visitEntry(path, attributes));
     if (recursive && Entries.isDirectory(attributes)) {
       visitChildren(
-          client, path, (childPath, child) -> visitTree(client, childPath, child, true, visitor));
+          client,
+          path,
+          attributes.getId(),
+          (childPath, child) -> visitTree(client, childPath, child, true, visitor));
     }
   }
 
-  final void visitChildren(SpateClient client, String directory, Visitor visitor)
+  /** {@code id} stops the walk at a symbolic link that has replaced {@code directory}. */
+  final void visitChildren(SpateClient client, String directory, long id, Visitor visitor)
       throws IOException {
     runStep(
         () -> {
-          for (DirectoryEntry child : client.withoutDirectoryTimes().list(directory)) {
-            visitor.visitEntry(Entries.joinPath(directory, child.name()), child.attributes());
+          SpatePath path = SpatePath.parse(directory);
+          ClientRequest.Builder request =
+              Requests.list(path, Requests.DEFAULT_PAGE_SIZE).setExpectedId(id);
+          while (true) {
+            ListingPage page = ListingPage.parseFrom(client.execute(request).getPage());
+            for (int index = 0; index < page.getNamesCount(); index++) {
+              DirectoryEntry child = DirectoryEntry.decode(page, index);
+              visitor.visitEntry(Entries.joinPath(directory, child.name()), child.attributes());
+            }
+            if (!page.getHasMore()) {
+              return;
+            }
+            request = Requests.listAfter(path, Requests.DEFAULT_PAGE_SIZE, page);
           }
         });
   }

@@ -1,8 +1,10 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
@@ -33,7 +35,10 @@ final class RewriteCommand extends PathsCommand {
           recursive,
           (path, attributes) -> {
             if (attributes.getType() == EntryType.FILE && attributes.getSize() > 0) {
-              try (OpenFile file = contents.openForWrite(path)) {
+              try (OpenFile file =
+                  contents.openForWrite(
+                      Requests.openForWrite(SpatePath.parse(path), false)
+                          .setExpectedId(attributes.getId()))) {
                 file.rewrite();
               }
             }

@@ -34,7 +34,7 @@ final class RmCommand extends PathsCommand {
       if (!directory && path.endsWith("/")) {
         throw new IllegalArgumentException(path + " is not a directory");
       }
-      client.delete(path, recursive);
+      client.withoutDirectoryTimes().delete(path, recursive);
     } catch (OperationFailedException e) {
       if (!force || e.getStatus() != Status.NOT_FOUND) {
         throw e;

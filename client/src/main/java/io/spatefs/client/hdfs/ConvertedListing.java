@@ -1,6 +1,5 @@
 package io.spatefs.client.hdfs;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Futures;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -24,19 +23,27 @@ final class ConvertedListing<T> implements Iterator<T> {
 
   private final SpateClient client;
   private final String directory;
-  private final Function<DirectoryEntry, T> converter;
+  private final boolean followsDirectoryLinks;
+  private final Function<ListedEntry, T> converter;
   private final Deque<CompletableFuture<List<T>>> pendingPages = new ArrayDeque<>();
   private ListingPage lastPage;
   private Iterator<T> entries;
 
-  ConvertedListing(SpateClient client, String directory, Function<DirectoryEntry, T> converter)
+  ConvertedListing(
+      SpateClient client,
+      String directory,
+      boolean followsDirectoryLinks,
+      Function<ListedEntry, T> converter)
       throws SpateException {
     this.client = client;
     this.directory = directory;
+    this.followsDirectoryLinks = followsDirectoryLinks;
     this.converter = converter;
     lastPage = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, null);
     entries =
-        convertEntries(Futures.join(ListedLinks.decodePage(client, directory, lastPage)))
+        convertEntries(
+                Futures.join(
+                    ListedLinks.decodePage(client, directory, followsDirectoryLinks, lastPage)))
             .iterator();
   }
 
@@ -68,13 +75,15 @@ final class ConvertedListing<T> implements Iterator<T> {
       ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
       pendingPages.add(
           CompletableFuture.completedFuture(page)
-              .thenComposeAsync(fetched -> ListedLinks.decodePage(client, directory, fetched))
+              .thenComposeAsync(
+                  fetched ->
+                      ListedLinks.decodePage(client, directory, followsDirectoryLinks, fetched))
               .thenApplyAsync(this::convertEntries));
       lastPage = page;
     }
   }
 
-  private List<T> convertEntries(List<DirectoryEntry> decoded) {
+  private List<T> convertEntries(List<ListedEntry> decoded) {
     return decoded.stream().map(converter).toList();
   }
 }

@@ -165,7 +165,8 @@ public final class HdfsOperations {
     if (!request.getSetAttributes().hasOwner() && !request.getSetAttributes().hasGroup()) {
       throw new IllegalArgumentException("owner and group are both empty");
     }
-    contents.executeMutation(request);
+    requireNoSymlink(path);
+    contents.executeMutation(request.setFollowSymlink(false));
   }
 
   /** A time of -1 is left unchanged. */
@@ -186,15 +187,32 @@ public final class HdfsOperations {
 
   /** HDFS has no setgid bit, so a directory keeps its own, as with {@code chmod} of coreutils. */
   public void setPermission(SpatePath path, int mode) throws SpateException {
-    int keptBits = 0;
+    Attributes current = requireNoSymlink(path);
+    int keptBits = current.getType() == EntryType.DIRECTORY ? current.getMode() & SET_GROUP_ID : 0;
+    contents.executeMutation(
+        Requests.setAttributes(path, update -> update.setMode(mode | keptBits))
+            .setFollowSymlink(false));
+  }
+
+  /**
+   * Returns the attributes of {@code path}, or empty ones if it cannot be found. A recursive chmod
+   * or chown cannot tell a link from its target, which may be outside the operand.
+   */
+  private Attributes requireNoSymlink(SpatePath path) throws SpateException {
+    Attributes entry;
     try {
-      Attributes current = client.stat(path.toString());
-      keptBits = current.getType() == EntryType.DIRECTORY ? current.getMode() & SET_GROUP_ID : 0;
+      entry = client.statLink(path.toString());
     } catch (OperationFailedException ignored) {
       // The mutation reports the error, or the outcome of its first execution.
+      return Attributes.getDefaultInstance();
     }
-    int newMode = mode | keptBits;
-    contents.executeMutation(Requests.setAttributes(path, update -> update.setMode(newMode)));
+    if (entry.getType() == EntryType.SYMLINK) {
+      throw new OperationFailedException(
+          Status.PERMISSION_DENIED,
+          "%s is a symbolic link of %s; to change a mode or owner, name its target %s"
+              .formatted(path, entry.getOwner(), entry.getSymlinkTarget()));
+    }
+    return entry;
   }
 
   /** A file in the trash has lost the protection of its directories, so the trash is private. */

@@ -3,7 +3,6 @@ package io.spatefs.client.hdfs;
 import static io.spatefs.client.hdfs.HdfsOperations.requireStatus;
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Futures;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
@@ -30,7 +29,7 @@ import java.util.zip.CheckedOutputStream;
 
 /**
  * The reads of HDFS, which the Hadoop file system and the WebHDFS gateway share. A listed entry is
- * a symbolic link only if it cannot be followed. Both show it as a file that is not empty, because
+ * a symbolic link only if it is not followed. Both show it as a file that is not empty, because
  * Spark and Arrow skip anything else silently, while opening the file reports the cause.
  */
 public final class HdfsReader {
@@ -45,7 +44,7 @@ public final class HdfsReader {
   public record Summary(long directoryCount, long fileCount, long length) {}
 
   /** One page of a listing. */
-  public record Page(List<DirectoryEntry> entries, boolean hasMore) {}
+  public record Page(List<ListedEntry> entries, boolean hasMore) {}
 
   /** The client of {@code contents} must follow symbolic links. */
   public HdfsReader(FileContents contents) {
@@ -54,23 +53,35 @@ public final class HdfsReader {
     untimedClient = client.withoutDirectoryTimes();
   }
 
-  /** Lists a directory, or a file as one entry with an empty name. */
-  public <T> Iterator<T> list(SpatePath path, Function<DirectoryEntry, T> converter)
+  /**
+   * Lists a directory, or a file as one entry with an empty name.
+   *
+   * @param followsDirectoryLinks lists a link to a directory as a directory. The caller must then
+   *     keep recursive tools from changing the entries behind it.
+   */
+  public <T> Iterator<T> list(
+      SpatePath path, boolean followsDirectoryLinks, Function<ListedEntry, T> converter)
       throws SpateException {
     try {
-      return new ConvertedListing<>(client, path.toString(), converter);
+      return new ConvertedListing<>(client, path.toString(), followsDirectoryLinks, converter);
     } catch (OperationFailedException e) {
       return List.of(converter.apply(getFileEntry(path, e))).iterator();
     }
   }
 
-  /** Like {@link #list}, for one page of the names after {@code previousName}. */
+  /**
+   * Like {@link #list}, for one page of the names after {@code previousName}. It follows no link to
+   * a directory.
+   */
   public Page listPage(SpatePath path, String previousName) throws SpateException {
     try {
       ListingPage page =
           client.listPageAfter(path.toString(), Requests.DEFAULT_PAGE_SIZE, previousName);
       return new Page(
-          Futures.join(ListedLinks.decodePage(client, path.toString(), page)), page.getHasMore());
+          Futures.join(
+              ListedLinks.decodePage(
+                  client, path.toString(), /* followsDirectoryLinks= */ false, page)),
+          page.getHasMore());
     } catch (OperationFailedException e) {
       return new Page(List.of(getFileEntry(path, e)), false);
     }
@@ -124,9 +135,14 @@ public final class HdfsReader {
     }
     Summary total = new Summary(1, 0, 0);
     try {
-      var entries = new ConvertedListing<>(untimedClient, path.toString(), Function.identity());
+      var entries =
+          new ConvertedListing<>(
+              untimedClient,
+              path.toString(),
+              /* followsDirectoryLinks= */ true,
+              Function.identity());
       while (entries.hasNext()) {
-        DirectoryEntry entry = entries.next();
+        ListedEntry entry = entries.next();
         Summary child = summarize(path.resolve(entry.name()), entry.attributes(), visitedIds);
         total =
             new Summary(
@@ -148,7 +164,7 @@ public final class HdfsReader {
   }
 
   /** Returns the entry with which to answer a listing that failed, or throws. */
-  private DirectoryEntry getFileEntry(SpatePath path, SpateException listingFailure)
+  private ListedEntry getFileEntry(SpatePath path, SpateException listingFailure)
       throws SpateException {
     requireStatus(listingFailure, Status.NOT_DIRECTORY);
     Attributes attributes = untimedClient.stat(path.toString());
@@ -156,6 +172,6 @@ public final class HdfsReader {
       throw new OperationFailedException(
           Status.ID_MISMATCH, path + " was replaced during the listing");
     }
-    return new DirectoryEntry("", attributes);
+    return new ListedEntry("", attributes, false);
   }
 }

@@ -3,10 +3,13 @@ package io.spatefs.fuse.libfuse;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import java.util.Set;
 
 /** The host's users or groups, through the C library so that LDAP and other NSS sources count. */
 public enum AccountDatabase {
@@ -21,7 +24,13 @@ public enum AccountDatabase {
   private static final int ID_OFFSET = 16;
 
   /** Holds the strings of a record, which include the member list of a group. */
-  private static final int BUFFER_SIZE = 1 << 20;
+  private static final int INITIAL_BUFFER_SIZE = 1 << 16;
+
+  private static final int MAX_BUFFER_SIZE = 1 << 26;
+  private static final int ERANGE = 34;
+
+  /** No error, ENOENT and ESRCH, with which NSS modules report a missing account. */
+  private static final Set<Integer> NOT_FOUND_ERRORS = Set.of(0, 2, 3);
 
   interface LibC {
     int getpwnamR(
@@ -64,18 +73,27 @@ public enum AccountDatabase {
     return findAccount(query, id).map(Account::name);
   }
 
+  /** Throws {@link UncheckedIOException} if a name service reports a failure. */
   private static <K> Optional<Account> findAccount(Query<K> query, K key) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment record = arena.allocate(RECORD_SIZE, Long.BYTES);
-      MemorySegment result = arena.allocate(ADDRESS);
-      if (query.findRecord(key, record, arena.allocate(BUFFER_SIZE), BUFFER_SIZE, result) != 0
-          || result.get(ADDRESS, 0).address() == 0) {
-        return Optional.empty();
+    for (long size = INITIAL_BUFFER_SIZE; ; size *= 4) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment record = arena.allocate(RECORD_SIZE, Long.BYTES);
+        MemorySegment result = arena.allocate(ADDRESS);
+        int error = query.findRecord(key, record, arena.allocate(size), size, result);
+        if (result.get(ADDRESS, 0).address() != 0) {
+          return Optional.of(
+              new Account(
+                  record.get(ADDRESS, 0).reinterpret(size).getString(0),
+                  record.get(JAVA_INT, ID_OFFSET)));
+        }
+        if (NOT_FOUND_ERRORS.contains(error)) {
+          return Optional.empty();
+        }
+        if (error != ERANGE || size >= MAX_BUFFER_SIZE) {
+          throw new UncheckedIOException(
+              new IOException("the lookup of a user or group failed with errno " + error));
+        }
       }
-      return Optional.of(
-          new Account(
-              record.get(ADDRESS, 0).reinterpret(BUFFER_SIZE).getString(0),
-              record.get(JAVA_INT, ID_OFFSET)));
     }
   }
 }

@@ -53,7 +53,7 @@ public record ProcessHandles(Path mountPoint) {
     return links
         .flatMap(ProcessHandles::readFileId)
         .filter(file -> devices.contains(file.device()))
-        .map(FileId::inode)
+        .map(file -> InodeNumbers.toEntryId(file.inode()))
         .collect(Collectors.toSet());
   }
 

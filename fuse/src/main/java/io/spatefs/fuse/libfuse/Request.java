@@ -62,7 +62,7 @@ public final class Request {
 
   /** Appends a {@code struct fuse_dirent} to {@code buffer}, and returns whether it fit. */
   public boolean addDirectoryEntry(
-      ByteBuffer buffer, String name, long inode, int mode, long nextOffset) {
+      ByteBuffer buffer, String name, long entryId, int mode, long nextOffset) {
     byte[] nameBytes = FileNames.unescape(name);
     int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
     if (size > buffer.remaining()) {
@@ -71,7 +71,7 @@ public final class Request {
     int end = buffer.position() + size;
     buffer
         .order(ByteOrder.nativeOrder())
-        .putLong(inode)
+        .putLong(InodeNumbers.fromEntryId(entryId))
         .putLong(nextOffset)
         .putInt(nameBytes.length)
         .putInt((mode & Stat.S_IFMT) >> 12)

@@ -9,7 +9,9 @@ import io.spatefs.protocol.wire.EntryType;
 import java.lang.foreign.MemorySegment;
 import java.time.Instant;
 
-/** The fields of a {@code struct stat} that vary. The inode number is also the FUSE node id. */
+/**
+ * The fields of a {@code struct stat} that vary. {@code inode} is the entry id and FUSE node id.
+ */
 public record Stat(
     long inode,
     int mode,
@@ -90,7 +92,7 @@ public record Stat(
   }
 
   void encode(MemorySegment struct) {
-    struct.set(JAVA_LONG, INODE_OFFSET, inode);
+    struct.set(JAVA_LONG, INODE_OFFSET, InodeNumbers.fromEntryId(inode));
     struct.set(JAVA_LONG, LINK_COUNT_OFFSET, linkCount);
     struct.set(JAVA_LONG, DEVICE_OFFSET, device);
     struct.set(JAVA_INT, MODE_OFFSET, mode);

@@ -138,7 +138,8 @@ class FaultIT extends NamespaceFixture {
   void reclamationAfterDeathOfServerSparesNewTree() throws Exception {
     createFiles(root + "/tree/sub", DELETED_FILE_COUNT);
     ProcessHandle owner = findOwner(root);
-    CompletableFuture<Attributes> delete = second.getAsyncClient().delete(root + "/tree", true);
+    CompletableFuture<Attributes> delete =
+        second.getAsyncClient().withoutDirectoryTimes().delete(root + "/tree", true);
     killNamenode(owner);
     delete.join();
     assertThat(listNames(root)).isEmpty();
@@ -164,7 +165,7 @@ class FaultIT extends NamespaceFixture {
       ProcessHandle owner = findOwner(directory);
       assertThat(
               runRace(
-                  () -> user.delete(root + "/open/tree", true),
+                  () -> user.withoutDirectoryTimes().delete(root + "/open/tree", true),
                   () -> {
                     Thread.sleep(TestSize.select(Duration.ZERO, Duration.ofSeconds(1)));
                     killNamenode(owner);

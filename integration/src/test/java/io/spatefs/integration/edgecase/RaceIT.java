@@ -57,7 +57,10 @@ class RaceIT extends NamespaceFixture {
     for (int round = 0; round < ROUND_COUNT; round++) {
       String directory = root + "/" + round;
       first.mkdir(directory);
-      assertThat(runRace(() -> second.create(directory + "/f"), () -> first.delete(directory)))
+      assertThat(
+              runRace(
+                  () -> second.create(directory + "/f"),
+                  () -> first.withoutDirectoryTimes().delete(directory)))
           .isIn(List.of(Status.OK, Status.NOT_EMPTY), List.of(Status.NOT_FOUND, Status.OK));
     }
   }
@@ -124,7 +127,7 @@ class RaceIT extends NamespaceFixture {
     List<String> names = createFiles(root + "/tree/sub", 1500);
     assertThat(
             runRace(
-                () -> second.delete(root + "/tree", true),
+                () -> second.withoutDirectoryTimes().delete(root + "/tree", true),
                 () -> createFiles(root + "/sibling", 200)))
         .containsOnly(Status.OK);
     assertThat(

@@ -76,6 +76,15 @@ class SharedClusterIT {
   }
 
   @Test
+  void setsTimesOnlyOfWritableFiles() throws IOException {
+    FileSystem.create(alice, file, PUBLIC).close();
+    bob.setTimes(file, 1_000, 2_000);
+    alice.setPermission(file, new FsPermission((short) 0644));
+    assertThatThrownBy(() -> bob.setTimes(file, 0, 0)).isInstanceOf(AccessControlException.class);
+    assertThat(alice.getFileStatus(file).getModificationTime()).isEqualTo(1_000);
+  }
+
+  @Test
   void givesEachUserPrivateTrash() throws IOException {
     operator.delete(new Path("/user"), true);
     for (FileSystem user : List.of(alice, operator, bob)) {
@@ -105,12 +114,13 @@ class SharedClusterIT {
     Configuration configuration = bob.getConf();
     String configFile = configuration.get("fs.spate.config");
     configuration.set("fs.spate.config.prod", configFile);
+    configuration.set("fs.spate.config.prod_2", configFile);
     String coordinator =
         Settings.load(java.nio.file.Path.of(configFile))
             .getAddress(Setting.COORDINATOR_ADDRESSES, 0);
     FileSystem.create(alice, file, new FsPermission((short) 0600)).close();
     Path colonPath = new Path(directory + "/t08:15");
-    for (String authority : List.of("", "prod", coordinator)) {
+    for (String authority : List.of("", "prod", "prod_2", coordinator)) {
       FileContext context =
           FileContext.getFileContext(URI.create("spate://" + authority + "/"), configuration);
       context.create(colonPath, EnumSet.of(CreateFlag.CREATE, CreateFlag.APPEND)).close();

@@ -78,7 +78,7 @@ final class Inodes {
    */
   static Step.Unlink.Builder createConditions(Principal remover, EntryRow directory) {
     return Step.Unlink.newBuilder()
-        .setRequiredOwner(Permissions.getRequiredOwner(remover, directory));
+        .addAllRequiredOwners(Permissions.getRequiredOwners(remover, directory));
   }
 
   /**
@@ -114,7 +114,7 @@ final class Inodes {
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     for (EntryLocation location : locations) {
       EntryRow inode = location.getEntry(transaction);
-      Permissions.requireOwner(step.getRequiredOwner(), inode);
+      Permissions.requireOwner(step.getRequiredOwnersList(), inode);
       if (!step.getRequiredWriter().isEmpty()) {
         Permissions.requireAccess(
             new Principal(step.getRequiredWriter(), step.getWriterGroupsList(), false, false),

@@ -4,6 +4,7 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Status;
+import java.util.List;
 
 /** POSIX permission checks. */
 final class Permissions {
@@ -20,26 +21,26 @@ final class Permissions {
   }
 
   static boolean isOwner(Principal principal, EntryRow attributes) {
-    return principal.superuser() || principal.user().equals(attributes.getOwner());
+    return principal.superuser() || principal.hasName(attributes.getOwner());
   }
 
   /**
-   * Returns the owner that an entry of {@code directory} must have for {@code principal} to remove
-   * it, under the sticky bit, or the empty string if any will do.
+   * Returns the owners of which an entry of {@code directory} must have one for {@code principal}
+   * to remove it, under the sticky bit, or none if any will do.
    */
-  static String getRequiredOwner(Principal principal, EntryRow directory) {
+  static List<String> getRequiredOwners(Principal principal, EntryRow directory) {
     return (directory.getMode() & STICKY) == 0 || isOwner(principal, directory)
-        ? ""
-        : principal.user();
+        ? List.of()
+        : principal.listNames();
   }
 
-  static void requireOwner(String requiredOwner, EntryRow entry) {
-    require(requiredOwner.isEmpty() || requiredOwner.equals(entry.getOwner()));
+  static void requireOwner(List<String> requiredOwners, EntryRow entry) {
+    require(requiredOwners.isEmpty() || requiredOwners.contains(entry.getOwner()));
   }
 
   static void requireRemovable(Principal principal, EntryRow directory, EntryRow entry) {
     requireAccess(principal, directory, WRITE);
-    requireOwner(getRequiredOwner(principal, directory), entry);
+    requireOwner(getRequiredOwners(principal, directory), entry);
   }
 
   /**
@@ -47,7 +48,7 @@ final class Permissions {
    */
   static void requireTrustedLink(Principal principal, EntryRow directory, EntryRow link) {
     if ((directory.getMode() & (STICKY | WRITE)) == (STICKY | WRITE)
-        && !link.getOwner().equals(principal.user())
+        && !principal.hasName(link.getOwner())
         && !link.getOwner().equals(directory.getOwner())) {
       throw new OperationException(
           Status.PERMISSION_DENIED, "another user's symbolic link in a sticky directory");

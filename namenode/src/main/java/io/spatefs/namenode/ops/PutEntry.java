@@ -48,7 +48,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
         }
         reply.setAttributes(replaced.toByteString());
       } else {
-        Permissions.requireOwner(step.getRequiredOwner(), replaced);
+        Permissions.requireOwner(step.getRequiredOwnersList(), replaced);
       }
       if (replaced.getType() == EntryType.DIRECTORY) {
         DirectoryChecks.requireEmpty(transaction, location, replaced);

@@ -80,7 +80,7 @@ final class Rename extends UnlinkingOperation {
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
     if (HardLinks.isLink(entry)
-        && Permissions.getRequiredOwner(principal, source.directory()).isEmpty()) {
+        && Permissions.getRequiredOwners(principal, source.directory()).isEmpty()) {
       Inodes.ignoreChanges(transaction, entry);
     }
     if (source.isLocal(transaction)) {
@@ -115,11 +115,11 @@ final class Rename extends UnlinkingOperation {
   }
 
   private void putDestination(Transaction transaction, EntryLocation target, EntryRow moved) {
-    String requiredOwner = Permissions.getRequiredOwner(principal, target.directory());
+    List<String> requiredOwners = Permissions.getRequiredOwners(principal, target.directory());
     Step.PutEntry.Builder put =
         PutEntry.createStep(transaction, destination, moved)
             .setReplace(request.getRename().getReplace())
-            .setRequiredOwner(requiredOwner);
+            .addAllRequiredOwners(requiredOwners);
     if (!request.getRedirectedToInode()) {
       put.setRequiredInodePartition(transaction.getPartitionIndex());
     }

@@ -102,12 +102,7 @@ final class SetAttributes extends ClientOperation {
     }
     boolean owner = Permissions.isOwner(principal, current);
     boolean writer = principal.hasAccess(current, Permissions.WRITE);
-    boolean ownerOnly =
-        changes.hasMode()
-            || changes.hasOwner()
-            || changes.hasGroup()
-            || (changes.hasMtimeMicros() && !changes.getMtimeNow())
-            || (changes.hasAtimeMicros() && !changes.getAtimeNow());
+    boolean ownerOnly = changes.hasMode() || changes.hasOwner() || changes.hasGroup();
     Permissions.require(owner || (writer && !ownerOnly));
     Permissions.require(writer || !changes.hasSize());
     Permissions.require(!changes.hasOwner() || changes.getOwner().equals(current.getOwner()));

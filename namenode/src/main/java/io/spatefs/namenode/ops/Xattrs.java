@@ -53,7 +53,7 @@ final class Xattrs {
     return caller.hasAccess(entry, Permissions.WRITE)
         && (entry.getType() == EntryType.FILE
             || (entry.getType() == EntryType.DIRECTORY
-                && Permissions.getRequiredOwner(caller, entry).isEmpty()));
+                && Permissions.getRequiredOwners(caller, entry).isEmpty()));
   }
 
   private static boolean isTrusted(ExtendedAttribute xattr) {

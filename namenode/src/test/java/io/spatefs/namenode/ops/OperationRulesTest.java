@@ -149,7 +149,8 @@ class OperationRulesTest {
           alice resize /home/file -1,             INVALID_ARGUMENT
           bob touch /home/shared,                 OK
           bob touch /home/file,                   PERMISSION_DENIED
-          bob backdate /home/shared,              PERMISSION_DENIED
+          bob backdate /home/shared,              OK
+          bob backdate /home/file,                PERMISSION_DENIED
           """)
   void returnsStatus(String line, Status expected) {
     assertThat(execute(line).getStatus()).isEqualTo(expected);

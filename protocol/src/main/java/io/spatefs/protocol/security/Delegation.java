@@ -34,6 +34,7 @@ public enum Delegation {
       throw new AuthenticationException("acting_user is valid only for file system operations");
     }
     if (!isValidName(acting.getUser())
+        || acting.getUserAlias().length() > SpatePath.MAX_NAME_BYTES
         || acting.getGroupsCount() > MAX_GROUP_COUNT
         || !acting.getGroupsList().stream().allMatch(Delegation::isValidName)) {
       throw new AuthenticationException(
@@ -42,11 +43,17 @@ public enum Delegation {
     }
     if (this == ORDINARY_USERS
         && (acting.getSuperuser()
-            || acting.getUser().equals(ROOT_NAME)
-            || acting.getGroupsList().contains(ROOT_NAME))) {
+            || isRootName(acting.getUser())
+            || isRootName(acting.getUserAlias())
+            || acting.getGroupsList().stream().anyMatch(Delegation::isRootName))) {
       throw new AuthenticationException("the mount token was issued without --superuser");
     }
-    return new Principal(acting.getUser(), acting.getGroupsList(), acting.getSuperuser(), false);
+    return Principal.fromActingUser(acting);
+  }
+
+  /** Returns whether {@code name} denotes the user or group with id 0. */
+  public static boolean isRootName(String name) {
+    return name.equals(ROOT_NAME) || name.equals("0");
   }
 
   private static boolean isValidName(String name) {
