@@ -29,7 +29,7 @@ A session is closed only after five idle minutes. Closing it at the last unlock 
 ## Who may lock
 
 Ids can be guessed, so a request by id alone would let anyone block any database. A check by path fails for renamed and deleted files, and registering every open would cost a commit.
-An open therefore returns an HMAC of the file's id under each key of the cluster secret, which a lock request presents.
+An open therefore returns a [signed handle with rights](mount-descriptor-rights.md), which a lock request presents.
 
 ## What the kernel does
 

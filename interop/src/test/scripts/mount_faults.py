@@ -40,6 +40,13 @@ for change in (
         print(errno.errorcode[error.errno])
 """
 
+# It takes no lock. Its writer exits without seeing an error, and the shell creates the marker.
+UNRELATED_JOB = """
+cd "$0"
+"$1" -c 'import os; print(42, flush=True); os.write(3, b"!"); input()' 3>&1 > output
+touch done
+"""
+
 
 def send_signal(pid_list, signal_number):
     with run_as_mount_owner():
@@ -64,12 +71,21 @@ class FaultTest(MountTest):
         command = [sys.executable, "-c", LOCK_HOLDER, self.first]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as holder:
             holder.stdout.readline()
+            # Root starts it, as a scheduler does, so that it has no ancestor of this user.
+            user = os.getuid()
+            with run_as_mount_owner():
+                command = ["sh", "-ec", UNRELATED_JOB, self.first, sys.executable]
+                job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, user=user)
+                job.stdout.read(1)
             with pause_processes(sys.argv[3]), open(self.second / "lock") as lock:
                 holder.stdin.write(b"\n")
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 (self.second / "f").write_bytes(b"new bytes")
             self.assertEqual(holder.stdout.read().split(), [b"EIO"] * 3)
         self.assertEqual((self.second / "mapped").read_bytes(), b"old bytes")
+        job.communicate(b"\n")
+        # A periodic publication may have preceded the freeze.
+        self.assertEqual((self.second / "done").exists(), (self.second / "output").read_text() == "42\n")
         with open(self.first / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             self.assertEqual((self.second / "f").read_bytes(), b"new bytes")

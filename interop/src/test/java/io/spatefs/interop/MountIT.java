@@ -133,6 +133,19 @@ class MountIT {
   }
 
   @Test
+  void keepsAndAttributesUnpublishedWrites() throws IOException {
+    assumeTrue(IS_ROOT, "only root can mount a tmpfs");
+    runPythonTests(
+        "unpublished_writes.py",
+        Path.of(userMount).resolveSibling("small").toString(),
+        getOperatorMount(),
+        TestCluster.REPOSITORY.resolve("bin/spate").toString(),
+        cluster.getOperatorConfig().toString(),
+        cluster.getContentDirectory().toString(),
+        cluster.getAuditDirectory().toString());
+  }
+
+  @Test
   void otherInterfacesShowFifoAsUnreadableEmptyEntry() throws IOException {
     TestCluster.runCommand(
         "mkfifo", Files.createDirectory(Path.of(userMount, "special")) + "/fifo");

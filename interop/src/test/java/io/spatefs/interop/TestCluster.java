@@ -50,6 +50,7 @@ public final class TestCluster {
         "--instances=2",
         "--set=local.jvm.options=-XX:TieredStopAtLevel=1",
         "--set=instance.jvm.options=-XX:TieredStopAtLevel=1",
+        "--set=audit.directory=" + getAuditDirectory(),
         "--set=partition.count=64");
   }
 
@@ -83,6 +84,10 @@ public final class TestCluster {
 
   String getToken(String user) throws IOException {
     return Token.read(Settings.load(getUserConfig(user)).getPath(Setting.TOKEN_FILE)).encode();
+  }
+
+  Path getAuditDirectory() {
+    return directory.resolve("audit");
   }
 
   Path getContentDirectory() {

@@ -1,0 +1,157 @@
+"""Usage: unpublished_writes.py MOUNT_POINT OTHER_MOUNT SPATE CONFIG CONTENT_DIRECTORY AUDIT_DIRECTORY
+
+Needs root. Starts a mount at MOUNT_POINT whose token expires, and whose content.directory is a small tmpfs.
+OTHER_MOUNT sees the sizes of its files, but cannot read them.
+"""
+
+import contextlib
+import errno
+import fcntl
+import json
+import mmap
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+
+from mount_fixture import ADA, BOB, ROOT, MountTest, run_as, run_tests, set_identity
+
+MOUNT_POINT, _, SPATE, CONFIG, CONTENT_DIRECTORY, AUDIT_DIRECTORY = map(pathlib.Path, sys.argv[1:7])
+SMALL_DIRECTORY = MOUNT_POINT.with_suffix(".contents")
+TOKEN_FILE = MOUNT_POINT.with_suffix(".token")
+
+
+def issue_token(lifetime):
+    options = ["--mount", "--superuser", f"--lifetime={lifetime}", f"--output={TOKEN_FILE}", f"--config={CONFIG}"]
+    subprocess.run([SPATE, "token", "issue", "expiring", *options], check=True, stdout=subprocess.DEVNULL)
+
+
+@contextlib.contextmanager
+def start_mount():
+    with contextlib.ExitStack() as cleanup:
+        MOUNT_POINT.mkdir()
+        SMALL_DIRECTORY.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", SMALL_DIRECTORY], check=True)
+        cleanup.callback(subprocess.run, ["umount", SMALL_DIRECTORY], check=True)
+        for entry in CONTENT_DIRECTORY.iterdir():
+            if entry.is_dir():
+                (SMALL_DIRECTORY / entry.name).mkdir()
+            else:
+                shutil.copy2(entry, SMALL_DIRECTORY)
+        issue_token("10s")
+        settings = [f"--set=token.file={TOKEN_FILE}", f"--set=content.directory={SMALL_DIRECTORY}"]
+        command = [SPATE, "mount", f"--config={CONFIG}", *settings, MOUNT_POINT]
+        mount = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        cleanup.callback(mount.terminate)
+        cleanup.callback(set_identity, ROOT, ROOT, ())
+        assert mount.stdout.readline().startswith(b"mounted at ")
+        yield
+
+
+@contextlib.contextmanager
+def fill_disk():
+    filler = SMALL_DIRECTORY / "filler"
+    with run_as(ROOT):
+        filler.write_bytes(bytes(shutil.disk_usage(SMALL_DIRECTORY).free))
+    try:
+        yield
+    finally:
+        with run_as(ROOT):
+            filler.unlink()
+
+
+def try_call(function, *arguments):
+    try:
+        function(*arguments)
+        return True
+    except OSError:
+        return False
+
+
+class UnpublishedWritesTest(MountTest):
+    """The tests run in the order of their names, and the first one renews the token."""
+
+    def tearDown(self):
+        shutil.rmtree(self.first)
+
+    def wait_for_size(self, name, expected):
+        self.wait_until(lambda: (self.second / name).stat().st_size == expected)
+
+    def test_accepted_write_survives_token_expiry(self):
+        with open(self.file, "r+b", buffering=0) as file:
+            self.wait_until(lambda: not try_call(os.fstat, file.fileno()))
+            file.write(b"new")
+            self.assert_errno(errno.EACCES, os.fsync, file)
+            with run_as(ROOT):
+                issue_token("1h")
+            self.wait_until(lambda: try_call(os.fsync, file))
+            file.write(b"-")
+        self.assertEqual(self.file.read_bytes(), b"new-bytes")
+
+    def test_audit_log_names_each_writer(self):
+        def list_committers():
+            lines = (line for log in AUDIT_DIRECTORY.iterdir() for line in log.read_text().splitlines(True))
+            lines = (line for line in lines if self.first.name in line and line.endswith("\n"))
+            return [int(json.loads(line)["user"]) for line in sorted(lines) if "COMMIT_CONTENT" in line]
+
+        def assert_last_committers(*expected):
+            with run_as(ROOT):
+                self.wait_until(lambda: tuple(list_committers()[-len(expected) :]) == expected)
+
+        self.file.chmod(0o666)
+        with open(self.file, "ab", buffering=0) as first:
+            with run_as(BOB):
+                second = open(self.file, "ab", buffering=0)
+            with second:
+                for file in (first, second, first):
+                    file.write(b"!")
+                os.fsync(second)
+                assert_last_committers(ADA, BOB, ADA)
+
+    def test_full_disk_delays_rename_and_marker(self):
+        with fill_disk():
+            subprocess.run(["sh", "-c", "echo result > temporary"], cwd=self.first, check=True)
+            self.assert_errno(errno.ENOSPC, os.rename, self.first / "temporary", self.file)
+            self.assert_errno(errno.ENOSPC, (self.first / "done").touch)
+        os.rename(self.first / "temporary", self.file)
+        self.assertEqual(self.file.read_bytes(), b"result\n")
+
+    def test_full_disk_allows_removing_only_data(self):
+        (self.first / "large").write_bytes(bytes(10_000))
+        (self.first / "lock").write_text("1234\n")
+        with open(self.file, "ab", buffering=0) as log:
+            with fill_disk():
+                log.write(b"1")
+                self.assert_errno(errno.ENOSPC, os.unlink, self.first / "lock")
+                self.assert_errno(errno.ENOSPC, log.write, b"2")
+                os.unlink(self.first / "large")
+            self.wait_for_size("f", 10)
+            log.write(b"3")
+        self.assertEqual(self.file.read_bytes(), b"old bytes13")
+
+    def test_full_disk_defers_unlock(self):
+        with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:
+            with open(self.second / "lock") as contender:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                with fill_disk():
+                    log.write(b"!")
+                    self.assert_errno(errno.ENOSPC, fcntl.flock, lock, fcntl.LOCK_UN)
+                    self.assert_errno(errno.EAGAIN, fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self.wait_until(lambda: try_call(fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB))
+                self.assertEqual((self.second / "f").stat().st_size, 10)
+
+    def test_refused_writeback_fails_marker(self):
+        with fill_disk(), contextlib.suppress(OSError):
+            with open(self.file, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+                file.write(b"n")
+                file.flush()
+                self.assert_errno(errno.ENOSPC, os.fsync, file)
+                mapping[1:3] = b"ew"
+        self.assert_errno(errno.ENOSPC, os.mkdir, self.first / "done")
+        self.wait_until(lambda: try_call(os.mkdir, self.first / "later"))
+
+
+if __name__ == "__main__":
+    with start_mount():
+        run_tests(argument_count=6)
