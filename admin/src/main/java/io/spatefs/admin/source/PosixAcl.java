@@ -51,7 +51,12 @@ final class PosixAcl {
         restrictMode(
             getPermissions(defaultAcl, MASK_TAG) << 3 | getPermissions(defaultAcl, OTHER_TAG),
             defaultAcl);
-    return mode & ~((inherited & 040) == 0 ? 070 : 0) & ~((inherited & 04) == 0 ? 07 : 0);
+    return restrictToReaders(mode, inherited);
+  }
+
+  /** Returns {@code mode} without the bits of each class that cannot read by {@code fileMode}. */
+  static int restrictToReaders(int mode, int fileMode) {
+    return mode & ~((fileMode & 040) == 0 ? 070 : 0) & ~((fileMode & 04) == 0 ? 07 : 0);
   }
 
   /** An absent entry restricts nothing. */

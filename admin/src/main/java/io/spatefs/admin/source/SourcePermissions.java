@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.GroupPrincipal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -20,6 +22,8 @@ import java.util.function.Consumer;
  */
 final class SourcePermissions {
   private static final int SET_GROUP_ID = 02000;
+  private static final Set<String> ACL_NAMES =
+      Set.of(PosixAcl.XATTR_NAME, PosixAcl.DEFAULT_XATTR_NAME, Nfs4Acl.XATTR_NAME);
 
   private final Consumer<String> warnings;
   private final LongAdder aclCount = new LongAdder();
@@ -29,20 +33,51 @@ final class SourcePermissions {
   }
 
   static boolean isAcl(String xattrName) {
-    return xattrName.equals(PosixAcl.XATTR_NAME) || xattrName.equals(PosixAcl.DEFAULT_XATTR_NAME);
+    return ACL_NAMES.contains(xattrName);
   }
 
   void applyAcls(List<ExtendedAttribute> acls, EntryRow.Builder entry) {
     // The mask of an access ACL is in the original group bits.
     int original = entry.getMode();
+    boolean directory = entry.getType() == EntryType.DIRECTORY;
     for (ExtendedAttribute acl : acls) {
-      entry.setMode(
-          entry.getMode()
-              & (acl.getName().equals(PosixAcl.XATTR_NAME)
-                  ? PosixAcl.restrictMode(original, acl.getValue())
-                  : PosixAcl.restrictDirectoryMode(original, acl.getValue())));
+      entry.setMode(entry.getMode() & restrictByAccess(original, acl, directory));
+      if (directory) {
+        entry.setMode(restrictByInheritance(entry.getMode(), acl));
+      }
     }
-    aclCount.add(acls.isEmpty() ? 0 : 1);
+    if (entry.getMode() != original || acls.stream().anyMatch(SourcePermissions::isExtended)) {
+      aclCount.increment();
+    }
+  }
+
+  private static int restrictByAccess(int mode, ExtendedAttribute acl, boolean directory) {
+    if (isNfs4Acl(acl)) {
+      return Nfs4Acl.parse(acl.getValue()).restrictMode(mode, directory);
+    }
+    return acl.getName().equals(PosixAcl.XATTR_NAME)
+        ? PosixAcl.restrictMode(mode, acl.getValue())
+        : mode;
+  }
+
+  private static int restrictByInheritance(int mode, ExtendedAttribute acl) {
+    if (isNfs4Acl(acl)) {
+      return Nfs4Acl.parse(acl.getValue()).restrictDirectoryMode(mode);
+    }
+    return acl.getName().equals(PosixAcl.DEFAULT_XATTR_NAME)
+        ? PosixAcl.restrictDirectoryMode(mode, acl.getValue())
+        : mode;
+  }
+
+  /** An NFSv4 server also presents a plain mode as an ACL. */
+  private static boolean isExtended(ExtendedAttribute acl) {
+    return !acl.getName().equals(Nfs4Acl.XATTR_NAME)
+        || Nfs4Acl.parse(acl.getValue()).hasNamedEntry();
+  }
+
+  /** The value is empty if the client lists the attribute, but the server does not support it. */
+  private static boolean isNfs4Acl(ExtendedAttribute acl) {
+    return acl.getName().equals(Nfs4Acl.XATTR_NAME) && !acl.getValue().isEmpty();
   }
 
   /** Closes {@code top}, the entry of {@code realPath}, to those who cannot search an ancestor. */
@@ -50,8 +85,8 @@ final class SourcePermissions {
     for (Path ancestor = realPath.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
       Map<String, Object> local = Files.readAttributes(ancestor, "unix:mode,group");
       int mode = (Integer) requireNonNull(local.get("mode"));
-      for (ExtendedAttribute acl : LocalXattrs.readAll(ancestor, PosixAcl.XATTR_NAME::equals)) {
-        mode = PosixAcl.restrictMode(mode, acl.getValue());
+      for (ExtendedAttribute acl : LocalXattrs.readAll(ancestor, SourcePermissions::isAcl)) {
+        mode = restrictByAccess(mode, acl, /* directory= */ true);
       }
       int previousMode = top.getMode();
       applyAncestor(mode, ((GroupPrincipal) requireNonNull(local.get("group"))).getName(), top);
