@@ -3,7 +3,10 @@ package io.spatefs.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
@@ -16,12 +19,14 @@ import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreCut;
 import io.spatefs.synthetic.SyntheticNamespace;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -114,7 +119,23 @@ class BackupIT {
       assertForeignDirectory(target, sourceContents, token);
       assertThat(Cli.runInProcess(target, "fsck", "--checksums").requireOutput())
           .contains("fsck: clean");
+
+      Cli.runInProcess(target, "fs", "rm", "/files/patched").requireOutput();
+      Cli.runInProcess(target, "collector", "--once", "--set=content.retention=0s").requireOutput();
+      assertThat(listPageKeys(target.loadSettings())).isEmpty();
     }
+  }
+
+  private static List<ByteString> listPageKeys(Settings settings) throws IOException {
+    List<ByteString> keys = new ArrayList<>();
+    try (StoreAdmin store = new StoreAdmin(settings);
+        StoreCut cut = store.openCut()) {
+      for (int partition = 0; partition < store.getPartitionCount(); partition++) {
+        new CutRows(cut)
+            .scanRows(partition, KeyRange.ofTag(RecordKeys.PAGE_TAG), (key, _) -> keys.add(key));
+      }
+    }
+    return keys;
   }
 
   /** Returns a cluster whose epochs are far above those of a cluster that was just restored. */

@@ -11,6 +11,7 @@ import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.DataRuns;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
@@ -100,6 +101,19 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     for (Path changed : changedDirectories) {
       DurableFiles.syncPath(changed);
     }
+  }
+
+  /** Finds the saved pages that the rewriters replace. Valid after all files' tasks. */
+  void findObsoletePages(Generation generation, int threadCount, FileScanner.PageRows savedPages) {
+    if (!replacements.isEmpty()) {
+      generation.readEntries(
+          threadCount,
+          entry -> replacements.classifyPages(entry.attributes(), savedPages::loadPage));
+    }
+  }
+
+  boolean isObsoletePage(Mutation row) {
+    return Segment.isPage(row) && replacements.isObsoletePage(row.getKey());
   }
 
   /** Returns the rewriter for the rows that go to {@code loader}. Valid after all files' tasks. */

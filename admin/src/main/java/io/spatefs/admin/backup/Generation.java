@@ -88,11 +88,13 @@ record Generation(Path directory, Manifest manifest) {
             }
           });
       return new ScanResult(
-          unreadable.listProblems(
-              visitor -> readPartitions(threadCount, (_, _, rows) -> visitEntries(rows, visitor)),
-              maxExamples),
+          unreadable.listProblems(visitor -> readEntries(threadCount, visitor), maxExamples),
           sizeOnlyCount.sum());
     }
+  }
+
+  void readEntries(int threadCount, Consumer<StoredEntry> visitor) {
+    readPartitions(threadCount, (_, _, rows) -> visitEntries(rows, visitor));
   }
 
   private static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {

@@ -88,14 +88,19 @@ record RowRewriter(
       return entry;
     }
     FileContent content = contentConverter.apply(entry);
-    return entry.toBuilder()
-        .setContent(
-            content.toBuilder()
-                .clearExtents()
-                .addAllExtents(disownSources(content.getExtentsList()))
-                .clearWriters()
-                .addAllWriters(content.getWritersList().stream().map(this::revokeWriter).toList()))
-        .build();
+    FileContent.Builder rewritten =
+        content.toBuilder()
+            .clearExtents()
+            .addAllExtents(disownSources(content.getExtentsList()))
+            .clearWriters()
+            .addAllWriters(content.getWritersList().stream().map(this::revokeWriter).toList());
+    if (content.hasStagedPublication()) {
+      // The fork references blobs and pages that are not restored, so it must end with its writer.
+      rewritten
+          .getStagedPublicationBuilder()
+          .setWriterToken(tokenConverter.apply(content.getStagedPublication().getWriterToken()));
+    }
+    return entry.toBuilder().setContent(rewritten).build();
   }
 
   /** The original cluster may still use the sources. */

@@ -11,6 +11,7 @@ import io.spatefs.client.content.DataRuns;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -18,14 +19,27 @@ import io.spatefs.protocol.wire.FileContent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the copies of adopted sources into blobs, without their holes. Thread-safe. */
 final class SourceReplacements implements AutoCloseable {
   /** Version 0.2 wrote the zeros too, and a secret must never encrypt other bytes. */
   private static final ByteString LABEL_SUFFIX = ByteString.copyFromUtf8("sparse");
 
+  private static final ByteString OBSOLETE = ByteString.copyFromUtf8("obsolete");
+  private static final ByteString REFERENCED = ByteString.copyFromUtf8("referenced");
+
   /** Has a row for each file id, and under the id and a source's key the extents of its blob. */
   private final ScratchTable table = new ScratchTable();
+
+  /** Maps the row keys of those files' saved pages to {@link #OBSOLETE} or {@link #REFERENCED}. */
+  private final ScratchTable pageStates = new ScratchTable();
+
+  private volatile boolean empty = true;
+
+  boolean isEmpty() {
+    return empty;
+  }
 
   /** Writes the blob for {@code extents}, which share the source that {@code data} comes from. */
   void addBlob(DerivedBlobs blobs, long fileId, List<Extent> extents, DataRuns data)
@@ -38,17 +52,62 @@ final class SourceReplacements implements AutoCloseable {
       // The file uses only holes of the source, so nothing would ever collect the blob.
       blobs.deleteBlob(fileId, label);
     }
+    empty = false;
     table.putRow(encodeId(fileId), sourceKey);
     table.putRow(rowKey, ExtentPage.newBuilder().addAllExtents(written).build().toByteString());
+  }
+
+  /**
+   * Records which saved pages {@code file} references after its conversion. A transaction may have
+   * left several rows of one file, which share pages and need not all be converted.
+   */
+  void classifyPages(EntryRow file, StoredContents.PageLoader savedPages) {
+    if (hasReplacement(file)) {
+      FileContent content = file.getContent();
+      ByteString state = replaceSource(file, savedPages) == null ? REFERENCED : OBSOLETE;
+      markPages(content.getExtentsList(), state, savedPages);
+      markPages(content.getReferenceCountsList(), state, savedPages);
+      markPages(content.getDetachedPagesList(), REFERENCED, savedPages);
+    }
+  }
+
+  private void markPages(List<Extent> level, ByteString state, StoredContents.PageLoader pages) {
+    for (Extent extent : Iterables.filter(level, Extent::hasPage)) {
+      ByteString rowKey = RecordKeys.encodePageKey(extent.getPage().getKey());
+      synchronized (pageStates) {
+        if (!REFERENCED.equals(pageStates.findValue(rowKey))) {
+          pageStates.putRow(rowKey, state);
+        }
+      }
+      try {
+        markPages(pages.loadPage(extent.getPage()).getExtentsList(), state, pages);
+      } catch (IOException _) {
+        // The scan of the files has reported the missing page.
+      }
+    }
+  }
+
+  /** Valid after {@link #classifyPages} has seen every entry. */
+  boolean isObsoletePage(ByteString rowKey) {
+    return OBSOLETE.equals(pageStates.findValue(rowKey));
   }
 
   /** Returns the contents of {@code file}, in new trees if a blob has replaced its source. */
   FileContent convertContent(
       EntryRow file, StoredContents.PageLoader savedPages, PageWriter newPages) {
+    FileContent flat = hasReplacement(file) ? replaceSource(file, savedPages) : null;
+    return flat == null ? file.getContent() : newPages.packContent(flat);
+  }
+
+  private boolean hasReplacement(EntryRow file) {
+    return table.findValue(encodeId(file.getId())) != null;
+  }
+
+  /**
+   * Returns the converted contents of {@code file} without pages, or null if they do not change.
+   */
+  private @Nullable FileContent replaceSource(EntryRow file, StoredContents.PageLoader savedPages) {
     FileContent content = file.getContent();
-    if (table.findValue(encodeId(file.getId())) == null) {
-      return content;
-    }
     List<Extent> saved = new ArrayList<>();
     List<Extent> detached = new ArrayList<>();
     ExtentMap counts = new ExtentMap(List.of());
@@ -58,7 +117,7 @@ final class SourceReplacements implements AutoCloseable {
       StoredContents.visitExtents(content.getDetachedPagesList(), savedPages, detached::add);
     } catch (IOException _) {
       // A file that lacks a page stays as it is, for fsck to report.
-      return content;
+      return null;
     }
     ByteString row =
         saved.stream()
@@ -69,7 +128,7 @@ final class SourceReplacements implements AutoCloseable {
                     table.findValue(encodeId(file.getId()).concat(StorageKeys.getKey(extent))))
             .orElse(null);
     if (row == null) {
-      return content;
+      return null;
     }
     List<Extent> extents =
         replaceExtents(saved, Messages.parse(ExtentPage.parser(), row).getExtentsList());
@@ -80,13 +139,12 @@ final class SourceReplacements implements AutoCloseable {
       }
     }
     countReferences(extents, detached).forEach(counts::put);
-    return newPages.packContent(
-        content.toBuilder()
-            .clearExtents()
-            .addAllExtents(extents)
-            .clearReferenceCounts()
-            .addAllReferenceCounts(counts.toList())
-            .build());
+    return content.toBuilder()
+        .clearExtents()
+        .addAllExtents(extents)
+        .clearReferenceCounts()
+        .addAllReferenceCounts(counts.toList())
+        .build();
   }
 
   private static List<Extent> countReferences(List<Extent> extents, List<Extent> detached) {
@@ -120,6 +178,8 @@ final class SourceReplacements implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    table.close();
+    try (pageStates) {
+      table.close();
+    }
   }
 }

@@ -51,6 +51,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
 
   void loadPartitions(ContentRestore contents, ProgressMeter progress) throws IOException {
     try (var savedPages = new Generation.PageIndex(generation, threadCount)) {
+      contents.findObsoletePages(generation, threadCount, savedPages);
       generation.readPartitions(
           threadCount,
           (partition, header, rows) -> {
@@ -61,7 +62,9 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
               RowRewriter rewriter = contents.createRewriter(savedPages, partition, loader);
               while (rows.hasNext()) {
                 Mutation row = rows.next();
-                loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
+                if (!contents.isObsoletePage(row)) {
+                  loader.addRow(row.getTable(), row.getKey(), rewriter.rewriteValue(row));
+                }
                 progress.addCount(1);
               }
               loader.commitHeader(loader.getHeader());

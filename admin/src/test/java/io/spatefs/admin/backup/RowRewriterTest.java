@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.StagedPublication;
 import io.spatefs.protocol.wire.Table;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,12 @@ class RowRewriterTest {
     ContentWriter writer =
         ContentWriter.newBuilder().setToken(KEY).addReservedKeys(KEY).setTemporaryName(KEY).build();
     EntryRow file =
-        EntryRow.newBuilder().setContent(FileContent.newBuilder().addWriters(writer)).build();
+        EntryRow.newBuilder()
+            .setContent(
+                FileContent.newBuilder()
+                    .addWriters(writer)
+                    .setStagedPublication(StagedPublication.newBuilder().setWriterToken(KEY)))
+            .build();
     PendingRecord record =
         PendingRecord.newBuilder()
             .setIntent(Intent.newBuilder().setAttributes(file).setReplaced(file))
@@ -45,6 +51,8 @@ class RowRewriterTest {
       assertThat(revoked.getToken()).isNotEqualTo(KEY).hasSize(KEY.size());
       assertThat(revoked.getReservedKeysList()).isEmpty();
       assertThat(revoked.getTemporaryName()).isEqualTo(KEY);
+      assertThat(restored.getContent().getStagedPublication().getWriterToken())
+          .isEqualTo(revoked.getToken());
     }
   }
 
