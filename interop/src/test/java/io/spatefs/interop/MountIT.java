@@ -217,6 +217,6 @@ class MountIT {
             List.of("/usr/bin/python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
     Collections.addAll(command, arguments);
     assertThat(TestCluster.runCommand(command.toArray(String[]::new)))
-        .containsPattern("\nOK( \\(skipped=\\d+\\))?\n$");
+        .containsPattern(IS_ROOT ? "\nOK\n$" : "\nOK( \\(skipped=\\d+\\))?\n$");
   }
 }
