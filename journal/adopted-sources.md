@@ -33,11 +33,23 @@ A shared mount opened sources as root: too much on a local disk, and too little 
 so a short-lived thread takes the caller's ids and opens the source. That happens at `open`, because the page cache is shared. To find a file's source without reading
 all its pages, a page reference says that it has none below it; older references lack the flag and are read.
 
+The check had two gaps. It looked for the source in the inode's current snapshot, which has no extents if a user who cannot read has just received a newer version;
+it now takes the newest reply that had extents. And it admitted every write-only `open`, but 23 one-byte writes made the mount merge extents, which copied the source's bytes
+into a blob that the writer could then read. Such an `open` now fails, unless Spate denies the writer reading too: refusing that writer would break files of mode 0622.
+
 That does not protect a copy, or the names. So the directories above the source narrow the destination's mode. A default ACL cannot be kept, and a warning would leave
 new files readable, so it narrows its directory. A listing now costs two system calls per entry, because a sample cannot show that no entry has an ACL.
+
+An NFSv4 server presents an ACL for every entry, so refusing entries that have one would refuse every such tree, and making them private would discard all modes.
+The import evaluates the ACL instead: the group or the others keep a bit if an entry allows it to all of them before any entry that could match one of them denies it.
+The tests use encoded ACLs, and no NFS server.
+
+A listing without `--source` cannot show an ACL. Narrowing all its modes would make every import of a tree without ACLs wrong, and would protect no bytes, because its files have none.
+So its modes are taken as the operator's statement, and the import says so.
 
 ## Holes
 
 Sparse blobs would have saved the space with no change of extents, but `du` and `SEEK_HOLE` would still show a full file, and the blob format would change. So a bulk
 import and a restore write pages of extents themselves. Page keys follow from the seed, the partition and a counter, so a repeated command overwrites its pages and
-`--abandon` finds them. A restore builds a new tree for each file whose source it replaces. The old pages of such a file stay unreferenced, since another row may share them.
+`--abandon` finds them. A restore builds a new tree for each file whose source it replaces. It omits the old pages, which nothing would ever collect.
+The rows of an unfinished transaction may share them, so one more pass over the entries first finds the pages that a restored row still references.

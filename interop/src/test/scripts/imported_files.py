@@ -65,6 +65,24 @@ class ImportedFilesTest(MountTest):
             with run_as(BOB):
                 self.assertRaises(PermissionError, (imported / "public").read_text)
 
+    def test_writes_do_not_copy_denied_source(self):
+        (self.source / "f").write_bytes(b"s" * 1000)
+        with run_as(ADA, [LAB]):
+            os.chown(self.source / "f", -1, LAB)
+        (self.source / "f").chmod(0o660)
+        imported = self.run_import(f"--tree={self.source}") / "f"
+        with run_as(BOB, [LAB]):
+            self.assertEqual(imported.read_bytes(), b"s" * 1000)
+        self.source.parent.chmod(0o700)
+        with run_as(BOB, [LAB]), self.assertRaises(PermissionError):
+            # A writer merges short extents, which copies the source's bytes between them.
+            with open(os.open(imported, os.O_WRONLY), "wb") as file:
+                for offset in range(0, 200, 9):
+                    os.pwrite(file.fileno(), b"x", offset)
+                    os.fsync(file.fileno())
+                os.pwrite(file.fileno(), b"x" * 950, 50)
+            imported.read_bytes()
+
     def test_copy_keeps_holes_and_private_ancestor(self):
         offsets = range(0, 1100 << 30, 1 << 30)
         with open(self.source / "sparse", "wb") as file:

@@ -2,11 +2,13 @@ package io.spatefs.fuse;
 
 import com.google.common.collect.MapMaker;
 import io.spatefs.client.content.ExternalSources;
+import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.SourceOpener;
 import io.spatefs.fuse.libfuse.Credentials;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.wire.ExternalSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,10 +38,15 @@ final class SourceAccess implements SourceOpener {
    * open. A check of each read would not do, because all descriptors share the page cache.
    */
   void authorizeOpen(Caller caller, Inode inode, FileInfo descriptor) throws IOException {
-    ExternalSource source =
-        mount.identities.isShared() && !descriptor.isTruncating()
-            ? mount.contents.findSource(inode.getSnapshot())
-            : null;
+    if (!mount.identities.isShared() || descriptor.isTruncating()) {
+      return;
+    }
+    // The current snapshot hides the source if it came in a reply to a user who cannot read.
+    FileSnapshot snapshot = inode.findReadableSnapshot();
+    if (snapshot == null && descriptor.isReadable() && inode.getAllocatedBytes() > 0) {
+      throw new ErrnoException(Errno.EACCES);
+    }
+    ExternalSource source = snapshot == null ? null : mount.contents.findSource(snapshot);
     if (source == null) {
       return;
     }
@@ -52,8 +59,11 @@ final class SourceAccess implements SourceOpener {
       openAs(user, ExternalSources.getPath(source)).close();
       authorizedUsers.put(inode, user);
     } catch (IOException e) {
-      if (descriptor.isReadable()) {
-        throw e instanceof AccessDeniedException ? new ErrnoException(Errno.EACCES) : e;
+      boolean denied = e instanceof AccessDeniedException;
+      // A writer's compaction copies bytes of the source into blobs, which a later open could read.
+      if (descriptor.isReadable()
+          || (denied && caller.principal().hasAccess(inode.getAttributes(), Stat.R_OK))) {
+        throw denied ? new ErrnoException(Errno.EACCES) : e;
       }
     }
   }
