@@ -17,12 +17,29 @@ import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** However a file is removed, the holder of its handle learns its last state (H2). */
 class DepartureScenarioTest {
   private static final SpatePath FILE = SpatePath.parse("/d/f");
   private static final SpatePath OTHER_FILE = SpatePath.parse("/g");
+
+  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(2, 4));
+  private final EntryHandle handle;
+  private final EntryPath lastPath;
+
+  DepartureScenarioTest() {
+    scenario.makeDirectory(FILE.getParent());
+    runSuccessfully(scenario.first, createFile(FILE));
+    runSuccessfully(scenario.first, createFile(OTHER_FILE));
+    handle =
+        scenario.first.runOperation(Requests.openForRead(FILE).setWithHandle(true)).getHandle();
+    lastPath =
+        new StoredNamespace(scenario.cluster.getStore().getContents(), 4)
+            .findPath(FILE, handle.getId())
+            .orElseThrow();
+  }
 
   static List<ClientRequest.Builder> listRemovals() {
     return List.of(
@@ -35,16 +52,6 @@ class DepartureScenarioTest {
   @ParameterizedTest
   @MethodSource("listRemovals")
   void returnsLastState(ClientRequest.Builder removal) {
-    Scenario scenario = new Scenario(ClusterOptions.createDefault(2, 4));
-    scenario.makeDirectory(FILE.getParent());
-    runSuccessfully(scenario.first, createFile(FILE));
-    runSuccessfully(scenario.first, createFile(OTHER_FILE));
-    EntryHandle handle =
-        scenario.first.runOperation(Requests.openForRead(FILE).setWithHandle(true)).getHandle();
-    EntryPath lastPath =
-        new StoredNamespace(scenario.cluster.getStore().getContents(), 4)
-            .findPath(FILE, handle.getId())
-            .orElseThrow();
     runSuccessfully(
         scenario.second, Requests.setXattr(FILE, "user.key", ByteString.copyFromUtf8("last")));
     runSuccessfully(scenario.second, removal);
@@ -56,5 +63,16 @@ class DepartureScenarioTest {
     assertThat(reply.getXattrsList())
         .extracting(xattr -> xattr.getValue().toStringUtf8())
         .containsExactly("last");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, DELETED", "1, UNKNOWN"})
+  void infersDeletionOnlyWithinOneTimeEpoch(int handleTimeEpoch, LocateReply.Result expected) {
+    runSuccessfully(scenario.second, Requests.delete(FILE, false));
+    EntryHandle held = handle.toBuilder().setTimeEpoch(handleTimeEpoch).build();
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, held, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(expected);
   }
 }
