@@ -173,6 +173,7 @@ class ContentsIT extends ContentsFixture {
       ids.put(name, alice.client.stat(directory + "/" + name).getId());
     }
     ids.put("never closed", createAndWrite("abandoned").getSnapshot().attributes().getId());
+    List<Long> openIds = List.of(ids.get("deleted"), ids.get("never closed"));
     List<Path> keptBlobs = findBlobs(ids.remove("tree/kept"));
     try (OpenFile reader = bob.contents.openForRead(directory + "/deleted")) {
       alice.client.delete(path);
@@ -189,10 +190,18 @@ class ContentsIT extends ContentsFixture {
         assertThat(findBlobs(id)).hasSize(1);
       }
       for (long id : ids.values()) {
-        collectUntilNoBlobs(id);
+        if (!openIds.contains(id)) {
+          collectUntilNoBlobs(id);
+        }
+      }
+      for (long id : openIds) {
+        assertThat(findBlobs(id)).hasSize(1);
       }
       assertThat(JavaDriver.readAllBytes(reader)).isEqualTo("deleted".getBytes(UTF_8));
     }
+    collectUntilNoBlobs(ids.get("deleted"));
+    collectGarbage(Duration.ZERO, Duration.ZERO);
+    assertThat(findBlobs(ids.get("never closed"))).isEmpty();
     assertThat(findBlobs(alice.client.stat(directory + "/target").getId())).isEqualTo(keptBlobs);
     assertThat(readText(directory + "/target")).isEqualTo("tree/kept");
   }
@@ -275,7 +284,9 @@ class ContentsIT extends ContentsFixture {
       file.append(UTF_8.encode("b"));
       file.publish();
       assertThat(JavaDriver.readAllBytes(file)).isEqualTo("ab".getBytes(UTF_8));
-      collectUntilNoBlobs(id);
+      // The client may die here, and then leaves no blob.
+      collectGarbage(Duration.ZERO, Duration.ZERO);
+      assertThat(findBlobs(id)).isEmpty();
     }
   }
 
