@@ -8,7 +8,9 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,30 @@ class BackupTest {
           .hasMessageContaining("the store is not empty");
       assertThat(target.assertClean().fileCount()).isEqualTo(50_007);
     }
+  }
+
+  @Test
+  void reusesNoIdOfTheOriginalOrOfAnotherRestore(@TempDir Path backup, @TempDir Path directory)
+      throws Exception {
+    List<Long> ids = new ArrayList<>();
+    try (TestStore original = new TestStore(directory.resolve("original"))) {
+      original.runCommand(new BackupCommand(), backup);
+      ids.addAll(importEntries(original));
+    }
+    for (String name : List.of("first", "second")) {
+      try (TestStore target = new TestStore(directory.resolve(name))) {
+        target.runCommand(new RestoreCommand(), backup);
+        ids.addAll(importEntries(target));
+        assertThat(target.assertClean().fileCount()).isEqualTo(7);
+      }
+    }
+    assertThat(ids).doesNotHaveDuplicates();
+  }
+
+  /** Returns the ids of the imported entries. */
+  private static List<Long> importEntries(TestStore store) throws Exception {
+    store.runCommand(new ImportCommand(), "--bulk", "--synthetic", "files=7", "/later");
+    return store.readNamespace().values().stream().map(entry -> entry.getId()).toList();
   }
 
   @Test

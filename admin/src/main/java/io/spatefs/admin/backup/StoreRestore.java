@@ -58,7 +58,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
             try (PartitionLoader loader = store.claimPartition(partition)) {
               // The marker stops the partition's background work, such as aborting a rename whose
               // decision is not restored yet.
-              loader.setHeader(convertHeader(header, true));
+              loader.setHeader(convertHeader(skipIds(header), true));
               RowRewriter rewriter = contents.createRewriter(savedPages, partition, loader);
               while (rows.hasNext()) {
                 Mutation row = rows.next();
@@ -85,6 +85,14 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     }
   }
 
+  private ByteString skipIds(ByteString savedHeader) {
+    PartitionHeader header = Messages.parse(PartitionHeader.parser(), savedHeader);
+    return header.toBuilder()
+        .setIdCount(RestoredIds.computeIdCount(header.getIdCount(), clusterId))
+        .build()
+        .toByteString();
+  }
+
   private ByteString convertHeader(ByteString header, boolean incomplete) {
     return Messages.parse(PartitionHeader.parser(), RestoreMarker.setMarker(header, incomplete))
         .toBuilder()
@@ -94,7 +102,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
   }
 
   /** Accepts an empty partition, and the prefix of the backup that an interrupted restore left. */
-  private static void requireNoOtherData(
+  private void requireNoOtherData(
       StoreCut cut, int partition, ByteString header, Iterator<Mutation> rows) {
     Runnable refusal =
         () -> {
@@ -103,7 +111,8 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
                   + partition
                   + " has writes that are not in the backup");
         };
-    if (decodeIdCount(cut.readState(partition).getHeader()) > decodeIdCount(header)) {
+    long storedIdCount = decodeIdCount(cut.readState(partition).getHeader());
+    if (storedIdCount != decodeIdCount(skipIds(header)) && storedIdCount > decodeIdCount(header)) {
       refusal.run();
     }
     // A restore adds pages, and a page is reachable only through another row.
