@@ -5,7 +5,9 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
@@ -20,10 +22,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that many directories link at once (H3, H4). All durations are in simulated time. */
 class HotInodeScenarioTest {
   private static final int LINK_COUNT = 500;
+  private static final int STREAM_LENGTH = 4_000;
 
   /**
    * This is 1,000 operations a second. One two-phase commit at a time would take five times that.
@@ -140,21 +145,11 @@ class HotInodeScenarioTest {
         IntStream.range(0, 8).mapToObj(index -> createInput("r" + index)).toList();
     SpatePath directory = findDirectoryOfUninvolvedInstance();
     SpatePath existing = directory.resolve("input0");
-    List<Status> statuses = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       runSuccessfully(
           scenario.first, Requests.link(inputs.get(index), directory.resolve("input" + index)));
     }
-    int streamLength = 4_000;
-    for (int index = 0; index < streamLength; index++) {
-      ClientRequest.Builder request =
-          Requests.link(
-              inputs.get(index % inputs.size()), directories.getLast().resolve("s" + index));
-      scenario.scheduler.schedule(
-          index * Scheduler.SECOND / 6_000,
-          () -> scenario.first.startOperation(request, reply -> statuses.add(reply.getStatus())));
-    }
-    scenario.waitUntil(() -> statuses.size() > 100);
+    List<Status> statuses = startLinkStream(inputs, List.of(directories.getLast()), 6_000);
 
     assertThat(scenario.second.runOperation(Requests.list(directory, 100)).getStatus())
         .isEqualTo(Status.OK);
@@ -168,8 +163,55 @@ class HotInodeScenarioTest {
         .containsOnly(Status.ALREADY_EXISTS);
     runSuccessfully(scenario.second, Requests.rename(existing, tasks.resolve("moved"), false));
 
-    assertThat(statuses).hasSizeLessThan(streamLength / 2);
-    scenario.waitUntil(() -> statuses.size() == streamLength);
+    assertStreamRunningAndAwaitSuccess(statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFailingRenameFromAStickyDirectoryDoesNotStarve(boolean localInode) {
+    var alice =
+        scenario.cluster.addClient(
+            new Principal("alice", List.of(), false, false), ClientMode.DIRECT);
+    SpatePath sticky = localInode ? input.getParent() : findDirectoryOfUninvolvedInstance();
+    SpatePath source = sticky.resolve("link");
+    SpatePath existing = scenario.makeDirectoryOnOtherInstance(sticky).resolve("existing");
+    for (ClientRequest.Builder request :
+        List.of(
+            Requests.setAttributes(input, update -> update.setOwner("alice")),
+            Requests.setAttributes(sticky, update -> update.setMode(01777)),
+            Requests.setAttributes(existing.getParent(), update -> update.setMode(0777)),
+            Requests.link(input, source),
+            createFile(existing))) {
+      runSuccessfully(scenario.first, request);
+    }
+    List<Status> statuses = startLinkStream(List.of(input), directories, 20_000);
+
+    assertThat(alice.runOperation(Requests.rename(source, existing, false)).getStatus())
+        .isEqualTo(Status.ALREADY_EXISTS);
+
+    assertStreamRunningAndAwaitSuccess(statuses);
+  }
+
+  /** Returns the list that collects the statuses of the links. */
+  private List<Status> startLinkStream(
+      List<SpatePath> inputs, List<SpatePath> parents, int linksPerSecond) {
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < STREAM_LENGTH; index++) {
+      ClientRequest.Builder request =
+          Requests.link(
+              inputs.get(index % inputs.size()),
+              parents.get(index % parents.size()).resolve("s" + index));
+      scenario.scheduler.schedule(
+          index * Scheduler.SECOND / linksPerSecond,
+          () -> scenario.first.startOperation(request, reply -> statuses.add(reply.getStatus())));
+    }
+    scenario.waitUntil(() -> statuses.size() > 100);
+    return statuses;
+  }
+
+  private void assertStreamRunningAndAwaitSuccess(List<Status> statuses) {
+    assertThat(statuses).hasSizeLessThan(STREAM_LENGTH / 2);
+    scenario.waitUntil(() -> statuses.size() == STREAM_LENGTH);
     assertThat(statuses).containsOnly(Status.OK);
   }
 

@@ -59,6 +59,17 @@ final class Inodes {
     transaction.ignoreVersion(transaction.lookUp(inode.directory(), inode.name()));
   }
 
+  /**
+   * Locks the inode of {@code link} once a change has discarded the error of a step. An inode in
+   * another partition needs no lock: its owner keeps it unchanged for longer in each run (H4).
+   */
+  static void lockAfterDiscardedError(Transaction transaction, EntryRow link) {
+    EntryLocation inode = locateInode(link);
+    if (inode.isLocal(transaction) && transaction.hasDiscardedStepError()) {
+      transaction.lockEntry(inode.directory(), inode.name());
+    }
+  }
+
   /** Throws a redirect unless the inode of {@code link} is in {@code partition}. */
   static void requireInodePartition(EntryRow link, int partition) {
     if (link.getInodePartition() != partition) {

@@ -79,9 +79,13 @@ final class Rename extends UnlinkingOperation {
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
-    if (HardLinks.isLink(entry)
-        && Permissions.getRequiredOwners(principal, source.directory()).isEmpty()) {
-      Inodes.ignoreChanges(transaction, entry);
+    if (HardLinks.isLink(entry)) {
+      if (Permissions.getRequiredOwners(principal, source.directory()).isEmpty()) {
+        Inodes.ignoreChanges(transaction, entry);
+      } else {
+        // The sticky bit makes the error depend on the inode's owner.
+        Inodes.lockAfterDiscardedError(transaction, entry);
+      }
     }
     if (source.isLocal(transaction)) {
       source.removeEntry(transaction.getWrites());

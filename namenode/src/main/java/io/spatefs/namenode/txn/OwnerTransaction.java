@@ -369,6 +369,11 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  public boolean hasDiscardedStepError() {
+    return steps != null && steps.hasDiscardedError();
+  }
+
+  @Override
   public void ignoreVersion(CachedEntry entry) {
     reads.getEntries().removeIf(entry::equals);
   }

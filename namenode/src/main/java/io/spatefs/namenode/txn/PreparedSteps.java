@@ -18,6 +18,7 @@ final class PreparedSteps {
   private final OwnerTransaction transaction;
   private final List<Prepared> prepared = new ArrayList<>();
   private int usedCount;
+  private boolean errorDiscarded;
 
   /** {@code readEntries} are the versions on which the step was based. */
   private record Prepared(Preparation preparation, List<CachedEntry> readEntries) {}
@@ -29,6 +30,10 @@ final class PreparedSteps {
 
   boolean isEmpty() {
     return prepared.isEmpty();
+  }
+
+  boolean hasDiscardedError() {
+    return errorDiscarded;
   }
 
   /** Forgets which steps the last run asked for. They stay prepared, for the next run to use. */
@@ -64,6 +69,7 @@ final class PreparedSteps {
     if (!Statuses.isRetryable(reply.getStatus()) && current.readEntries.equals(readEntries)) {
       throw new OperationException(reply.getStatus());
     }
+    errorDiscarded |= !Statuses.isRetryable(reply.getStatus());
     throw transaction.backOff();
   }
 

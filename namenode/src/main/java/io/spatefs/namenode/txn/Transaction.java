@@ -93,6 +93,9 @@ public interface Transaction {
   /** Declares that the errors of later steps hold for every version of {@code entry}. */
   void ignoreVersion(CachedEntry entry);
 
+  /** Returns whether a step's error was discarded because an entry that led to it had changed. */
+  boolean hasDiscardedStepError();
+
   /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
   Page readPage(EntryRow directory, Name start, int limit);
 

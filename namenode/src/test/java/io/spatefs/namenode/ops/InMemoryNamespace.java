@@ -188,6 +188,11 @@ final class InMemoryNamespace {
     }
 
     @Override
+    public boolean hasDiscardedStepError() {
+      return false;
+    }
+
+    @Override
     public void ignoreVersion(CachedEntry entry) {}
 
     @Override
