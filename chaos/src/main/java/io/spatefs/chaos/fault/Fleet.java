@@ -30,6 +30,8 @@ import java.util.random.RandomGenerator;
 /** Observes and signals namenode instances through the coordinators and invokers. */
 public final class Fleet implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int SIGNAL_PARALLELISM = 1_000;
 
   private final ControlClient control;
@@ -47,6 +49,14 @@ public final class Fleet implements AutoCloseable {
 
   public UndoLog getUndoLog() {
     return undoLog;
+  }
+
+  /** Includes the new instances that have no partitions yet. */
+  public int countActiveInstances() throws IOException {
+    return (int)
+        control.getStatus().getInstancesList().stream()
+            .filter(instance -> instance.getState() == InstanceState.ACTIVE)
+            .count();
   }
 
   /** Returns the instances that hold a lease and own partitions. */
@@ -70,6 +80,24 @@ public final class Fleet implements AutoCloseable {
     ids.removeAll(excludedIds);
     Collections.shuffle(ids, random);
     return ids.subList(0, Math.min(count, ids.size()));
+  }
+
+  /** Like {@link #drawInstanceIds}, but waits until there are {@code count} such instances. */
+  public List<Long> awaitInstanceIds(
+      int count, Collection<Long> excludedIds, RandomGenerator random) throws IOException {
+    long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (true) {
+      List<Long> ids = drawInstanceIds(count, excludedIds, random);
+      if (ids.size() == count) {
+        return ids;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "found %d eligible serving instances after %d s; expected %d"
+                .formatted(ids.size(), RECOVERY_TIMEOUT.toSeconds(), count));
+      }
+      Tasks.sleepFor(POLL_INTERVAL);
+    }
   }
 
   /** Returns the instance that owns the children of {@code directory}. */

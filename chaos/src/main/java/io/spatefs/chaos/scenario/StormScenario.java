@@ -51,12 +51,14 @@ public final class StormScenario implements Scenario {
     Token token =
         ClusterSecret.read(run.settings().getPath(Setting.SECRET_FILE))
             .issueToken("chaos-other", List.of(), false, run.duration().plusDays(1));
-    int instanceCount = run.fleet().listServingInstances().size();
+    int instanceCount = run.fleet().countActiveInstances();
     int frozenLimit = Math.min(maxFrozenCount, instanceCount / 2);
-    Tasks.sleepUntil(run.beginPhase("warmup", PHASE_COUNT));
-    Tasks.sleepUntil(run.beginPhase("baseline", PHASE_COUNT));
     Map<String, Object> fields = new LinkedHashMap<>();
-    try (var otherUser = new RecordingClient(run.settings(), token)) {
+    // A frozen sharer loses its lease, and an autoscaler may not replace it.
+    try (var _ = run.fleet().fixSize(instanceCount);
+        var otherUser = new RecordingClient(run.settings(), token)) {
+      Tasks.sleepUntil(run.beginPhase("warmup", PHASE_COUNT));
+      Tasks.sleepUntil(run.beginPhase("baseline", PHASE_COUNT));
       for (int frozenCount : new TreeSet<>(List.of(0, Math.min(1, frozenLimit), frozenLimit))) {
         String phase = "writes_with_" + frozenCount + "_frozen";
         long endNanos = run.beginPhase(phase, PHASE_COUNT);
@@ -99,7 +101,7 @@ public final class StormScenario implements Scenario {
     List<Operation> write = new ArrayList<>();
     run.freezeDuring(
         "freeze_" + frozenCount + "_sharers",
-        run.fleet().drawInstanceIds(frozenCount, List.of(ownerId), run.random()),
+        run.fleet().awaitInstanceIds(frozenCount, List.of(ownerId), run.random()),
         () -> write.add(run.expectStatus(Status.OK, request)));
     return ScenarioRun.getMillis(write.getFirst());
   }
