@@ -79,7 +79,7 @@ class MappingTest(PageCacheTest):
         self.assertEqual(self.file.read_bytes(), b"\6")
 
     def test_two_mounts_fill_disjoint_bytes(self):
-        # The larger size has more changes than a single writer would publish separately.
+        # The larger size has more changes than one edit holds.
         for size in (100, PAGE_BYTES + 100):
             self.file.write_bytes(bytes(size))
             first, second = self.open_on_both_mounts()
@@ -98,6 +98,16 @@ class MappingTest(PageCacheTest):
             mapping[::8] = b"a" * PAGE_BYTES
         os.fsync(descriptor)
         self.assertEqual((self.second / "f").read_bytes(), b"a-------" * PAGE_BYTES)
+
+    def test_mapping_keeps_bytes_of_writer_that_opens_later_and_publishes_first(self):
+        self.file.write_bytes(b"-" * PAGE_BYTES)
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        with map_shared(descriptor, PAGE_BYTES) as mapping:
+            mapping[::2] = b"a" * (PAGE_BYTES // 2)
+        with open(self.second / "f", "r+b") as file:
+            os.pwrite(file.fileno(), b"b", PAGE_BYTES - 3)
+        os.fsync(descriptor)
+        self.assertEqual((self.second / "f").read_bytes(), b"a-" * (PAGE_BYTES // 2 - 2) + b"aba-")
 
     def test_mapping_restores_bytes_that_a_system_call_changed(self):
         descriptor = self.open_file(self.file, os.O_RDWR)
@@ -150,10 +160,10 @@ class GrowingFileTest(PageCacheTest):
                 self.wait_until(lambda: os.pread(reader, 1, size + index) == b"!")
 
     def test_reader_gets_no_zeros_after_other_mount_truncates_log(self):
+        reader = self.open_file(self.file, os.O_RDONLY)
         appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
         os.write(appender, b"." * 2 * PAGE_BYTES)
         os.fsync(appender)
-        reader = self.open_file(self.file, os.O_RDONLY)
         with repeat_in_background(lambda: os.write(appender, b".")):
             os.truncate(self.second / "f", 0)
             for _ in range(100):
@@ -175,6 +185,18 @@ class GrowingFileTest(PageCacheTest):
                 with open(self.second / "f", "ab") as file:
                     file.write(b"-" * 5 * PAGE_BYTES + record)
                 self.assertEqual(self.file.read_bytes().count(record), 1)
+
+    def test_reader_sees_final_offsets_if_fcntl_sets_append_flag(self):
+        appenders = self.open_on_both_mounts(flags=os.O_WRONLY)
+        for appender in appenders:
+            fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
+        reader = self.open_file(self.file, os.O_RDONLY)
+        self.assertEqual(os.read(reader, 9), b"old bytes")
+        os.write(appenders[0], b"1")
+        os.write(appenders[1], b"2")
+        os.fsync(appenders[1])
+        # A read within the kernel's size does not ask for attributes.
+        self.assertEqual(os.read(reader, 1), self.file.read_bytes()[9:10])
 
     def test_reader_sees_appends_at_their_final_offsets(self):
         first, second = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND)

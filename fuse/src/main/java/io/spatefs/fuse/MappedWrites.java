@@ -2,9 +2,7 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.client.Requests;
 import io.spatefs.fuse.PageCopies.Change;
-import io.spatefs.protocol.ExtentMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -26,9 +24,6 @@ import java.util.function.IntFunction;
  * O_RDWR, which a writable shared mapping requires. See journal/mount-page-cache.md.
  */
 final class MappedWrites {
-  /** Covers the bytes that stay equal by chance in the elements of a rewritten array. */
-  private static final int MAX_GAP_BYTES = 64;
-
   private static final long MAX_COPY_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long EVICTION_INTERVAL_MILLIS = 50;
 
@@ -39,10 +34,6 @@ final class MappedWrites {
   private static final class MappableFile {
     final Map<Long, Caller> openersByHandle = new ConcurrentHashMap<>();
     final PageCopies copies = new PageCopies();
-
-    // Since the last publication. Guarded by the inode's monitor.
-    long changeCount;
-    boolean onlyWriter;
   }
 
   MappedWrites(MountState mount) {
@@ -125,7 +116,7 @@ final class MappedWrites {
     MappableFile file = requireNonNull(files.get(inode));
     try {
       synchronized (inode) {
-        List<Change> changes = selectChanges(inode, file, mapper.opener, pages, offset);
+        List<Change> changes = file.copies.findChanges(pages, offset);
         Inode.FileEdit edit =
             target -> {
               for (Change change : changes) {
@@ -133,6 +124,7 @@ final class MappedWrites {
                     pages.slice(change.start(), change.end() - change.start()),
                     offset + change.start());
               }
+              target.allowGapFilling();
             };
         mount.openFiles.writeBack(mapper, edit);
         file.copies.recordWriteback(pages, offset);
@@ -141,39 +133,6 @@ final class MappedWrites {
       // The kernel keeps the refused bytes in clean pages.
       inode.cacheState.markStale();
       throw e;
-    }
-  }
-
-  /**
-   * Returns the exact changes, each of which costs an extent. Once a publication has more than one
-   * edit holds, neighbors are merged if no other client can have written between them.
-   */
-  private List<Change> selectChanges(
-      Inode inode, MappableFile file, Caller opener, ByteBuffer pages, long offset) {
-    if (!inode.isDirty()) {
-      file.changeCount = 0;
-      file.onlyWriter = false;
-    }
-    if (file.changeCount <= ExtentMap.MAX_EDIT_EXTENTS) {
-      List<Change> changes = file.copies.findChanges(pages, offset, 0);
-      file.changeCount += changes.size();
-      if (file.changeCount <= ExtentMap.MAX_EDIT_EXTENTS) {
-        return changes;
-      }
-      file.onlyWriter = isOnlyWriter(inode, opener);
-    }
-    return file.copies.findChanges(
-        pages, offset, file.onlyWriter && !inode.cacheState.isStale() ? MAX_GAP_BYTES : 0);
-  }
-
-  private boolean isOnlyWriter(Inode inode, Caller opener) {
-    try {
-      return inode.isUnlinked()
-          || mount.fetchSnapshot(opener, inode, Requests::openForRead).getContent().getWriterCount()
-              == 1;
-    } catch (IOException e) {
-      // Exact changes are always correct.
-      return false;
     }
   }
 

@@ -3,8 +3,6 @@ package io.spatefs.fuse;
 import static java.util.Objects.requireNonNull;
 
 import io.spatefs.fuse.libfuse.FuseSession;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -95,43 +93,24 @@ final class PageCache {
     }
     synchronized (inode.cacheState) {
       long size = inode.getStableSize();
-      // If the last byte is unreadable, only the reply can deliver the size.
-      if (!detectGrowth(inode) || readByte(inode, size - 1) == null) {
+      if (!detectGrowth(inode)) {
         return;
       }
       invalidatePages(inode);
-      storeLastByte(inode, size);
+      raiseKernelSize(inode, size);
     }
   }
 
-  /** A store is the only notification that raises the kernel's size. */
-  private void storeLastByte(Inode inode, long size) {
-    Byte value;
+  /** The notification locks a page that a READ may hold, so it runs without the inode's monitor. */
+  private void raiseKernelSize(Inode inode, long size) {
     synchronized (inode) {
-      value = size > inode.cacheState.kernelSize ? readByte(inode, size - 1) : null;
-    }
-    if (value != null) {
-      getSession().storeByte(inode.getId(), size - 1, value);
-      // A local write may have outdated the stored byte.
-      getSession().invalidatePages(inode.getId(), size - 1);
-      synchronized (inode) {
-        inode.cacheState.raiseSize(Math.min(size, inode.getStableSize()));
+      if (size <= inode.cacheState.kernelSize || size > inode.getStableSize()) {
+        return;
       }
     }
-  }
-
-  /** Returns null if the file is closed, or has no readable byte at {@code offset}. */
-  private static @Nullable Byte readByte(Inode inode, long offset) {
-    ByteBuffer buffer = ByteBuffer.allocate(1);
+    getSession().raiseSize(inode.getId(), size);
     synchronized (inode) {
-      try {
-        return inode.isOpen() && offset >= 0 && inode.getFile().read(buffer, offset) == 1
-            ? buffer.get(0)
-            : null;
-      } catch (IOException e) {
-        // The READ of that byte reports the error.
-        return null;
-      }
+      inode.cacheState.raiseSize(Math.min(size, inode.getStableSize()));
     }
   }
 

@@ -55,6 +55,15 @@ final class ExtentCopier {
     addHoleUntil(ExtentMap.getEnd(extent));
   }
 
+  /** Copies what {@code view} has from {@code start} up to {@code end}, with zeros for holes. */
+  void copyRange(FileView view, long start, long end) throws IOException {
+    copiedEnd = start;
+    for (long offset = start; offset < end; offset += BUFFER_BYTES) {
+      view.readFully(buffer.clear().limit((int) Math.min(BUFFER_BYTES, end - offset)), offset);
+      copyRun(offset, buffer.flip());
+    }
+  }
+
   private void copyRun(long fileOffset, ByteBuffer bytes) throws IOException {
     addHoleUntil(fileOffset);
     addToBatch(appender.append(bytes, fileOffset, owner));

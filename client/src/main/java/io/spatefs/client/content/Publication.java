@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class Publication {
   private static final Logger LOGGER = LoggerFactory.getLogger(Publication.class);
 
+  /** Covers the bytes that stay equal by chance in the elements of a rewritten array. */
+  private static final int MAX_GAP_BYTES = 64;
+
   private final FileView view;
   private final FileBlobs blobs;
   private final WriterRegistration registration;
@@ -31,6 +34,11 @@ final class Publication {
   private List<ContentEdit> parts = List.of();
 
   private int partIndex;
+  private boolean gapFillingFailed;
+
+  private interface CopyTask {
+    void copyWith(ExtentCopier copier) throws IOException;
+  }
 
   Publication(FileView view, FileBlobs blobs, WriterRegistration registration) {
     this.view = view;
@@ -46,15 +54,14 @@ final class Publication {
 
   /** Commits, and clears the pending edit. Returns whether that has ended the registration. */
   boolean commitEdits(boolean close) throws IOException {
-    if (parts.isEmpty()) {
-      List<List<Extent>> batches = sealBatches(view.getPendingEdit());
-      parts = view.getPendingEdit().buildEdits(batches);
-    }
     boolean closing = close && !mayNeedCompaction();
     FileSnapshot result;
     do {
+      if (parts.isEmpty()) {
+        parts = buildParts(view.getPendingEdit());
+      }
       result = commitNextPart(closing);
-    } while (partIndex < parts.size());
+    } while (parts.isEmpty() || partIndex < parts.size());
     registration.clearLockSessions();
     try {
       view.clearPendingEdit();
@@ -82,10 +89,50 @@ final class Publication {
                 .setClose(closing && !hasNextPart),
             blobs);
     partIndex = result.reply().getResult() == ContentReply.Result.APPLIED ? partIndex + 1 : 0;
-    if (result.isConflict()) {
+    if (result.isConflict() && parts.get(0).hasRequiredVersion()) {
+      gapFillingFailed = true;
+      parts = List.of();
+    } else if (result.isConflict()) {
       rewritePlaintext(result);
     }
     return result;
+  }
+
+  private List<ContentEdit> buildParts(PendingEdit pending) throws IOException {
+    List<Extent> extents = pending.getExtents();
+    if (pending.isGapFillingAllowed()
+        && !gapFillingFailed
+        && extents.size() > ExtentMap.MAX_EDIT_EXTENTS) {
+      try {
+        List<List<Extent>> batches =
+            copyBatches(copier -> copyWithGaps(extents, copier), batch -> {});
+        return pending.buildEdits(batches).stream()
+            .map(part -> part.toBuilder().setRequiredVersion(view.getBase().getVersion()).build())
+            .toList();
+      } catch (IOException e) {
+        // Unreadable bytes between the writes must not prevent their publication.
+        LOGGER.debug("the gaps between the writes were not filled", e);
+        gapFillingFailed = true;
+      }
+    }
+    return pending.buildEdits(sealBatches(pending));
+  }
+
+  private void copyWithGaps(List<Extent> extents, ExtentCopier copier) throws IOException {
+    for (int index = 0; index < extents.size(); ) {
+      Extent first = extents.get(index++);
+      if (ExtentMap.isHole(first)) {
+        copier.copyExtent(first);
+        continue;
+      }
+      long end = ExtentMap.getEnd(first);
+      while (index < extents.size()
+          && !ExtentMap.isHole(extents.get(index))
+          && extents.get(index).getFileOffset() - end <= MAX_GAP_BYTES) {
+        end = ExtentMap.getEnd(extents.get(index++));
+      }
+      copier.copyRange(view, first.getFileOffset(), end);
+    }
   }
 
   /**
@@ -100,27 +147,39 @@ final class Publication {
         && !ExtentMap.isMostlyUnused(blobs.countWrittenBytes(extents) - dataBytes, dataBytes)) {
       return List.of(blobs.sealBlobs(extents));
     }
-    Set<ByteString> originalKeys = blobs.getUnpublishedKeys();
     List<Extent> copies = new ArrayList<>();
+    List<List<Extent>> batches =
+        copyBatches(
+            copier -> {
+              for (Extent extent : extents) {
+                copier.copyExtent(extent);
+              }
+            },
+            copies::addAll);
+    pending.replaceExtents(copies);
+    return batches;
+  }
+
+  /** Returns the sealed batches of {@code task}. {@code listener} gets each one without seals. */
+  private List<List<Extent>> copyBatches(CopyTask task, ExtentCopier.BatchConsumer listener)
+      throws IOException {
+    Set<ByteString> originalKeys = blobs.getUnpublishedKeys();
     List<List<Extent>> batches = new ArrayList<>();
     ExtentCopier copier =
         new ExtentCopier(
             blobs,
             registration,
             batch -> {
-              copies.addAll(batch);
+              listener.acceptBatch(batch);
               batches.add(blobs.sealBlobs(batch));
             });
     try {
-      for (Extent extent : extents) {
-        copier.copyExtent(extent);
-      }
+      task.copyWith(copier);
       copier.flushBatch();
     } catch (IOException e) {
       blobs.deleteUnpublishedBlobs(originalKeys);
       throw e;
     }
-    pending.replaceExtents(copies);
     return batches;
   }
 

@@ -102,6 +102,9 @@ public final class ContentChange {
   public boolean applyEdit(ContentEdit edit) {
     FileContent.Builder content = file.getContentBuilder();
     long size = file.getSize();
+    if (edit.hasRequiredVersion() && edit.getRequiredVersion() != content.getVersion()) {
+      return false;
+    }
     boolean compaction = edit.hasExpectedVersion();
     if (compaction
         && (content.getOverwriteVersion() > edit.getExpectedVersion()

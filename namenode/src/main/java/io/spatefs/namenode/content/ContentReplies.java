@@ -21,7 +21,6 @@ public final class ContentReplies {
     if (file.hasContent()) {
       FileContent content = file.getContent();
       reply
-          .setWriterCount(content.getWritersCount())
           .setDataBytes(ExtentMap.countDataBytes(content.getExtentsList()))
           .getContentBuilder()
           .setVersion(content.getVersion())
