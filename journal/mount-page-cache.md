@@ -23,14 +23,15 @@ Above a quarter of the heap it invalidates the largest file, which frees its cop
 
 | Option | Result |
 |---|---|
-| Always the exact differences | A prototype was 65 times slower: in an array of numbers, each element becomes an extent. |
+| Always the exact differences | In an array of numbers, each element becomes an extent. Filling 4 MiB of doubles took 10.2 s, and reading them 15.4 s. |
 | From a page's first to its last changed byte | Not built. It loses rows that are shorter than a page. |
 | Compare with the file instead of a copy | Not built. After another mount's publication the file is no longer what the page was read from. |
-| Exact for 1,024 ranges per publication; then merge over gaps of 64 bytes if the namenode reports no other writer | Chosen. Replies gained `writer_count`. |
+| Exact for 1,024 ranges per publication; then merge over gaps of 64 bytes if the namenode reports no other writer | 0.08 s and 0.10 s. Removed: a writer that opened the file after the count and published first lost its bytes in the gaps. |
+| Keep the exact ranges in memory; publish over 1,024 with gaps of 64 bytes filled, if the file still has its version | Chosen: 1.4 s and 0.04 s, and for 32 MiB 7.1 s and 0.12 s. After a conflict the exact ranges are published. |
 
-Filling a mapped array of 64 MiB took 1.1 s against 0.5 s before, and writing 768 MiB through an `O_RDWR` descriptor 3.7 s against 3.0 s.
-A writer that opens the file after the count and publishes first can still lose bytes in the merged gaps. Closing that needs a
-publication that is conditional on the file's version, and that falls back to the exact ranges.
+Filling 16 MiB with random bytes takes 0.4 s with either of the last two. Doubles are slower because each range is still a pending
+extent; a bitmap of changed bytes per page would avoid that. The copies raised the time to write 768 MiB through an `O_RDWR`
+descriptor from 3.0 s to 3.7 s.
 
 ## The cached size
 
@@ -40,8 +41,11 @@ and a new `open` could use an old size. `sendfile` and page faults never ask for
 
 Before the mount reports a larger size it now invalidates the pages, and then stores the last byte with `notify_store`, which raises
 the size unconditionally. A lock grant completes a pending invalidation. In a prototype, the store alone did not work, nor did
-fetching the current version before a short read. The store has a window of its own: a local write of that same byte, between the
-kernel's copy into the page and the mount's read of the request, would get the stored value. No test has shown it.
+fetching the current version before a short read.
+
+Storing the real byte could overwrite a local write of it, between the kernel's copy into the page and the mount's read of the request.
+An empty store did nothing, because `fuse_write_update_attr` raises the size only for a positive count. The store therefore has a length
+of 1 and a null pointer: `fuse_notify_store` raises the size before it copies, and the copy fails without changing the page.
 
 ## Appends
 
@@ -61,4 +65,20 @@ all write-only ones, lost writes beside a mapping in the prototype. A readable d
 - After another mount truncated a busy log, 74,381 reads in 6 s returned zeros, and 290 after the changes above. A short reply lowers
   the size only if no append completes meanwhile. Failing the readahead, so that the kernel repeats it while appends are delayed, left
   156 to 233 and once gave a reader `EIO`; a trace suggested that the append which waited for the page completes during the
-  repetition. Read-only descriptors that are opened while the mount appends now use direct I/O.
+  repetition. Direct I/O for only the readers that were opened during appends left the earlier ones with 30 bad reads of 121.
+  All read-only descriptors now use it (0 of 564), which also hides the provisional offsets of buffered appends. The kernel no longer
+  asks for the size before a read past the end, so the mount fetches the current version itself.
+
+| Sequential read, µs per call, at a load average of about 60 on 32 cores | 1 B | 512 B | 4 KiB | 128 KiB | 1 MiB |
+|---|--:|--:|--:|--:|--:|
+| Page cache | 1–3 | 14–20 | 14–41 | 440–540 | 3,600–3,800 |
+| Direct I/O | 21–167 | 150–310 | 120–290 | 570–1,200 | 1,900–3,800 |
+
+An `O_RDWR` reader still got zeros in 58 of 783 reads. It needs the page cache for its mappings, and there the kernel decides:
+`fuse_read_update_size` ignores a short reply if a write has completed since the request, an append that began earlier raises the size
+again, and the server does not learn when the reader has sampled the size. Likewise `F_SETFL` sends no request, and
+`fuse_fill_write_pages` copies an append into the cached page and unlocks it before the server hears of the write.
+
+The small reads once failed with `EIO`: in `FileView.readFully`, a `ByteBuffer` was null one line after its use, on Temurin 25.0.3.
+That matches JDK-8385993, so the launcher passes `-XX:-ReduceAllocationMerges`. It occurred in one of two runs without the flag, which
+is too rare to confirm the cause by experiment.

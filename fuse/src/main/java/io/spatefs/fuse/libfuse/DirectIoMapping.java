@@ -38,10 +38,6 @@ final class DirectIoMapping {
   private volatile boolean kernelSupport;
   private volatile boolean enabled;
 
-  interface LibC {
-    long writev(int descriptor, MemorySegment vector, int count);
-  }
-
   DirectIoMapping(LibFuse library) {
     this.library = library;
   }
@@ -95,7 +91,7 @@ final class DirectIoMapping {
           JAVA_INT, FLAGS2_OFFSET, reply.get(JAVA_INT, FLAGS2_OFFSET) | FUSE_DIRECT_IO_ALLOW_MMAP);
       enabled = true;
     }
-    return NativeLibrary.bindFunctions(LibC.class, libc).writev(descriptor, vector, count);
+    return VectorIo.LIBC.writev(descriptor, vector, count);
   }
 
   private void setReplyWriter(MemorySegment session, MemorySegment writer) {
