@@ -1,10 +1,9 @@
 package io.spatefs.namenode;
 
-import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.MetadataCache;
-import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.InvalidationRelay;
 import io.spatefs.namenode.coherence.Invalidator;
+import io.spatefs.namenode.coherence.SharedCopies;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.frontend.Admission;
@@ -32,7 +31,6 @@ import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Invalidation;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -59,6 +57,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final Components components;
   private final Ownership ownership;
   private final HandoffSender handoffs;
+  private final SharedCopies copies;
   private final InvalidationRelay relay;
   private final JoinPreparation preparation;
   private final Admission admission;
@@ -131,6 +130,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
     ownership = components.ownership;
     handoffs = new HandoffSender(environment, fleet, ownership);
+    copies = new SharedCopies(cache, partition -> components.ownership.getOwned(partition) != null);
     relay = new InvalidationRelay(rpc, instanceId);
     preparation = new JoinPreparation(environment, fleet, prepareJoin);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
@@ -222,10 +222,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
               responder.accept(
                   reply.setReply(result.setTimestampMicros(environment.clock().readMicros()))));
     } else if (message.hasInvalidation()) {
-      dropSharedCopies(message.getInvalidation());
+      copies.invalidate(message.getInvalidation());
       responder.accept(reply.setAcknowledgedBy(fleet.getInstanceId()));
     } else if (message.hasGroupInvalidation()) {
-      dropSharedCopies(message.getGroupInvalidation().getInvalidation());
+      copies.invalidate(message.getGroupInvalidation().getInvalidation());
       relay.relay(
           message.getGroupInvalidation(),
           result -> responder.accept(reply.setGroupAcknowledgement(result)));
@@ -266,26 +266,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         reply ->
             responder.accept(
                 PartitionReply.newBuilder().setStatus(Status.OK).setClientReply(reply)));
-  }
-
-  /** A delayed invalidation may name a partition that is now owned; its cache holds no copies. */
-  private void dropSharedCopies(Invalidation invalidation) {
-    for (int index = 0; index < invalidation.getPartitionsCount(); index++) {
-      int partition = invalidation.getPartitions(index);
-      if (ownership.getOwned(partition) == null) {
-        cache
-            .getPartition(partition)
-            .invalidate(
-                new EntryKey(
-                    invalidation.getDirectoryIds(index),
-                    Name.decode(invalidation.getNames(index))));
-      }
-    }
-    for (int partition : invalidation.getWholePartitionsList()) {
-      if (ownership.getOwned(partition) == null) {
-        cache.dropPartition(partition);
-      }
-    }
   }
 
   @Override

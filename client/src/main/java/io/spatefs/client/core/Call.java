@@ -13,7 +13,6 @@ import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.NoArguments;
-import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,6 @@ public final class Call {
 
   private static final int MAX_IMMEDIATE_REDIRECTS = 4;
 
-  /**
-   * An attempt that is this old is resent if its partition has a new owner and its link is silent.
-   */
-  private static final long REROUTE_SILENCE_NANOS = 50_000_000;
-
   private final ClientCore core;
   private final Router router;
   private final ClientRequest.Builder request;
@@ -41,6 +35,7 @@ public final class Call {
   private final Consumer<ClientReply> callback;
   private final long startNanos;
   private final Origin origin;
+  private final AttemptMonitor attempts;
   private boolean prepared;
 
   /** The read that asks the partition's owner for its time, before a mutation's first attempt. */
@@ -48,28 +43,7 @@ public final class Call {
 
   private long callId;
 
-  /** The link of the latest attempt, while its reply is expected. */
-  private @Nullable Link link;
-
-  private @Nullable Link failedLink;
-
-  /** The owner in the routing table when the latest attempt was sent. */
-  private @Nullable RoutedInstance owner;
-
-  private long attemptStartNanos;
-
-  /** The age of the latest attempt when it pinged its relay, or 0. */
-  private long pingAgeNanos;
-
-  private long resendNanos;
-  private boolean timeoutExtended;
-  private boolean overloaded;
   private int redirectCount;
-
-  /** An attempt under the current id, other than the one in flight, may have executed. */
-  private boolean inDoubt;
-
-  private String lastFailure = "";
 
   /** Where the id and the partition of the first attempt come from. */
   enum Origin {
@@ -96,9 +70,8 @@ public final class Call {
     this.callback = callback;
     path = SpatePath.decode(request.getPath());
     mutation = ClientRequests.isMutation(request);
-    inDoubt = origin != Origin.NEW;
     startNanos = core.loop.getMonotonicNanos();
-    resendNanos = startNanos;
+    attempts = new AttemptMonitor(core, router, startNanos, origin != Origin.NEW);
   }
 
   /** Returns the latest attempt, for {@link Session#resume} after {@code OUTCOME_UNKNOWN}. */
@@ -182,9 +155,9 @@ public final class Call {
   }
 
   private void sendAttempt(long nowNanos) {
-    link =
+    Link link =
         prepared || prepare(nowNanos)
-            ? router.selectLink(request.getPartition(), mutation, failedLink)
+            ? attempts.startAttempt(request.getPartition(), mutation, nowNanos)
             : null;
     if (link != null || callId == 0) {
       // A new call id makes the replies to earlier attempts unroutable (E2).
@@ -196,14 +169,9 @@ public final class Call {
       }
       return;
     }
-    owner = router.getOwner(request.getPartition());
-    attemptStartNanos = nowNanos;
-    resendNanos = nowNanos;
-    timeoutExtended = false;
-    pingAgeNanos = 0;
     // If no attempt has executed or still can, this one needs no outcome lookup (E3).
     request
-        .setAttempt(overloaded && !inDoubt ? 1 : request.getAttempt() + 1)
+        .setAttempt(attempts.isRefusedAsOverloaded() ? 1 : request.getAttempt() + 1)
         .setObservedMicros(core.clock.getObservedMicros())
         .setClockOffsetSeconds(core.clock.getOutlyingOffsetSeconds());
     link.startCall(
@@ -215,27 +183,24 @@ public final class Call {
   }
 
   void handleReply(ClientReply reply, long nowNanos) {
+    Link link = attempts.getLink();
     if (link == null) {
       return;
     }
     router.applyAdvice(link, reply);
     Status status = reply.getStatus();
-    endAttempt(status == Status.UNAVAILABLE || status == Status.STATUS_UNSPECIFIED);
+    attempts.endAttempt(status == Status.UNAVAILABLE || status == Status.STATUS_UNSPECIFIED);
     if (Statuses.isRetryable(status)) {
-      lastFailure = (status + " " + reply.getMessage()).strip();
-      overloaded = status == Status.OVERLOADED;
-      keepLiveRelay(nowNanos);
-      scheduleResend(nowNanos, reply.getRetryDelayMillis());
+      attempts.handleRefusal(reply, nowNanos);
     } else if (status == Status.REDIRECT && origin != Origin.TIME_QUERY) {
       followRedirect(reply, nowNanos);
-    } else if (status == Status.OUTCOME_UNKNOWN && !inDoubt) {
+    } else if (status == Status.OUTCOME_UNKNOWN && !attempts.isInDoubt()) {
       // The time estimate was wrong. No attempt has executed or still can, so a new id is safe.
       core.clock.resetEstimate(reply, nowNanos);
-      lastFailure = reply.getMessage();
       prepared = false;
       request.setAttempt(0);
-      failedLink = null;
-      scheduleResend(nowNanos, 0);
+      attempts.restart(request.getPartition(), false, reply.getMessage());
+      attempts.scheduleResend(nowNanos, 0);
     } else {
       core.retryPolicy.recordCompletion(nowNanos);
       router.recordLatency(startNanos, nowNanos);
@@ -252,17 +217,16 @@ public final class Call {
       core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
     }
     // If the old id may have been used before, so may the new one: its attempts count as retries.
-    inDoubt = origin != Origin.NEW;
+    boolean inDoubt = origin != Origin.NEW;
     request
         .setPartition(partition)
         .setAttempt(inDoubt ? 1 : 0)
         .setSequence(request.getSequence() + REDIRECT_SEQUENCE_STEP);
-    failedLink = null;
-    lastFailure = "redirected " + ++redirectCount + " times";
+    attempts.restart(partition, inDoubt, "redirected " + ++redirectCount + " times");
     if (redirectCount <= MAX_IMMEDIATE_REDIRECTS) {
       sendAttempt(nowNanos);
     } else {
-      scheduleResend(nowNanos, 0);
+      attempts.scheduleResend(nowNanos, 0);
     }
   }
 
@@ -288,144 +252,30 @@ public final class Call {
       return;
     }
     if (nowNanos - startNanos >= core.deadline.toNanos()) {
-
       abandon(
           Status.UNAVAILABLE,
           "no outcome within "
               + core.deadline.toMillis()
               + " ms (client.deadline); "
               + describeFailure());
-    } else if (link == null) {
-      if (nowNanos - resendNanos >= 0 || hasNewOwner()) {
-        sendAttempt(nowNanos);
-      }
-    } else if (link.isClosed()) {
-      lastFailure = "the connection to " + link.getAddress() + " was closed";
-      endAttempt(link.getRefusal() == null);
-      scheduleResend(nowNanos, 0);
-    } else if (router.hasReplaced(link)) {
-      lastFailure = "no reply from " + link.getAddress();
-      endAttempt(true);
+    } else if (attempts.checkResendDue(nowNanos)) {
       sendAttempt(nowNanos);
-    } else if (nowNanos - attemptStartNanos >= REROUTE_SILENCE_NANOS || !link.isHealthy()) {
-      if (router.usesRelay()) {
-        checkRelay(link, router.getTimeoutFactor(startNanos), nowNanos);
-      } else {
-        checkTimeout(link, false, nowNanos);
-      }
     }
   }
 
   private String describeFailure() {
-    if (!prepared && timeQuery != null) {
-      return timeQuery.describeFailure();
-    }
-    if (!lastFailure.isEmpty()) {
-      return lastFailure;
-    }
-    return link == null ? core.discovery.describeFailure() : "no reply";
-  }
-
-  /** Pings a light session's relay, to tell a frozen relay from a stalled owner behind it. */
-  private void checkRelay(Link relay, double timeoutFactor, long nowNanos) {
-    long ageNanos = nowNanos - attemptStartNanos;
-    if (pingAgeNanos == 0) {
-      if (ageNanos >= timeoutFactor * RetryPolicy.PING_DELAY_NANOS) {
-        pingAgeNanos = ageNanos;
-        relay.sendPing();
-      }
-      return;
-    }
-    // Counted from the ping, or a pause of this process would look like the relay's silence.
-    long sincePingNanos = ageNanos - pingAgeNanos;
-    if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
-      if (sincePingNanos
-          >= timeoutFactor * RetryPolicy.PING_TIMEOUT_NANOS * (relay.hasAnswered() ? 1 : 2)) {
-        checkTimeout(relay, false, nowNanos);
-      }
-    } else if (relay.isLeaseLapsed()
-        || nowNanos - startNanos >= timeoutFactor * RetryPolicy.TAKEOVER_NANOS) {
-      checkTimeout(relay, !relay.isLeaseLapsed(), nowNanos);
-    }
-  }
-
-  /** The failure is probably the owner's, and another relay would cost a handshake. */
-  private void keepLiveRelay(long nowNanos) {
-    if (router.usesRelay()
-        && nowNanos - startNanos
-            < router.getTimeoutFactor(startNanos) * RetryPolicy.RELAY_TIMEOUT_NANOS) {
-      failedLink = null;
-    }
-  }
-
-  private void checkTimeout(Link current, boolean liveRelay, long nowNanos) {
-    long silenceNanos = current.getSilenceNanos(nowNanos);
-    boolean silent = !liveRelay && silenceNanos >= RetryPolicy.SILENCE_NANOS;
-    boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
-    boolean overdue = nowNanos - attemptStartNanos >= RetryPolicy.SILENCE_NANOS;
-    boolean rerouted =
-        hasNewOwner()
-            && (!sentToOwner || !current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
-    if (!rerouted) {
-      long timeoutNanos =
-          RetryPolicy.computeTimeoutNanos(
-              attemptStartNanos - startNanos, sentToOwner && !silent && !hasNewOwner());
-      if (sentToOwner
-          && Math.min(silenceNanos, nowNanos - attemptStartNanos) >= RetryPolicy.PING_DELAY_NANOS) {
-        // Without other traffic, an owner that waits for a lost peer would look lost itself.
-        current.sendPing();
-      }
-      if (owner != null && (silent || overdue || !sentToOwner)) {
-        core.discovery.requestRefresh(router);
-      }
-      if (nowNanos - attemptStartNanos < timeoutNanos || nowNanos - resendNanos < 0) {
-        return;
-      }
-      if (silent) {
-        current.probe();
-      }
-      if (!timeoutExtended && !core.retryPolicy.tryAcquireRetry()) {
-        timeoutExtended = true;
-        resendNanos = nowNanos + core.retryPolicy.drawTimeoutExtensionNanos();
-        return;
-      }
-    }
-    lastFailure = "no reply from " + current.getAddress();
-    endAttempt(true);
-    if (liveRelay) {
-      keepLiveRelay(nowNanos);
-    }
-    sendAttempt(nowNanos);
-  }
-
-  private boolean hasNewOwner() {
-    RoutedInstance current = router.getOwner(request.getPartition());
-    return current != null && (owner == null || current.getInstanceId() != owner.getInstanceId());
-  }
-
-  private void scheduleResend(long nowNanos, long requestedDelayMillis) {
-    // An attempt that waited for a lost owner has served its backoff.
-    resendNanos =
-        (overloaded ? nowNanos : attemptStartNanos)
-            + core.retryPolicy.drawBackoffNanos(nowNanos - startNanos, requestedDelayMillis);
-  }
-
-  private void endAttempt(boolean mayHaveExecuted) {
-    if (link != null) {
-      inDoubt |= mayHaveExecuted;
-      link.endCall();
-      failedLink = link;
-      link = null;
-    }
+    return !prepared && timeQuery != null
+        ? timeQuery.describeFailure()
+        : attempts.describeFailure();
   }
 
   /** Ends the call with {@code status} if it certainly had no effect, else as unknown. */
   void abandon(Status status, String message) {
     if (callId != 0) {
-      endAttempt(true);
+      attempts.endAttempt(true);
       complete(
           ClientReply.newBuilder()
-              .setStatus(mutation && inDoubt ? Status.OUTCOME_UNKNOWN : status)
+              .setStatus(mutation && attempts.isInDoubt() ? Status.OUTCOME_UNKNOWN : status)
               .setMessage(message)
               .build());
     }
