@@ -4,12 +4,18 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import org.jspecify.annotations.Nullable;
 
 /** A name in a directory, and the reads and writes of its entry. */
 record EntryLocation(EntryRow directory, Name name) {
+  /** Replaces a split {@code directory} by its fragment that holds {@code name}. */
+  EntryLocation {
+    directory = Fragments.selectFragment(directory, name.bytes());
+  }
+
   /** Returns the location that a client's {@code locator} names in {@code partition}. */
   static EntryLocation decode(EntryLocator locator, int partition) {
     return new EntryLocation(
