@@ -19,6 +19,7 @@ import io.spatefs.namenode.resolve.InodeSnapshots;
 import io.spatefs.namenode.resolve.PathPrefetcher;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.resolve.StoreReader;
+import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 import io.spatefs.namenode.twophase.TransactionParticipant;
 import io.spatefs.namenode.txn.TransactionServices;
@@ -66,6 +67,9 @@ final class Components implements PeerClient, Ownership.Listener {
             storeReader,
             this,
             coordinator,
+            new PrepareLimiter(
+                environment.options().maxPendingOperations(),
+                () -> fleet.getRouting().getTable().getInstancesCount()),
             new SubtreeWatches(loop, this),
             TransactionServices.createRowCache());
     procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);

@@ -252,7 +252,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private void onPartitionRequest(
       Connection connection, PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
     if (!request.hasRelayed()) {
-      admission.admit(request, responder);
+      admission.admit(connection, request, responder);
       return;
     }
     RelayedRequest relayed = request.getRelayed();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spatefs.client.Requests;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
@@ -14,6 +15,8 @@ import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RenameScenarioTest {
@@ -40,6 +43,67 @@ class RenameScenarioTest {
 
     assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
     ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void directoryTimeAdvancesOnceAndIsReadWhileAnEntryIsInDoubt() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
+    SpatePath source = SpatePath.parse("/source");
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    runSuccessfully(scenario.second, createFile(source));
+    LongSupplier timeReader =
+        () ->
+            scenario
+                .second
+                .runOperation(Requests.getChildChangeTime(directory))
+                .getChildChangeMicros();
+    long initialMicros = timeReader.getAsLong();
+    var outcome = scenario.startOperation(Requests.rename(source, directory.resolve("f"), false));
+    var resolution =
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasResolve());
+    assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
+
+    long startNanos = scenario.scheduler.getNanos();
+    long inDoubtMicros = timeReader.getAsLong();
+
+    assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(20 * Scheduler.MILLISECOND);
+    assertThat(inDoubtMicros).isGreaterThan(initialMicros);
+    resolution.deliverMessage();
+    assertThat(scenario.getStatStatus(directory.resolve("f"))).isEqualTo(Status.OK);
+    assertThat(timeReader.getAsLong()).isEqualTo(inDoubtMicros);
+  }
+
+  @Test
+  void boundsThePreparesThatAreOutstandingInOnePartition() {
+    Scenario scenario =
+        new Scenario(
+            ClusterOptions.createDefault(2, 8).withSetting(Setting.MAX_PENDING_OPERATIONS, 80));
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    List<String> names = IntStream.range(0, 70).mapToObj(index -> "f" + index).toList();
+    names.forEach(
+        name -> runSuccessfully(scenario.first, createFile(SpatePath.ROOT.resolve(name))));
+    List<Scenario.Intercepted> prepares = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) ->
+                envelope.getPeer().getRequest().hasPrepare()
+                    && prepares.add(new Scenario.Intercepted(sender, envelope)));
+
+    var outcomes =
+        names.stream()
+            .map(
+                name ->
+                    Requests.rename(SpatePath.ROOT.resolve(name), directory.resolve(name), false))
+            .map(scenario::startOperation)
+            .toList();
+    scenario.scheduler.runFor(Scheduler.SECOND / 2);
+
+    assertThat(prepares).hasSize(10);
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    prepares.forEach(Scenario.Intercepted::deliverMessage);
+    assertThat(outcomes).allMatch(outcome -> outcome.get().getStatus() == Status.OK);
   }
 
   @Test

@@ -122,6 +122,12 @@ public final class CachedDirectory {
     return childChangeMicros;
   }
 
+  /** Sets the time, and keeps the directory cached until commit {@code sequence} has stored it. */
+  public void writeChildChangeMicros(long micros, long sequence) {
+    childChangeMicros = micros;
+    storedSequence = sequence;
+  }
+
   public void setChildChangeMicros(long micros) {
     childChangeMicros = micros;
   }

@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -38,7 +39,7 @@ final class Forwarder {
             IndirectRoutes.CHECK_INTERVAL, () -> routes.checkLinks(pendingCounts.keySet()));
   }
 
-  <R> void forward(Procedure<R> procedure, String ownerAddress) {
+  <R> void forward(Procedure<R> procedure, String ownerAddress, Duration timeout) {
     String address = routes.selectNextHop(ownerAddress);
     PartitionRequest.Builder request = procedure.encodeRequest();
     if (request.getHopCount() > 1) {
@@ -56,6 +57,8 @@ final class Forwarder {
     }
     if (request.hasRelayed()) {
       environment.meter().recordRelay();
+    } else {
+      request.setTimeoutMillis((int) timeout.toMillis());
     }
     pendingCounts.merge(address, 1, Integer::sum);
     request.setHopCount(request.getHopCount() + 1);
@@ -64,7 +67,7 @@ final class Forwarder {
         .call(
             address,
             Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request)),
-            procedure.getTimeout(),
+            timeout,
             reply -> {
               pendingCounts.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
               if (reply == null || !reply.getPeer().hasReply()) {

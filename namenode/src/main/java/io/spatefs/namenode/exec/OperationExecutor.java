@@ -205,7 +205,8 @@ public final class OperationExecutor {
       park(task, false);
     } else {
       finish(task);
-      forwarder.forward(task.getProcedure(), address);
+      forwarder.forward(
+          task.getProcedure(), address, task.getRemainingTimeout(loop.getMonotonicNanos()));
     }
   }
 

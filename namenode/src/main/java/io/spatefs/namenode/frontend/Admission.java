@@ -1,5 +1,7 @@
 package io.spatefs.namenode.frontend;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.exec.OperationExecutor;
@@ -22,8 +24,8 @@ import java.util.function.Consumer;
 
 /**
  * Limits the time that requests take per loop iteration, so that leases, ACKs and commits go ahead
- * of them. Requests past the limit wait in bounded queues: peers' steps first, then clients in
- * turn.
+ * of them. Requests past the limit wait in bounded queues. Peers' steps go first, because they
+ * finish operations that have begun. Those of a hot partition share the fair queue with clients.
  */
 public final class Admission {
   /** A time and not a count, because a new instance is fifty times slower until it is compiled. */
@@ -40,6 +42,11 @@ public final class Admission {
   private static final int RESERVED_REQUEST_COUNT = 256;
   private static final int MIN_RETRY_DELAY_MILLIS = 100;
 
+  /** Small against a time slice, so that the steps of one partition cannot fill it. */
+  private static final int MAX_PRIORITY_COUNT_PER_PARTITION = 8;
+
+  private static final long PEER_SESSION_ID = 0;
+
   /** Below the timeout of a client without retry budget, which ignores any later reply (E2). */
   private static final int MAX_QUEUE_DELAY_MILLIS = 1000;
 
@@ -48,7 +55,8 @@ public final class Admission {
   private final OperationExecutor executor;
   private final Procedures procedures;
   private final FairQueue<Runnable> queue = new FairQueue<>();
-  private final Deque<Runnable> peerQueue = new ArrayDeque<>();
+  private final Deque<Runnable> priorityQueue = new ArrayDeque<>();
+  private final Multiset<Integer> priorityPartitions = HashMultiset.create();
   private boolean iterationStarted;
   private long iterationEndNanos;
   private long queuedBytes;
@@ -75,7 +83,7 @@ public final class Admission {
   }
 
   public int getQueuedCount() {
-    return queue.size() + peerQueue.size();
+    return queue.size() + priorityQueue.size();
   }
 
   /** Executes, queues or refuses {@code request}, which arrived on {@code connection}. */
@@ -111,7 +119,8 @@ public final class Admission {
     // Near the byte bound only small requests are queued, so large ones cannot displace them.
     if (queuedBytes + (long) RESERVED_REQUEST_COUNT * request.getSerializedSize()
             <= MAX_QUEUED_BYTES
-        && queue.offer(connection, request.getSessionId(), queued, capacity)) {
+        && queue.offer(
+            connection, request.getSessionId(), request.getPartition(), queued, capacity)) {
       queuedBytes += request.getSerializedSize();
     } else {
       responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
@@ -119,26 +128,49 @@ public final class Admission {
   }
 
   /** Executes, queues or refuses a step of an operation that a peer has admitted. */
-  public void admit(PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
+  public void admit(
+      Connection connection, PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
     long startNanos = environment.loop().getMonotonicNanos();
-    if (hasTimeLeft(startNanos)) {
+    if (hasTimeLeft(startNanos) || releasesLocks(request)) {
       executor.submit(procedures.createProcedure(request, responder));
-    } else if (peerQueue.size() >= environment.options().maxPendingOperations()) {
-      responder.accept(PartitionReply.newBuilder().setStatus(Status.OVERLOADED));
-    } else {
-      peerQueue.add(
+      return;
+    }
+    int partition = request.getPartition();
+    int capacity = environment.options().maxPendingOperations();
+    if (priorityQueue.size() < capacity
+        && priorityPartitions.count(partition) < MAX_PRIORITY_COUNT_PER_PARTITION) {
+      priorityPartitions.add(partition);
+      priorityQueue.add(
           () -> {
-            // After its timeout the peer no longer expects a reply, and has sent the request again.
-            long remainingMillis =
-                request.getTimeoutMillis()
-                    - (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
-            if (remainingMillis > 0) {
-              executor.submit(
-                  procedures.createProcedure(
-                      request.toBuilder().setTimeoutMillis((int) remainingMillis).build(),
-                      responder));
-            }
+            priorityPartitions.remove(partition);
+            submitQueuedStep(request, responder, startNanos);
           });
+    } else if (!queue.offer(
+        connection,
+        PEER_SESSION_ID,
+        partition,
+        () -> submitQueuedStep(request, responder, startNanos),
+        // A peer resends a refused step within milliseconds, so clients are refused first.
+        2 * capacity)) {
+      responder.accept(PartitionReply.newBuilder().setStatus(Status.OVERLOADED));
+    }
+  }
+
+  /** These requests are cheap, and queued requests may be waiting for them. */
+  private static boolean releasesLocks(PartitionRequest request) {
+    return request.hasResolve() || request.hasQueryOutcome() || request.hasWound();
+  }
+
+  private void submitQueuedStep(
+      PartitionRequest request, Consumer<PartitionReply.Builder> responder, long startNanos) {
+    // After its timeout the peer no longer expects a reply, and has sent the request again.
+    long remainingMillis =
+        request.getTimeoutMillis()
+            - (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
+    if (remainingMillis > 0) {
+      executor.submit(
+          procedures.createProcedure(
+              request.toBuilder().setTimeoutMillis((int) remainingMillis).build(), responder));
     }
   }
 
@@ -198,8 +230,8 @@ public final class Admission {
         nowNanos + Math.clamp((nowNanos - iterationEndNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     idleSessionRequestPending = false;
     do {
-      (peerQueue.isEmpty() ? queue.remove() : peerQueue.removeFirst()).run();
-    } while ((!peerQueue.isEmpty() || (queue.size() > 0 && !executor.isBacklogged()))
+      (priorityQueue.isEmpty() ? queue.remove() : priorityQueue.removeFirst()).run();
+    } while ((!priorityQueue.isEmpty() || (queue.size() > 0 && !executor.isBacklogged()))
         && environment.loop().getMonotonicNanos() - iterationEndNanos < 0);
     if (queue.size() > 0 && !idleSessionRequestPending) {
       environment.loop().deferSends();

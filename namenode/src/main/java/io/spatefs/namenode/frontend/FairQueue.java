@@ -3,24 +3,68 @@ package io.spatefs.namenode.frontend;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/** A queue that serves connections in turn, and within each connection its sessions in turn. */
+/**
+ * A queue that alternates between two round-robin orders: by connection and, within that, by
+ * session; and by partition. An item therefore waits behind neither a heavy sender nor a hot
+ * partition.
+ */
 final class FairQueue<T> {
   private static final int MIN_HEAVY_ITEM_COUNT = 16;
 
-  private final SequencedMap<Object, Flow<T>> flows = new LinkedHashMap<>();
+  private final SequencedMap<Object, ConnectionFlows<T>> connections = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Flow<T>> partitions = new LinkedHashMap<>();
   private int size;
   private int sessionCount;
+  private boolean partitionTurn;
 
+  private static final class Node<T> {
+    final Object connection;
+    final Long sessionId;
+    final Integer partition;
+
+    /** Null once the node has been removed through one of its two flows. */
+    @Nullable T item;
+
+    Node(Object connection, long sessionId, int partition, T item) {
+      this.connection = connection;
+      this.sessionId = sessionId;
+      this.partition = partition;
+      this.item = item;
+    }
+  }
+
+  /** The nodes of one session or one partition, oldest first. */
   private static final class Flow<T> {
-    final SequencedMap<Long, Deque<T>> sessions = new LinkedHashMap<>();
+    final Deque<Node<T>> nodes = new ArrayDeque<>(1);
     int size;
 
-    /** Returns whether one more item gives the session at least the average of this flow. */
+    void add(Node<T> node) {
+      nodes.add(node);
+      size++;
+    }
+
+    /** Accounts for a removed node, and drops those at the head. Returns null if none is left. */
+    @Nullable Flow<T> recordRemoval() {
+      while (!nodes.isEmpty() && nodes.getFirst().item == null) {
+        nodes.removeFirst();
+      }
+      return --size == 0 ? null : this;
+    }
+  }
+
+  private static final class ConnectionFlows<T> {
+    final SequencedMap<Long, Flow<T>> sessions = new LinkedHashMap<>();
+    int size;
+
+    /** Returns whether one more item gives the session at least the average of this connection. */
     boolean reachesShare(long sessionId) {
-      Deque<T> items = sessions.get(sessionId);
-      return (items == null ? 0 : items.size()) + 1 >= size / sessions.size();
+      Flow<T> session = sessions.get(sessionId);
+      return (session == null ? 0 : session.size) + 1 >= size / sessions.size();
     }
   }
 
@@ -33,48 +77,62 @@ final class FairQueue<T> {
     if (size <= MIN_HEAVY_ITEM_COUNT * sessionCount) {
       return false;
     }
-    Flow<T> flow = flows.get(connection);
-    return flow == null || !flow.sessions.containsKey(sessionId);
+    ConnectionFlows<T> flows = connections.get(connection);
+    return flows == null || !flows.sessions.containsKey(sessionId);
   }
 
   /**
-   * Adds {@code item} unless the queue has {@code capacity} items. A connection or session below
-   * its equal share may add items up to twice that, so heavy senders are refused first.
+   * Adds {@code item} unless the queue has {@code capacity} items. The bound is 1.5 times that for
+   * a partition without items, and twice that for a connection or session below its equal share.
    */
-  boolean offer(Object connection, long sessionId, T item, int capacity) {
-    Flow<T> flow = flows.get(connection);
-    boolean heavy =
-        flow != null && flow.size >= size / flows.size() && flow.reachesShare(sessionId);
-    if (size >= (heavy ? capacity : 2 * capacity)) {
+  boolean offer(Object connection, long sessionId, int partition, T item, int capacity) {
+    if (size >= capacity && size >= computeBound(connection, sessionId, partition, capacity)) {
       return false;
     }
-    if (flow == null) {
-      flow = new Flow<>();
-      flows.put(connection, flow);
-    }
-    Deque<T> items = flow.sessions.computeIfAbsent(sessionId, _ -> new ArrayDeque<>(1));
-    sessionCount += items.isEmpty() ? 1 : 0;
-    items.add(item);
-    flow.size++;
+    Node<T> node = new Node<>(connection, sessionId, partition, item);
+    ConnectionFlows<T> flows =
+        connections.computeIfAbsent(connection, _ -> new ConnectionFlows<>());
+    Flow<T> session = flows.sessions.computeIfAbsent(node.sessionId, _ -> new Flow<>());
+    sessionCount += session.size == 0 ? 1 : 0;
+    session.add(node);
+    partitions.computeIfAbsent(node.partition, _ -> new Flow<>()).add(node);
+    flows.size++;
     size++;
     return true;
   }
 
+  private int computeBound(Object connection, long sessionId, int partition, int capacity) {
+    ConnectionFlows<T> flows = connections.get(connection);
+    if (flows == null || flows.size < size / connections.size() || !flows.reachesShare(sessionId)) {
+      return 2 * capacity;
+    }
+    return partitions.containsKey(partition) ? capacity : capacity + capacity / 2;
+  }
+
   /** Requires that the queue is not empty. */
   T remove() {
-    var flowEntry = flows.pollFirstEntry();
-    Flow<T> flow = flowEntry.getValue();
-    var session = flow.sessions.pollFirstEntry();
-    T item = session.getValue().removeFirst();
-    if (session.getValue().isEmpty()) {
+    Flow<T> next = partitionTurn ? rotate(partitions) : rotate(rotate(connections).sessions);
+    partitionTurn = !partitionTurn;
+    Node<T> node = next.nodes.getFirst();
+    T item = Objects.requireNonNull(node.item);
+    node.item = null;
+    partitions.computeIfPresent(node.partition, (_, flow) -> flow.recordRemoval());
+    ConnectionFlows<T> flows = Objects.requireNonNull(connections.get(node.connection));
+    if (flows.sessions.computeIfPresent(node.sessionId, (_, flow) -> flow.recordRemoval())
+        == null) {
       sessionCount--;
-    } else {
-      flow.sessions.put(session.getKey(), session.getValue());
     }
-    if (--flow.size > 0) {
-      flows.put(flowEntry.getKey(), flow);
+    if (--flows.size == 0) {
+      connections.remove(node.connection);
     }
     size--;
     return item;
+  }
+
+  /** Moves the first entry of {@code map} to the end, and returns its value. */
+  private static <K, V> V rotate(SequencedMap<K, V> map) {
+    Map.Entry<K, V> first = map.firstEntry();
+    map.putLast(first.getKey(), first.getValue());
+    return first.getValue();
   }
 }

@@ -99,6 +99,7 @@ final class Rename extends UnlinkingOperation {
     try {
       if (entry.getType() == EntryType.DIRECTORY
           && source.directory().getId() != target.directory().getId()) {
+        transaction.awaitStepCapacity(target.directory().getChildPartition());
         transaction.lockEntry(source.directory(), source.name());
         transaction.<Runnable>forEachInParallel(
             List.of(

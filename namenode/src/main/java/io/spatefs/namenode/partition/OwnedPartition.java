@@ -108,16 +108,16 @@ public final class OwnedPartition {
    * Decides {@code writes}, whose entries have no shared copy (C1): puts them in the cache and in
    * the log. Returns the commit that stores them.
    *
-   * @param recoverable whether durable records already imply them, so that readers need not wait
+   * @param recoverable whether they are an intent's. Durable records then imply them, so that
+   *     readers need not wait, and the intent has already set the child change times
    */
   public long apply(WriteSet writes, long nowMicros, boolean recoverable) {
     checkState(isServing(), "partition %s is not being served", index);
     for (WriteSet.EntryWrite write : writes.getEntries()) {
       applyEntry(write, recoverable);
     }
-    for (EntryRow directory : writes.getChangedDirectories()) {
-      openDirectory(directory).setChildChangeMicros(nowMicros);
-      log.appendChildChange(directory.getId(), nowMicros);
+    if (!recoverable) {
+      applyChildChanges(writes, nowMicros);
     }
     for (long id : writes.getDroppedDirectoryIds()) {
       log.awaitDurable(log.appendChildChangeRemoval(id), _ -> cache.dropReclaimed(id));
@@ -132,6 +132,14 @@ public final class OwnedPartition {
       listener.onRecord(this, record, log.appendRecord(record));
     }
     return log.getLastSequence();
+  }
+
+  /** Sets the child change times of the directories that {@code writes} changes. */
+  public void applyChildChanges(WriteSet writes, long nowMicros) {
+    for (EntryRow directory : writes.getChangedDirectories()) {
+      log.appendChildChange(directory.getId(), nowMicros);
+      openDirectory(directory).writeChildChangeMicros(nowMicros, log.getLastSequence());
+    }
   }
 
   private void applyEntry(WriteSet.EntryWrite write, boolean recoverable) {

@@ -308,7 +308,8 @@ public final class Resolver {
     if (micros == CachedDirectory.UNKNOWN_TIME) {
       throw loader.load(reader, directory, cached, CacheLoader.CHILD_CHANGE_TIME);
     }
-    requireListable(reader, cached, Name.MIN, Name.MAX);
+    // An entry in doubt has already advanced the time, so its outcome does not matter.
+    reader.getReadSet().requireDurable(cached.getRequiredSequence());
     return micros;
   }
 

@@ -61,6 +61,7 @@ public final class StoredIntent implements LockHolder {
       PendingRecord record,
       WriteSet writes,
       long priority,
+      long sequence,
       Consumer<StoredIntent> onEnd) {
     this.environment = environment;
     this.peers = peers;
@@ -68,7 +69,7 @@ public final class StoredIntent implements LockHolder {
     this.record = record;
     this.writes = writes;
     this.priority = priority;
-    this.sequence = partition.getLog().getLastSequence();
+    this.sequence = sequence;
     this.onEnd = onEnd;
     this.silenceTimer = environment.loop().schedule(PeerClient.TIMEOUT, this::queryOutcome);
     assignLocks(Lock.Mode.WRITE);
@@ -78,7 +79,7 @@ public final class StoredIntent implements LockHolder {
     return record.getIntent().getIntentId();
   }
 
-  /** Returns the commit that stores the intent. */
+  /** Returns the commit that stores the intent, or 0 if an earlier epoch did. */
   public long getSequence() {
     return sequence;
   }
@@ -94,12 +95,17 @@ public final class StoredIntent implements LockHolder {
     return null;
   }
 
-  /** Must be called before the coordinator learns the id. */
+  /**
+   * Must be called before the coordinator learns the id. The directories' times advance now, and
+   * stay if the intent aborts. A reader of the new time that then lists or looks up the entries
+   * waits for the outcome.
+   */
   public void markInDoubt() {
     checkState(sequence <= partition.getLog().getDurableSequence(), "the intent is not durable");
     transitionTo(State.IN_DOUBT);
     silenceTimer = environment.loop().schedule(SILENCE_TIMEOUT, this::queryOutcome);
     assignLocks(Lock.Mode.IN_DOUBT);
+    partition.applyChildChanges(writes, environment.clock().issueMicros());
   }
 
   /** Applies the writes if {@code resolution} commits this intent, and otherwise drops them. */

@@ -56,14 +56,13 @@ public final class TransactionParticipant {
       // The intent lacks creation times, and the next owner may apply it.
       partition.markWritten(write.directory());
     }
-    partition.getLog().appendRecord(record);
-    return track(partition, record, writes, priority);
+    return track(partition, record, writes, priority, partition.getLog().appendRecord(record));
   }
 
   /** Asks for the outcome of an intent that an earlier owner stored. */
   public void recoverIntent(OwnedPartition partition, PendingRecord record) {
     StoredIntent intent =
-        track(partition, record, decoder.apply(record.getIntent()), LockHolder.NO_PRIORITY);
+        track(partition, record, decoder.apply(record.getIntent()), LockHolder.NO_PRIORITY, 0);
     intent.markInDoubt();
     intent.queryOutcome();
   }
@@ -78,7 +77,11 @@ public final class TransactionParticipant {
   }
 
   private StoredIntent track(
-      OwnedPartition partition, PendingRecord record, WriteSet writes, long priority) {
+      OwnedPartition partition,
+      PendingRecord record,
+      WriteSet writes,
+      long priority,
+      long sequence) {
     TransactionId id = record.getIntent().getTransactionId();
     StoredIntent intent =
         new StoredIntent(
@@ -88,6 +91,7 @@ public final class TransactionParticipant {
             record,
             writes,
             priority,
+            sequence,
             ended -> intents.remove(id, ended));
     intents.put(id, intent);
     return intent;

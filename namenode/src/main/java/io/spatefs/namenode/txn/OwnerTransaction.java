@@ -16,6 +16,7 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.resolve.ReadSet;
 import io.spatefs.namenode.resolve.Reader;
 import io.spatefs.namenode.resolve.RequestClass;
+import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
@@ -57,6 +58,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable LockSet locks;
   private @Nullable AwaitedResults results;
   private @Nullable PreparedSteps steps;
+  private PrepareLimiter.@Nullable Permit preparePermit;
   private @Nullable SubtreePermission subtreePermission;
   private @Nullable Runnable commitAction;
   private @Nullable Waiter waiter;
@@ -81,6 +83,10 @@ public final class OwnerTransaction implements Transaction, Reader {
     if (partition != null) {
       releaseLocks();
       procedure.onUnbind();
+    }
+    if (preparePermit != null) {
+      preparePermit.release();
+      preparePermit = null;
     }
     endRun();
     partition = next;
@@ -450,9 +456,21 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  public void awaitStepCapacity(int otherPartition) {
+    // A transaction with locks never waits here: the holders of the permits may be waiting for it.
+    if (otherPartition != getPartitionIndex() && !holdsLocks()) {
+      if (preparePermit == null) {
+        preparePermit = services.prepareLimiter().requestPermit(otherPartition);
+      }
+      awaitIfPresent(preparePermit.findWaiters());
+    }
+  }
+
+  @Override
   public PartitionReply prepareStep(int otherPartition, Step step) {
     checkState(
         otherPartition != getPartitionIndex(), "a step in the own partition needs no intent");
+    awaitStepCapacity(otherPartition);
     getLocks().prepareWrites(getWrites(), Lock.Mode.WRITE);
     if (steps == null) {
       steps = new PreparedSteps(services.coordinator(), this);

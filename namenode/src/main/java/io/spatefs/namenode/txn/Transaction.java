@@ -158,6 +158,12 @@ public interface Transaction {
   PartitionReply prepareStep(int partition, Step step);
 
   /**
+   * Waits while this instance has its share of steps outstanding in {@code partition}. {@link
+   * #prepareStep} does so itself, unless the operation has taken a lock before.
+   */
+  default void awaitStepCapacity(int partition) {}
+
+  /**
    * Returns if {@code remover} may remove all that is below {@code entry}, which is at {@code
    * path}.
    */

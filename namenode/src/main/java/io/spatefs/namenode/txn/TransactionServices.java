@@ -8,6 +8,7 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.resolve.StoreReader;
+import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 
 /** The components that all transactions of an instance use. */
@@ -17,6 +18,7 @@ public record TransactionServices(
     StoreReader storeReader,
     PeerClient peers,
     TransactionCoordinator coordinator,
+    PrepareLimiter prepareLimiter,
     SubtreeWatches watches,
     Cache<ByteString, ByteString> immutableRows) {
   private static final long MAX_IMMUTABLE_ROW_BYTES = 4 << 20;
