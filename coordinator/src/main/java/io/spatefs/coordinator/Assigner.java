@@ -6,6 +6,7 @@ import io.spatefs.coordinator.autoscaler.Autoscaler;
 import io.spatefs.coordinator.autoscaler.FleetController;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.fleet.OutlierDetector;
 import io.spatefs.coordinator.time.TimeQuorum;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.RoutingView;
@@ -44,6 +45,7 @@ final class Assigner {
   private final FunctionPlatform platform;
   private final Autoscaler autoscaler;
   private final FleetController controller;
+  private final OutlierDetector outliers;
   private final PartitionAssigner partitions;
   private long lastSampleNanos;
   private long lastRebalanceNanos;
@@ -66,12 +68,14 @@ final class Assigner {
     this.platform = platform;
     autoscaler = new Autoscaler(time::getFleetTimeMicros, settings);
     controller = new FleetController(loop, clock, settings, fleet, platform);
-    partitions = new PartitionAssigner(clock, settings, fleet, publisher);
+    outliers = new OutlierDetector(clock, fleet);
+    partitions = new PartitionAssigner(clock, settings, fleet, outliers, publisher);
   }
 
   /** Called when this coordinator is elected. */
   void activate() {
     controller.adoptStates(publisher.getView().getTable());
+    outliers.resetScores();
     autoscaler.resetHistory(fleet.listInstances(InstanceState.ACTIVE).size());
     lastSampleNanos = clock.getNanos();
     lastRebalanceNanos = clock.getNanos();
@@ -82,8 +86,9 @@ final class Assigner {
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
     handleFailures(suspectedByPeers);
-    if (controller.demoteIsolatedInstances()) {
-      partitions.reassignFailedPartitions();
+    outliers.updateDelayScores(partitions::isRelievable);
+    if (outliers.ejectOutliers()) {
+      replaceLostInstances();
     }
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
       return;
@@ -117,6 +122,8 @@ final class Assigner {
     if (clock.hasElapsed(lastFailureNanos, pushInterval)
         && controller.updateLiveness(suspectedByPeers)) {
       lastFailureNanos = clock.getNanos();
+      // An instance that returns from a repeated lapse must not regain its partitions.
+      outliers.ejectOutliers();
       replaceLostInstances();
     }
   }
@@ -133,6 +140,7 @@ final class Assigner {
   }
 
   private void resizeFleet(Set<Long> ownerIds) {
+    outliers.endProbations(autoscaler.getDesiredCount()).forEach(controller::stopInstance);
     controller.resizeFleet(
         autoscaler.getDesiredCount(), autoscaler.getLimits().getMaxInstances(), ownerIds);
   }
@@ -168,7 +176,7 @@ final class Assigner {
               instance,
               placements.getOrDefault(instance.getId(), PartitionAssigner.Placement.NONE)));
     }
-    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    List<Instance> members = fleet.listMembers();
     int ownedCount =
         members.stream().mapToInt(member -> member.getReport().getOwnedPartitionCount()).sum();
     // Reports are not simultaneous, so ownedCount omits some partitions that are being handed off.
@@ -182,7 +190,10 @@ final class Assigner {
             members.stream().mapToDouble(member -> member.getLoad().operationRate()).sum())
         .setTableVersion(publisher.getView().getVersion())
         .setReady(
-            members.size() + fleet.listInstances(InstanceState.PROBATION).size()
+            fleet
+                        .listInstances(
+                            InstanceState.ACTIVE, InstanceState.DRAINING, InstanceState.PROBATION)
+                        .size()
                     >= autoscaler.getLimits().getMinInstances()
                 && ownedCount >= publisher.getPartitionCount())
         .setTimestampMicros(time.getFleetTimeMicros());

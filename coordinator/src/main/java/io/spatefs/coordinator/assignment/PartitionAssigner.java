@@ -5,6 +5,7 @@ import io.spatefs.coordinator.autoscaler.Autoscaler;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.InstanceLoad;
+import io.spatefs.coordinator.fleet.OutlierDetector;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.Setting;
@@ -45,6 +46,9 @@ public final class PartitionAssigner {
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(40);
   private static final Duration WARM_SUCCESSOR_AGE = Duration.ofSeconds(15);
 
+  /** In the choice of successors, this queueing delay counts as much as a double load. */
+  private static final double COSTLY_DELAY_MICROS = 10_000;
+
   /** The number of partitions of an instance, and the deployment of its median one, or -1. */
   public record Placement(int partitionCount, int deployment) {
     public static final Placement NONE = new Placement(0, -1);
@@ -57,12 +61,17 @@ public final class PartitionAssigner {
   private final int deploymentCount;
   private final int targetRate;
   private final PartitionRates rates;
-  private final InstanceSpeeds speeds = new InstanceSpeeds();
+  private final OutlierDetector outliers;
   private RoutingView viewBeforeFailure;
   private long failureNanos;
 
   public PartitionAssigner(
-      RunningClock clock, Settings settings, Fleet fleet, TablePublisher publisher) {
+      RunningClock clock,
+      Settings settings,
+      Fleet fleet,
+      OutlierDetector outliers,
+      TablePublisher publisher) {
+    this.outliers = outliers;
     this.clock = clock;
     this.fleet = fleet;
     this.publisher = publisher;
@@ -76,9 +85,8 @@ public final class PartitionAssigner {
 
   /** Called twice a second. */
   public void sampleLoad() {
-    rates.addSample(listMembers());
+    rates.addSample(fleet.listMembers());
     List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
-    speeds.addSample(active);
     delayBusyWarmUps(active);
   }
 
@@ -97,7 +105,7 @@ public final class PartitionAssigner {
     }
   }
 
-  /** Moves only the partitions of instances that have become silent, or have just returned. */
+  /** Moves only the partitions of instances that are silent or ejected, or have just returned. */
   public void reassignFailedPartitions() {
     if (clock.hasElapsed(failureNanos, Fleet.BRIEF_SILENCE)) {
       viewBeforeFailure = publisher.getView();
@@ -106,6 +114,7 @@ public final class PartitionAssigner {
     updateTable(
         assignment -> {
           assignment.restoreAddedOwners(viewBeforeFailure);
+          assignment.unassignPartitions(owner -> owner.getState() == InstanceState.PROBATION);
           createBalancer(assignment)
               .assignUnowned(index -> estimateTakeoverCost(assignment.getInstances().get(index)));
         });
@@ -119,8 +128,7 @@ public final class PartitionAssigner {
           List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
           double instanceRate =
               Math.max(
-                  rates.computeTotalRate() / active.size(),
-                  Math.min(targetRate, BUSY_INSTANCE_RATE));
+                  rates.getTotalRate() / active.size(), Math.min(targetRate, BUSY_INSTANCE_RATE));
           ReplicaPlanner.updateReplicas(assignment, rates, active, instanceRate);
           createBalancer(assignment).rebalance(deploymentCount);
         });
@@ -128,7 +136,8 @@ public final class PartitionAssigner {
 
   /** Returns the placement of each instance of the current table, by instance id. */
   public Map<Long, Placement> computePlacements() {
-    Assignment assignment = new Assignment(publisher.getView(), partitionCount, listMembers());
+    Assignment assignment =
+        new Assignment(publisher.getView(), partitionCount, fleet.listMembers());
     int[] partitionCounts = new int[assignment.getInstances().size()];
     Arrays.stream(assignment.getOwners())
         .filter(owner -> owner != Balancer.UNASSIGNED)
@@ -147,16 +156,21 @@ public final class PartitionAssigner {
     return placements;
   }
 
-  /** A draining instance stays listed, which tells its successors to expect a handoff. */
-  private List<Instance> listMembers() {
-    return fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+  /**
+   * Returns whether other owners would serve the partitions of a delayed instance sooner. An idle
+   * fleet has nothing to gain, and a partition that saturates its owner would saturate any other.
+   */
+  public boolean isRelievable(Instance instance) {
+    return rates.getTotalRate() > Math.min(targetRate, IDLE_FLEET_RATE)
+        && !instance.getLoad().hasSaturatingPartition();
   }
 
   private void updateTable(Consumer<Assignment> change) {
     if (fleet.listInstances(InstanceState.ACTIVE).isEmpty()) {
       return;
     }
-    Assignment assignment = new Assignment(publisher.getView(), partitionCount, listMembers());
+    Assignment assignment =
+        new Assignment(publisher.getView(), partitionCount, fleet.listMembers());
     change.accept(assignment);
     RoutingDelta.Builder delta = assignment.computeDelta(publisher.isClientAhead());
     if (delta != null) {
@@ -166,7 +180,7 @@ public final class PartitionAssigner {
 
   private Balancer createBalancer(Assignment assignment) {
     List<Instance> instances = assignment.getInstances();
-    double totalRate = rates.computeTotalRate();
+    double totalRate = rates.getTotalRate();
     double idleRate = instances.size() * Math.min(targetRate, IDLE_INSTANCE_RATE);
     double uniformWeight =
         WRITE_COST * Math.max(UNIFORM_SHARE * totalRate, idleRate) / 2 / partitionCount;
@@ -200,12 +214,11 @@ public final class PartitionAssigner {
    * long.
    */
   private double estimateTakeoverCost(Instance instance) {
-    boolean lapsed =
-        instance.getRecentLapseCount() > 0
-            && !clock.hasElapsed(instance.getLastLapseNanos(), Fleet.BRIEF_SILENCE);
     double warmFraction =
         Math.min(1, (double) instance.getUptime().toNanos() / WARM_SUCCESSOR_AGE.toNanos());
-    return instance.getLoad().utilization() + 2 * (1 - warmFraction) + (lapsed ? 1 : 0);
+    return instance.getQueueingDelayMicros() / COSTLY_DELAY_MICROS
+        + 2 * (1 - warmFraction)
+        + 2 * outliers.getScore(instance);
   }
 
   /** A joining instance gets no load until a table lists it and it has reached a peer. */
@@ -226,6 +239,9 @@ public final class PartitionAssigner {
   }
 
   private double computeCapacity(Instance instance, boolean gradual) {
+    if (instance.getState() == InstanceState.PROBATION) {
+      return 0;
+    }
     boolean active = instance.getState() == InstanceState.ACTIVE;
     long elapsedNanos =
         active
@@ -234,6 +250,6 @@ public final class PartitionAssigner {
     long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
-    return active ? progress * speeds.getSpeed(instance) : 1 - progress;
+    return active ? progress : 1 - progress;
   }
 }

@@ -12,6 +12,7 @@ final class PartitionRates {
 
   private final double[] readRates;
   private final double[] writeRates;
+  private double totalRate;
 
   PartitionRates(int partitionCount) {
     readRates = new double[partitionCount];
@@ -33,6 +34,7 @@ final class PartitionRates {
         }
       }
     }
+    totalRate = Arrays.stream(readRates).sum() + Arrays.stream(writeRates).sum();
   }
 
   int getPartitionCount() {
@@ -47,7 +49,7 @@ final class PartitionRates {
     return writeRates[partition];
   }
 
-  double computeTotalRate() {
-    return Arrays.stream(readRates).sum() + Arrays.stream(writeRates).sum();
+  double getTotalRate() {
+    return totalRate;
   }
 }

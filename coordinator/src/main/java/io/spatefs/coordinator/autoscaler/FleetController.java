@@ -30,9 +30,8 @@ import java.util.stream.Stream;
  *
  * <pre>
  * SILENT            -> ACTIVE    it renews, for the first time or again
- * SILENT            -> PROBATION it renews after a repeated lapse
- * ACTIVE            -> PROBATION it is cut off from a shard or its peers, and stays while it is
- * PROBATION         -> ACTIVE    it has not lapsed for a time that doubles with each lapse
+ * ACTIVE, DRAINING  -> PROBATION the {@code OutlierDetector} ejects it
+ * PROBATION         -> ACTIVE    its probation has ended
  * PROBATION         -> STOPPING  the same, but it has been replaced
  * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
  * DRAINING          -> DRAINED   it is assigned nothing and owns nothing
@@ -44,8 +43,6 @@ import java.util.stream.Stream;
  */
 public final class FleetController {
   private static final Duration RELAY_DURATION = Duration.ofSeconds(3);
-  private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
-  private static final int MAX_PROBATION_DOUBLINGS = 3;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   /** Long enough for a load report to reflect every table that assigned it a partition. */
@@ -64,7 +61,6 @@ public final class FleetController {
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
-  private final Isolation isolation;
   private final Duration lifetime;
   private Set<Long> expiredIds = Set.of();
 
@@ -77,7 +73,6 @@ public final class FleetController {
     this.clock = clock;
     this.fleet = fleet;
     this.platform = platform;
-    isolation = new Isolation(clock);
     processes = new ProcessTracker(loop, clock, fleet, platform);
     lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
     if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
@@ -123,8 +118,7 @@ public final class FleetController {
         liveCount++;
         if (instance.getState() == InstanceState.SILENT) {
           changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
-          fleet.changeState(
-              instance, needsProbation(instance) ? InstanceState.PROBATION : InstanceState.ACTIVE);
+          fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
         expired.add(instance);
@@ -149,51 +143,6 @@ public final class FleetController {
     return changed;
   }
 
-  /** Puts isolated instances on probation (L6), and returns whether there was one. */
-  public boolean demoteIsolatedInstances() {
-    boolean changed = false;
-    for (Instance instance : isolation.listIsolatedInstances(fleet)) {
-      // Unlike a lapse, isolation shows that the others are better, so up to half may be demoted.
-      if (fleet.listInstances(InstanceState.PROBATION).size() + 1
-          < fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).size()) {
-        fleet.changeState(instance, InstanceState.PROBATION);
-        changed = true;
-      }
-    }
-    return changed;
-  }
-
-  private boolean needsProbation(Instance instance) {
-    return instance.getRecentLapseCount() > 1 && allowsAnotherProbation();
-  }
-
-  private boolean allowsAnotherProbation() {
-    // When most instances fail, the others are no better and could not take the load.
-    return 2 * (fleet.listInstances(InstanceState.PROBATION).size() + 1)
-        <= fleet.listInstances(InstanceState.ACTIVE).size();
-  }
-
-  private void endProbations(int desiredCount) {
-    for (Instance instance : fleet.listInstances(InstanceState.PROBATION)) {
-      if (!hasCompletedProbation(instance)) {
-        continue;
-      }
-      int activeCount = fleet.listInstances(InstanceState.ACTIVE).size();
-      boolean replaced = activeCount >= desiredCount;
-      if (replaced && instance.getReport().getOwnedPartitionCount() == 0) {
-        stopInstance(instance);
-      } else if (activeCount == 0 || !Isolation.reportsOwnIsolation(instance, activeCount)) {
-        fleet.changeState(instance, InstanceState.ACTIVE);
-      }
-    }
-  }
-
-  private boolean hasCompletedProbation(Instance instance) {
-    int doublingCount = Math.clamp(instance.getRecentLapseCount() - 2, 0, MAX_PROBATION_DOUBLINGS);
-    return clock.hasElapsed(
-        instance.getStateChangeNanos(), FIRST_PROBATION.multipliedBy(1L << doublingCount));
-  }
-
   /** Returns the number of impaired instances whose replacement would make CPU starvation worse. */
   private long countUnreplacedInstances() {
     boolean hasFreeCore =
@@ -213,7 +162,6 @@ public final class FleetController {
    */
   public void resizeFleet(int desiredCount, int maxCount, Set<Long> ownerIds) {
     processes.checkProcesses();
-    endProbations(desiredCount);
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
     active.sort(
         Comparator.comparing((Instance instance) -> !isExpired(instance))
@@ -284,7 +232,7 @@ public final class FleetController {
   private void stopImpairedInstances(long count) {
     Stream<Long> isolatedIds =
         fleet.listInstances(InstanceState.PROBATION).stream()
-            .filter(this::hasCompletedProbation)
+            .filter(instance -> instance.hasCompletedProbation(clock.getNanos()))
             .filter(instance -> instance.getReport().getOwnedPartitionCount() == 0)
             .map(Instance::getId);
     Stream.concat(processes.listExpendableIds().stream(), isolatedIds)
@@ -302,7 +250,7 @@ public final class FleetController {
         || instance.getUptime().toMillis() > fraction * lifetime.toMillis();
   }
 
-  private void stopInstance(Instance instance) {
+  public void stopInstance(Instance instance) {
     fleet.changeState(instance, InstanceState.STOPPING);
     platform.stopInstance(instance.getId());
   }

@@ -31,6 +31,9 @@ public final class Fleet {
   /** Longer than a frozen instance is left running. */
   private static final Duration SILENT_RETENTION = Duration.ofSeconds(90);
 
+  /** After this time, successors take over what an ejected instance has not handed off. */
+  private static final Duration EJECTION_HANDOFF_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration STARVATION_WINDOW = Duration.ofSeconds(10);
   private static final double STARVED_FRACTION = 0.05;
   private static final int MIN_STARVED_COUNT = 3;
@@ -52,6 +55,9 @@ public final class Fleet {
     Instance instance =
         instances.computeIfAbsent(leaseId.getInstanceId(), _ -> new Instance(leaseId));
     instance.recordRenewal(source, clock.getNanos());
+    if (renewal.getDelayMicros() > 0) {
+      instance.recordRenewalDelay(renewal.getDelayMicros());
+    }
     Renewal previous = instance.getReportingRenewal();
     if (renewal.hasReport()
         && (!previous.hasReport() || renewal.getUptimeMicros() > previous.getUptimeMicros())) {
@@ -141,6 +147,24 @@ public final class Fleet {
     return instances.values().stream()
         .filter(instance -> included.contains(instance.getState()))
         .toList();
+  }
+
+  /**
+   * Returns the instances that the routing table lists. One that hands its partitions off stays
+   * listed, which tells its successors to expect that.
+   */
+  public List<Instance> listMembers() {
+    return instances.values().stream().filter(this::isMember).toList();
+  }
+
+  private boolean isMember(Instance instance) {
+    return switch (instance.getState()) {
+      case ACTIVE, DRAINING -> true;
+      case PROBATION ->
+          instance.isHandoffAllowed()
+              && !clock.hasElapsed(instance.getStateChangeNanos(), EJECTION_HANDOFF_TIMEOUT);
+      default -> false;
+    };
   }
 
   /**

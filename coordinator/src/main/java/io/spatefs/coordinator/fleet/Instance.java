@@ -1,5 +1,6 @@
 package io.spatefs.coordinator.fleet;
 
+import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.LeaseId;
@@ -18,6 +19,7 @@ public final class Instance {
   private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(12);
 
   private final RoutedInstance route;
+  private final RenewalDelays renewalDelays = new RenewalDelays();
   private @Nullable Connection connection;
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
   private InstanceLoad load = InstanceLoad.NONE;
@@ -33,6 +35,9 @@ public final class Instance {
 
   private int recentLapseCount;
   private long lastLapseNanos;
+  private boolean lapsedSinceEjection;
+  private long probationEndNanos;
+  private boolean handoffAllowed;
   private OptionalLong rejoinNanos = OptionalLong.empty();
 
   Instance(LeaseId leaseId) {
@@ -67,6 +72,15 @@ public final class Instance {
 
   public InstanceLoad getLoad() {
     return load;
+  }
+
+  /** Returns how long a request waits before this instance executes it. */
+  public double getQueueingDelayMicros() {
+    return renewalDelays.getQueueingMicros() + load.admissionDelayMicros();
+  }
+
+  public String getHost() {
+    return RoutingView.getHost(route.getAddress());
   }
 
   public Duration getUptime() {
@@ -114,11 +128,34 @@ public final class Instance {
     return recentLapseCount;
   }
 
+  /** Returns the lapses in short succession, or 0 if they are old or have led to an ejection. */
+  int countLapses(long nowNanos) {
+    return lapsedSinceEjection && nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos()
+        ? recentLapseCount
+        : 0;
+  }
+
+  /** Unless {@code allowHandoff} is set, successors take its partitions over without its help. */
+  void startProbation(long endNanos, boolean allowHandoff) {
+    probationEndNanos = endNanos;
+    handoffAllowed = allowHandoff;
+    lapsedSinceEjection = false;
+  }
+
+  public boolean hasCompletedProbation(long nowNanos) {
+    return nowNanos >= probationEndNanos;
+  }
+
+  boolean isHandoffAllowed() {
+    return handoffAllowed;
+  }
+
   void setState(InstanceState newState, long nowNanos) {
     if (newState == InstanceState.SILENT && state != InstanceState.SILENT) {
       recentLapseCount =
           nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount + 1 : 1;
       lastLapseNanos = nowNanos;
+      lapsedSinceEjection = true;
       revoked = false;
     }
     if (newState == InstanceState.ACTIVE
@@ -134,6 +171,10 @@ public final class Instance {
   void recordRenewal(Connection source, long nowNanos) {
     connection = source;
     lastRenewalNanos = nowNanos;
+  }
+
+  void recordRenewalDelay(long delayMicros) {
+    renewalDelays.addSample(delayMicros);
   }
 
   void recordReport(Renewal renewal) {

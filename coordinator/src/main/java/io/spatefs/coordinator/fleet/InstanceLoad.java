@@ -2,6 +2,7 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.DoubleStream;
 
@@ -10,11 +11,26 @@ import java.util.stream.DoubleStream;
  *
  * @param utilization CPU time of the event loop per unit of time
  * @param commitLatencyMicros the mean, or 0 if no commit completed
+ * @param admissionDelayMicros the mean wait of an operation in the admission queue
+ * @param hottestPartitionShare the fraction of the instance's work that its busiest partition
+ *     causes
  */
 public record InstanceLoad(
-    double intervalSeconds, double operationRate, double utilization, double commitLatencyMicros) {
+    double intervalSeconds,
+    double operationRate,
+    double utilization,
+    double commitLatencyMicros,
+    double admissionDelayMicros,
+    double hottestPartitionShare) {
 
-  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0);
+  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0, 0);
+
+  private static final double SATURATED_UTILIZATION = 0.75;
+
+  /** Returns whether one partition takes most of a busy event loop. */
+  public boolean hasSaturatingPartition() {
+    return utilization > SATURATED_UTILIZATION && hottestPartitionShare > 0.5;
+  }
 
   /** Returns the median of a figure over instances, or 0 if there are none. */
   public static double computeMedian(DoubleStream values) {
@@ -37,12 +53,19 @@ public record InstanceLoad(
             - before.getReadCount()
             - before.getWriteCount();
     long commitCount = after.getCommitCount() - before.getCommitCount();
+    DoubleSummaryStatistics work =
+        after.getPartitionsList().stream()
+            .mapToDouble(load -> load.getReadCount() + load.getWriteCount())
+            .summaryStatistics();
     return new InstanceLoad(
         seconds,
         operationCount / seconds,
         (after.getEventLoopCpuMicros() - before.getEventLoopCpuMicros()) / 1e6 / seconds,
         commitCount == 0
             ? 0
-            : (double) (after.getCommitMicros() - before.getCommitMicros()) / commitCount);
+            : (double) (after.getCommitMicros() - before.getCommitMicros()) / commitCount,
+        (double) (after.getAdmissionDelayMicros() - before.getAdmissionDelayMicros())
+            / Math.max(1, operationCount + after.getRelayedCount() - before.getRelayedCount()),
+        work.getSum() == 0 ? 0 : work.getMax() / work.getSum());
   }
 }

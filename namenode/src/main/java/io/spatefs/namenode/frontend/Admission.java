@@ -270,6 +270,7 @@ public final class Admission {
     public void run() {
       queuedBytes -= request.getSerializedSize();
       long delayMillis = (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
+      environment.meter().recordAdmissionDelay(delayMillis);
       if (!sessionIdle) {
         backlogSpanMillis = (lastHeavyArrivalNanos - startNanos) / 1_000_000;
       }

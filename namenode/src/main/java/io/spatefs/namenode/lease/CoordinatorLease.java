@@ -1,5 +1,6 @@
 package io.spatefs.namenode.lease;
 
+import io.spatefs.namenode.load.RenewalTimer;
 import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -18,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -45,6 +45,7 @@ public final class CoordinatorLease implements Lease {
   private final List<CoordinatorLink> links = new ArrayList<>();
   private final QuorumQueries queries;
   private final SendTimeVerifier verifier;
+  private final RenewalTimer renewalTimer = new RenewalTimer();
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
   /** The indexes of the coordinators whose last grant said that they assign. */
@@ -56,8 +57,6 @@ public final class CoordinatorLease implements Lease {
   private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
   private long lastRenewalNanos;
   private long nextReportNanos;
-  private long lastAnsweredSequence;
-  private LongSummaryStatistics renewalDelayNanos = new LongSummaryStatistics();
   private boolean extraRenewalScheduled;
   private EventLoop.@Nullable Timer requestedRenewal;
   private boolean localMajority;
@@ -161,8 +160,10 @@ public final class CoordinatorLease implements Lease {
   private void renewPeriodically() {
     loop.schedule(renewalInterval, this::renewPeriodically);
     links.forEach(link -> link.checkTimeouts(renewalInterval.toNanos()));
-    Renewal.Builder renewal = Renewal.newBuilder();
-    if (loop.getMonotonicNanos() - nextReportNanos >= 0) {
+    long nowNanos = loop.getMonotonicNanos();
+    renewalTimer.recordRenewal(verifier.getNextSequence(), nowNanos, renewalInterval);
+    Renewal.Builder renewal = Renewal.newBuilder().setDelayMicros(renewalTimer.takeSampleMicros());
+    if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = loop.getMonotonicNanos() + REPORT_INTERVAL_NANOS;
       ProcessUsage usage = loop.getProcessUsage();
       renewal
@@ -171,10 +172,9 @@ public final class CoordinatorLease implements Lease {
           .setReport(
               getListener()
                   .collectLoadReport()
-                  .setRenewalDelayMicros((int) (renewalDelayNanos.getAverage() / 1_000))
+                  .setRenewalDelayMicros(renewalTimer.takeMeanMicros())
                   .setProcessCpuMicros(usage.processCpuMicros())
                   .setEventLoopCpuMicros(usage.eventLoopCpuMicros()));
-      renewalDelayNanos = new LongSummaryStatistics();
     }
     sendRenewal(renewal);
     queries.repeatQueries();
@@ -226,10 +226,7 @@ public final class CoordinatorLease implements Lease {
   }
 
   private void handleGrant(int coordinatorIndex, SentRenewal renewal, Grant grant) {
-    if (renewal.sequence() > lastAnsweredSequence) {
-      lastAnsweredSequence = renewal.sequence();
-      renewalDelayNanos.accept(loop.getMonotonicNanos() - renewal.monotonicNanos());
-    }
+    renewalTimer.recordGrant(renewal.sequence(), loop.getMonotonicNanos());
     fleetClock.addSample(grant.getFleetTimeMicros());
     if (grant.getWallClockMicros() != 0) {
       loop.setMedianWallClock(grant.getWallClockMicros());

@@ -65,6 +65,10 @@ public final class LoadMeter {
     readCounts[partition]++;
   }
 
+  public void recordAdmissionDelay(long millis) {
+    totals.setAdmissionDelayMicros(totals.getAdmissionDelayMicros() + millis * 1_000);
+  }
+
   public void recordRelay() {
     totals.setRelayedCount(totals.getRelayedCount() + 1);
   }

@@ -19,6 +19,7 @@ public final class SimulatedProcess implements EventLoop {
   private static final long START_MICROS = 1_798_761_600_000_000L;
 
   private static final int MAX_TASKS_PER_ITERATION = 1_000_000;
+  private static final long THROTTLE_PERIOD_NANOS = 100 * Scheduler.MILLISECOND;
 
   private final Scheduler scheduler;
   private final String name;
@@ -155,6 +156,15 @@ public final class SimulatedProcess implements EventLoop {
       wakeNanos = scheduler.getNanos() + durationNanos;
       stoppedClockNanos += stoppedClocks == StoppedClocks.NONE ? 0 : addedNanos;
       wallOriginMicros += stoppedClocks == StoppedClocks.MONOTONIC ? addedNanos / 1_000 : 0;
+    }
+  }
+
+  /** Runs the loop for only {@code speed} of each period, as a CPU quota does. */
+  public void throttle(double speed, long durationNanos) {
+    if (alive && durationNanos > 0) {
+      freeze((long) ((1 - speed) * THROTTLE_PERIOD_NANOS), StoppedClocks.NONE);
+      scheduler.schedule(
+          THROTTLE_PERIOD_NANOS, () -> throttle(speed, durationNanos - THROTTLE_PERIOD_NANOS));
     }
   }
 

@@ -115,17 +115,43 @@ class FleetTest {
   }
 
   @Test
-  void instanceWithALongQueueShedsLoadUntilItRecovers() {
+  void instanceWithALongQueueLosesItsPartitionsAndIsReadmittedOnAFullPlatform() {
     LeaseHolder slow = plane.holders.getLast();
+    plane.capacity = 5;
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.runForMillis(2_000);
 
-    slow.pendingOperationCount = 3_000;
-    plane.runForMillis(8_000);
-    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isBetween(10, 30);
+    slow.admissionDelayMillis = 500;
+    plane.assertWithinMillis(1_200, () -> !plane.listOwnerIds().contains(slow.id));
 
-    slow.pendingOperationCount = 0;
-    plane.runForMillis(90_000);
+    slow.admissionDelayMillis = 0;
+    plane.runForMillis(10_000);
     assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isGreaterThan(42);
+  }
+
+  @Test
+  void probationDoublesWithEachEjection() {
+    LeaseHolder slow = plane.holders.getLast();
+    plane.capacity = 5;
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    slow.admissionDelayMillis = 500;
+
+    for (int probationMillis : new int[] {5_000, 10_000, 20_000, 40_000, 40_000}) {
+      plane.assertWithinMillis(2_000, () -> !plane.listOwnerIds().contains(slow.id));
+      plane.runForMillis(probationMillis - 100);
+      assertThat(plane.listProbationIds()).containsExactly(slow.id);
+      plane.assertWithinMillis(3_000, () -> plane.listOwnerIds().contains(slow.id));
+    }
+  }
+
+  @Test
+  void delayThatMostInstancesShareEjectsNone() {
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.holders.subList(0, 3).forEach(holder -> holder.admissionDelayMillis = 500);
+
+    plane.runForMillis(4_000);
+
+    assertThat(plane.listProbationIds()).isEmpty();
   }
 
   @Test
@@ -146,7 +172,7 @@ class FleetTest {
   }
 
   @Test
-  void instanceOnAContendedMachineShedsLoad() {
+  void instanceOnAContendedMachineLosesItsPartitionsAndIsReplaced() {
     LeaseHolder slow = plane.holders.getLast();
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
 
@@ -155,7 +181,7 @@ class FleetTest {
       plane.runForMillis(30);
     }
 
-    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isBetween(5, 30);
+    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(5).doesNotContain(slow.id);
   }
 
   @Test

@@ -37,12 +37,13 @@ final class LeaseHolder implements Lease.Listener {
   LeaseId generation = LeaseId.getDefaultInstance();
 
   int pendingQueryCount;
-  int pendingOperationCount;
+  int admissionDelayMillis;
   boolean preparing;
   Runnable confirmationListener = () -> {};
   private final Supplier<Load> load;
   private final List<Obligation> obligations = new ArrayList<>();
   private long operationCount;
+  private long totalAdmissionDelayMicros;
 
   LeaseHolder(
       long id, SimulatedProcess process, Network network, Lease lease, Supplier<Load> load) {
@@ -143,6 +144,7 @@ final class LeaseHolder implements Lease.Listener {
             (int) (load.get().readRates.applyAsDouble(partition) / 2 / (replicas.size() + 1));
         int writeCount = owned ? (int) (load.get().writeRates.applyAsDouble(partition) / 2) : 0;
         operationCount += readCount + writeCount;
+        totalAdmissionDelayMicros += 1_000L * admissionDelayMillis * (readCount + writeCount);
         report.addPartitions(
             PartitionLoad.newBuilder()
                 .setPartition(partition)
@@ -154,7 +156,7 @@ final class LeaseHolder implements Lease.Listener {
     return report
         .setPreparing(preparing)
         .setReadCount(operationCount)
-        .setPendingOperationCount(pendingOperationCount);
+        .setAdmissionDelayMicros(totalAdmissionDelayMicros);
   }
 
   long getOwnerId(int partition) {

@@ -1,0 +1,183 @@
+package io.spatefs.coordinator.fleet;
+
+import io.spatefs.coordinator.RunningClock;
+import io.spatefs.protocol.wire.InstanceState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ejects the members that serve much worse than the others. An instance's score is the sum of the
+ * evidence against it: queueing delay, lapses of its lease, and isolation (L6). At 1 it is put on
+ * probation, for a time that doubles with each ejection on its host. See journal/outliers.md.
+ */
+public final class OutlierDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutlierDetector.class);
+
+  /** An instance is slow above this multiple of the median queueing delay, plus the margin. */
+  private static final double SLOW_DELAY_FACTOR = 3;
+
+  private static final double SLOW_DELAY_MARGIN_MICROS = 8_000;
+
+  /** The score's growth per second is the delay over that threshold, up to this rate. */
+  private static final double MAX_SCORE_PER_SECOND = 2;
+
+  /** Lower than the growth, so that intermittent slowness adds up. */
+  private static final double SCORE_DECAY_PER_SECOND = 0.1;
+
+  private static final double SCORE_PER_LAPSE = 0.5;
+  private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
+  private static final int MAX_DOUBLING_COUNT = 3;
+
+  /** A slow host looks healthy while it is idle, so it is avoided for longer than a probation. */
+  private static final int HOST_AVOIDANCE_FACTOR = 12;
+
+  private static final Duration BACKOFF_RETENTION = Duration.ofMinutes(15);
+
+  /** The last ejection on a host. */
+  private record Backoff(long startNanos, int doublingCount) {
+    Duration getProbation() {
+      return FIRST_PROBATION.multipliedBy(1L << doublingCount);
+    }
+  }
+
+  private final RunningClock clock;
+  private final Fleet fleet;
+  private final Isolation isolation;
+  private final Map<String, Backoff> backoffsByHost = new HashMap<>();
+  private Map<Instance, Double> delayScores = Map.of();
+  private long lastUpdateNanos;
+
+  public OutlierDetector(RunningClock clock, Fleet fleet) {
+    this.clock = clock;
+    this.fleet = fleet;
+    isolation = new Isolation(clock);
+  }
+
+  /**
+   * Adds the time since the previous call to the scores.
+   *
+   * @param relievable whether moving an instance's partitions would end their queueing delay
+   */
+  public void updateDelayScores(Predicate<Instance> relievable) {
+    double seconds = (clock.getNanos() - lastUpdateNanos) / 1e9;
+    lastUpdateNanos = clock.getNanos();
+    List<Instance> owners =
+        fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).stream()
+            .filter(instance -> instance.getReport().getOwnedPartitionCount() > 0)
+            .toList();
+    double thresholdMicros =
+        SLOW_DELAY_MARGIN_MICROS
+            + SLOW_DELAY_FACTOR
+                * InstanceLoad.computeMedian(
+                    owners.stream().mapToDouble(Instance::getQueueingDelayMicros));
+    Map<Instance, Double> previousScores = delayScores;
+    delayScores = new HashMap<>();
+    for (Instance owner : owners) {
+      double ratio = owner.getQueueingDelayMicros() / thresholdMicros;
+      double scorePerSecond =
+          ratio > 1 && relievable.test(owner)
+              ? Math.min(ratio, MAX_SCORE_PER_SECOND)
+              : -SCORE_DECAY_PER_SECOND;
+      Double previous = previousScores.get(owner);
+      delayScores.put(
+          owner, previous == null ? 0 : Math.clamp(previous + scorePerSecond * seconds, 0, 1));
+    }
+  }
+
+  /** Discards the scores of an earlier term as the assigner. */
+  public void resetScores() {
+    delayScores = Map.of();
+  }
+
+  /** Returns 0 for a healthy instance, and 1 or more for one that is due for ejection. */
+  public double getScore(Instance instance) {
+    return delayScores.getOrDefault(instance, 0.0)
+        + SCORE_PER_LAPSE * instance.countLapses(clock.getNanos());
+  }
+
+  /** Puts the outliers on probation, the worst first, and returns whether there was one. */
+  public boolean ejectOutliers() {
+    List<Instance> isolated = isolation.listIsolatedInstances(fleet);
+    ToDoubleFunction<Instance> score =
+        instance -> getScore(instance) + (isolated.contains(instance) ? 1 : 0);
+    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    // Beyond half of the fleet the cause is a common one, and the rest could not take the load.
+    int maxCount = (members.size() - fleet.listInstances(InstanceState.PROBATION).size()) / 2;
+    List<Instance> outliers =
+        members.stream()
+            .filter(instance -> score.applyAsDouble(instance) >= 1)
+            .sorted(Comparator.comparingDouble(score).reversed())
+            .limit(Math.max(0, maxCount))
+            .toList();
+    outliers.forEach(instance -> ejectInstance(instance, isolated.contains(instance)));
+    return !outliers.isEmpty();
+  }
+
+  private void ejectInstance(Instance instance, boolean isolated) {
+    boolean lapsed = SCORE_PER_LAPSE * instance.countLapses(clock.getNanos()) >= 1;
+    Duration probation = advanceBackoff(instance.getHost()).getProbation();
+    LOGGER.info(
+        "Ejecting {} for {} s: isolated {}, {} lapses, queueing delay {} ms",
+        instance.getRoute().getAddress(),
+        probation.toSeconds(),
+        isolated,
+        instance.countLapses(clock.getNanos()),
+        Math.round(instance.getQueueingDelayMicros() / 1_000));
+    instance.startProbation(clock.getNanos() + probation.toNanos(), !isolated && !lapsed);
+    fleet.changeState(instance, InstanceState.PROBATION);
+  }
+
+  private Backoff advanceBackoff(String host) {
+    backoffsByHost.values().removeIf(old -> clock.hasElapsed(old.startNanos, BACKOFF_RETENTION));
+    // Ejections within one probation have one cause, and count once.
+    return backoffsByHost.merge(
+        host,
+        new Backoff(clock.getNanos(), 0),
+        (last, next) ->
+            clock.hasElapsed(last.startNanos, last.getProbation())
+                ? new Backoff(next.startNanos, Math.min(last.doublingCount + 1, MAX_DOUBLING_COUNT))
+                : last);
+  }
+
+  /** Returns the hosts that should get no instance while others have room. */
+  public Set<String> listAvoidedHosts() {
+    return backoffsByHost.entrySet().stream()
+        .filter(
+            entry ->
+                !clock.hasElapsed(
+                    entry.getValue().startNanos,
+                    entry.getValue().getProbation().multipliedBy(HOST_AVOIDANCE_FACTOR)))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Readmits the instances that have completed their probation, while fewer than {@code
+   * desiredCount} are active. Returns those that have been replaced, for the caller to stop.
+   */
+  public List<Instance> endProbations(int desiredCount) {
+    List<Instance> replaced = new ArrayList<>();
+    for (Instance instance : fleet.listInstances(InstanceState.PROBATION)) {
+      if (!instance.hasCompletedProbation(clock.getNanos())) {
+        continue;
+      }
+      int activeCount = fleet.listInstances(InstanceState.ACTIVE).size();
+      if (activeCount >= desiredCount && instance.getReport().getOwnedPartitionCount() == 0) {
+        replaced.add(instance);
+      } else if (activeCount == 0 || !Isolation.reportsOwnIsolation(instance, activeCount)) {
+        fleet.changeState(instance, InstanceState.ACTIVE);
+      }
+    }
+    return replaced;
+  }
+}
