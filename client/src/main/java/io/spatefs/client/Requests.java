@@ -97,6 +97,14 @@ public final class Requests {
             options.apply(MkdirRequest.newBuilder().setEntry(NewEntry.newBuilder().setMode(mode))));
   }
 
+  /**
+   * Returns one commit of {@code mkdir -p}, which creates none of the first {@code requiredDepth}
+   * names. It has not reached {@code path} if its reply is {@code OK} with {@code missing_depth}.
+   */
+  public static ClientRequest.Builder mkdirs(SpatePath path, int mode, int requiredDepth) {
+    return mkdir(path, mode, options -> options.setRecursive(true).setRequiredDepth(requiredDepth));
+  }
+
   public static ClientRequest.Builder createSymlink(SpatePath path, String target) {
     return createSymlink(path, target, UnaryOperator.identity());
   }

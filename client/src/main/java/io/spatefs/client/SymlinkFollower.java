@@ -141,6 +141,11 @@ final class SymlinkFollower {
     if (!(rename || request.hasLink()) || path.getParent().startsWith(linkPath)) {
       next.setPath(replacePrefix(path, link, target).encode());
     }
+    if (request.getMkdir().getRecursive()) {
+      // A link's target is never created.
+      int depthBelowLink = Math.max(0, request.getMkdir().getRequiredDepth() - linkPath.getDepth());
+      next.getMkdirBuilder().clearHomeRoot().setRequiredDepth(target.getDepth() + depthBelowLink);
+    }
     if (resumed) {
       next.setSequence(request.getSequence() + SEQUENCE_STEP).setAttempt(0);
     }

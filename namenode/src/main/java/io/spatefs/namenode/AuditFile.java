@@ -65,7 +65,7 @@ final class AuditFile implements AuditLog {
     if (!destination.isEmpty()) {
       line.put("destination", destination.toStringUtf8());
     }
-    if (request.getDelete().getRecursive()) {
+    if (request.getDelete().getRecursive() || request.getMkdir().getRecursive()) {
       line.put("recursive", true);
     }
     NewEntry entry = ClientRequests.getNewEntry(request);

@@ -53,12 +53,19 @@ public final class EntryRows {
     return Messages.parse(EntryRow.parser(), attributes.toByteString());
   }
 
+  /** Tests the type of an encoded {@link EntryRow} or {@link Attributes} without parsing it. */
+  public static boolean isDirectory(ByteString row) {
+    return row.size() >= 2
+        && row.byteAt(0) == TYPE_TAG
+        && row.byteAt(1) == EntryType.DIRECTORY_VALUE;
+  }
+
   /** Fields are encoded in the order of their numbers, so a plain file costs three comparisons. */
   private static boolean mayHavePrivateFields(ByteString row) {
     int size = row.size();
     return size >= 3
         && (row.byteAt(0) == CONTENT_TAG
-            || (row.byteAt(0) == TYPE_TAG && row.byteAt(1) == EntryType.DIRECTORY_VALUE)
+            || isDirectory(row)
             || (row.byteAt(size - 3) == (byte) (XATTR_COUNT_TAG | 0x80)
                 && row.byteAt(size - 2) == XATTR_COUNT_TAG >> 7));
   }
@@ -71,6 +78,7 @@ public final class EntryRows {
           EntryRow.FRAGMENT_PARTITIONS_FIELD_NUMBER,
           EntryRow.FILTER_PARTITION_FIELD_NUMBER,
           EntryRow.BASE_FILTER_FIELD_NUMBER,
+          EntryRow.PLACEMENT_FIELD_NUMBER,
           EntryRow.XATTRS_FIELD_NUMBER ->
           true;
       default -> false;

@@ -11,7 +11,7 @@ public final class Partitioning {
 
   private Partitioning() {}
 
-  /** Returns the child partition of a directory that was created at {@code directory}. */
+  /** Returns the child partition of a directory that starts a group at {@code directory}. */
   public static int hashDirectory(SpatePath directory, int partitionCount) {
     if (directory.isRoot()) {
       return ROOT_PARTITION;
@@ -26,7 +26,8 @@ public final class Partitioning {
     return hashChecksum((int) checksum.getValue(), partitionCount);
   }
 
-  private static int hashChecksum(int checksum, int partitionCount) {
+  /** Like {@link #hashDirectory}, for a result of {@link SpatePath#continueChecksum}. */
+  public static int hashChecksum(int checksum, int partitionCount) {
     // A CRC is linear, so multiply to spread similar paths.
     long hash = (checksum * 0x9E3779B97F4A7C15L) >>> 32;
     return (int) ((hash * partitionCount) >>> 32);

@@ -177,6 +177,23 @@ public final class SpatePath {
     return (int) checksum.getValue();
   }
 
+  /**
+   * Returns the checksum that this path would have if that of its first {@code prefixDepth} names
+   * were {@code prefixChecksum}. The checksum of no names is 0.
+   */
+  public int continueChecksum(int prefixDepth, int prefixChecksum) {
+    byte[] suffix = Arrays.copyOfRange(bytes, separators[prefixDepth], separators[depth]);
+    // CRC32C takes no initial value. A CRC shifts its state out against the first four bytes.
+    int remainder = prefixChecksum;
+    for (int index = 0; index < suffix.length && remainder != 0; index++) {
+      suffix[index] ^= (byte) remainder;
+      remainder >>>= Byte.SIZE;
+    }
+    var checksum = new CRC32C();
+    checksum.update(suffix);
+    return (int) checksum.getValue() ^ remainder;
+  }
+
   private int getByteCount() {
     return Math.max(1, separators[depth]);
   }

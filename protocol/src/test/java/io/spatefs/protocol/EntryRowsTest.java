@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Placement;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,13 @@ class EntryRowsTest {
         .map(FieldDescriptor::getName)
         .as("the private fields, which the next test must cover unless no reply has their rows")
         .containsExactlyInAnyOrder(
-            "content", "owner_removable", "watch_id", "inode_partition", "lock_row", "xattrs");
+            "content",
+            "owner_removable",
+            "watch_id",
+            "placement",
+            "inode_partition",
+            "lock_row",
+            "xattrs");
   }
 
   @Test
@@ -39,6 +46,7 @@ class EntryRowsTest {
 
     assertReducesTo(file, row -> row.setContent(FileContent.newBuilder().setVersion(1)));
     assertReducesTo(directory, row -> row.setOwnerRemovable(true).setWatchId(9));
+    assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
     assertReducesTo(
         labeled, row -> row.addXattrs(ExtendedAttribute.newBuilder().setName("user.a")));
   }

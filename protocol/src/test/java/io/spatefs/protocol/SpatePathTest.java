@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,15 @@ class SpatePathTest {
         .isThrownBy(() -> SpatePath.decode(ByteString.copyFromUtf8("/a//b")));
     SpatePath path = SpatePath.parse("//a b/😀//...//");
     assertThat(SpatePath.decode(path.encode())).hasToString("/a b/😀/...");
+  }
+
+  @Test
+  void continuesTheChecksumOfAnotherPrefix() {
+    int prefixChecksum = SpatePath.parse("/old/name").computeChecksum();
+    for (String suffix : List.of("", "/a", "/ab", "/abc", "/a/longer/suffix")) {
+      assertThat(SpatePath.parse("/new" + suffix).continueChecksum(1, prefixChecksum))
+          .isEqualTo(SpatePath.parse("/old/name" + suffix).computeChecksum());
+    }
   }
 
   @Test

@@ -108,11 +108,19 @@ final class RequestGenerator {
                   ByteString.copyFromUtf8(
                       scheduler.drawBoolean(0.2) ? scheduler.drawElement(names) : ""))
               .setExpectedId(expectedId);
-      case MKDIR ->
-          scheduler.drawBoolean(0.8)
-              ? Requests.withNewEntry(
-                  Requests.mkdir(path, 0777), newEntry -> newEntry.setInheritGroup(hdfsOptions))
-              : Requests.mkdir(path, scheduler.drawElement(MODES));
+      case MKDIR -> {
+        boolean recursive = scheduler.drawBoolean(0.4);
+        SpatePath leaf = recursive ? drawChild(drawChild(path)) : path;
+        ClientRequest.Builder request =
+            scheduler.drawBoolean(0.8)
+                ? Requests.withNewEntry(
+                    Requests.mkdir(leaf, 0777), newEntry -> newEntry.setInheritGroup(hdfsOptions))
+                : Requests.mkdir(leaf, scheduler.drawElement(MODES));
+        if (recursive) {
+          request.getMkdirBuilder().setRecursive(true).setRequiredDepth(random.nextInt(2));
+        }
+        yield request;
+      }
       case CREATE -> {
         ClientRequest.Builder request =
             Requests.withNewEntry(

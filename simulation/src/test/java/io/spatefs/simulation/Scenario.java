@@ -2,19 +2,23 @@ package io.spatefs.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
@@ -22,6 +26,7 @@ import io.spatefs.simulation.cluster.SimulatedPlatform;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.store.InMemoryStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,8 +85,10 @@ final class Scenario {
     return Requests.create(path, Requests.DEFAULT_FILE_MODE, false);
   }
 
+  /** Makes a directory whose subdirectories start groups of their own. */
   SpatePath makeDirectory(SpatePath path) {
     runSuccessfully(second, Requests.mkdir(path, Requests.DEFAULT_DIRECTORY_MODE));
+    second.replaceSession();
     return path;
   }
 
@@ -105,7 +112,24 @@ final class Scenario {
     throw new AssertionError("every instance owns an ancestor of " + parent);
   }
 
-  /** Returns the owner of the children of a directory that was created at {@code directory}. */
+  /** Returns the stored child partition of {@code directory}, or its hash if it is missing. */
+  int getPartition(SpatePath directory) {
+    InMemoryStore store = cluster.getStore().getContents();
+    EntryRow entry = RecordKeys.DEFAULT_ROOT;
+    for (int index = 0; index < directory.getDepth(); index++) {
+      ByteString row =
+          store
+              .copyRows(entry.getChildPartition(), Table.NAMESPACE)
+              .get(RecordKeys.encodeEntryKey(entry.getId(), directory.getNameBytes(index)));
+      if (row == null) {
+        return Partitioning.hashDirectory(directory, cluster.getPartitionCount());
+      }
+      entry = Messages.parse(EntryRow.parser(), row);
+    }
+    return entry.getChildPartition();
+  }
+
+  /** Returns the owner of the partition of {@link #getPartition}. */
   SimulatedProcess getOwner(SpatePath directory) {
     return getOwnerInstance(directory).process();
   }
@@ -118,7 +142,7 @@ final class Scenario {
     SimulatedProcess process =
         cluster.createProcess("reader", new Principal("alice", List.of(), false, false));
     RpcClient rpc = new RpcClient(process, cluster.getNetwork().attachProcess(process));
-    int partition = Partitioning.hashDirectory(path.getParent(), cluster.getPartitionCount());
+    int partition = getPartition(path.getParent());
     var request =
         Envelope.newBuilder().setClientRequest(Requests.stat(path).setPartition(partition));
     return () -> {
@@ -149,7 +173,7 @@ final class Scenario {
   }
 
   private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
-    int partition = Partitioning.hashDirectory(directory, cluster.getPartitionCount());
+    int partition = getPartition(directory);
     LeaseId owner = cluster.getStore().getContents().getState(partition).getOwner();
     return cluster.getPlatform().findInstance(owner.getInstanceId());
   }

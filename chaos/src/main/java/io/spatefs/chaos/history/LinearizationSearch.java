@@ -123,6 +123,9 @@ final class LinearizationSearch {
       ModelState result = state.applyOperation(operation, acknowledgedIds);
       if (result != null && result != state) {
         moves.add(new Move(index, result));
+        if (operation.reply() == null && operation.request().getMkdir().getRecursive()) {
+          moves.add(new Move(index, state.applyFirstLevel(operation, acknowledgedIds)));
+        }
       } else if (result != null && !operation.mayMutate()) {
         // Any valid order stays valid if this read moves to the front, so no other move is needed.
         return List.of(new Move(index, state)).iterator();

@@ -2,6 +2,7 @@ package io.spatefs.chaos.history;
 
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Status;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ record ModelState(ModelNode root, ModelLocks locks, ModelPins pins) {
     }
     ModelNode changed = ModelStep.applyOperation(root, operation, acknowledgedIds);
     return changed == null ? null : changed == root ? this : new ModelState(changed, locks, pins);
+  }
+
+  /** Returns the other state that a recursive mkdir of unknown outcome can leave. */
+  ModelState applyFirstLevel(Operation operation, Set<Long> acknowledgedIds) {
+    return new ModelState(
+        Objects.requireNonNull(ModelStep.applyFirstLevel(root, operation, acknowledgedIds)),
+        locks,
+        pins);
   }
 
   @Override

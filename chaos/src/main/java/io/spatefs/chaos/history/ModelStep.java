@@ -39,6 +39,7 @@ final class ModelStep {
   private final ModelPermissions permissions;
   private final Set<Long> acknowledgedIds;
   private ModelNode root;
+  private boolean firstLevelOnly;
 
   /** The operation fails with {@code status} or, if that is null, contradicts its reply. */
   private static final class StepFailure extends Exception {
@@ -65,13 +66,26 @@ final class ModelStep {
    */
   static @Nullable ModelNode applyOperation(
       ModelNode root, Operation operation, Set<Long> acknowledgedIds) {
-    ClientReply reply = operation.reply();
+    return new ModelStep(root, operation, acknowledgedIds).computeResult();
+  }
+
+  /**
+   * Returns the state after a recursive mkdir of unknown outcome that has created one directory.
+   */
+  static @Nullable ModelNode applyFirstLevel(
+      ModelNode root, Operation operation, Set<Long> acknowledgedIds) {
     ModelStep step = new ModelStep(root, operation, acknowledgedIds);
+    step.firstLevelOnly = true;
+    return step.computeResult();
+  }
+
+  private @Nullable ModelNode computeResult() {
+    ClientReply reply = operation.reply();
     try {
-      step.executeRequest();
-      return reply == null || reply.getStatus() == Status.OK ? step.root : null;
+      executeRequest();
+      return reply == null || reply.getStatus() == Status.OK ? root : null;
     } catch (StepFailure failure) {
-      return reply == null || reply.getStatus() == failure.status ? step.root : null;
+      return reply == null || reply.getStatus() == failure.status ? root : null;
     }
   }
 
@@ -94,7 +108,7 @@ final class ModelStep {
       case LOCATE_ENTRY -> locateEntry();
       case LIST -> listDirectory(path);
       case CREATE -> createEntry(path, request.getCreate().getEntryType(), 0644);
-      case MKDIR -> createEntry(path, EntryType.DIRECTORY, 0755);
+      case MKDIR -> makeDirectories(path);
       case CREATE_SYMLINK -> createEntry(path, EntryType.SYMLINK, 0777);
       case RENAME -> renameEntry(path, splitPath(request.getRename().getDestination()));
       case LINK -> linkFile(path, splitPath(request.getLink().getDestination()));
@@ -182,6 +196,28 @@ final class ModelStep {
     putNode(path, matchAttributes(getNode(path), observed));
   }
 
+  /** A recursive mkdir creates, at one instant, the missing names before its missing_depth. */
+  private void makeDirectories(List<ByteString> path) throws StepFailure {
+    ClientReply reply = operation.reply();
+    boolean partial =
+        reply != null && reply.getStatus() == Status.OK && reply.getMissingDepth() != 0;
+    for (int depth = 1; depth < path.size() && request.getMkdir().getRecursive(); depth++) {
+      List<ByteString> ancestor = path.subList(0, depth);
+      if (depth > request.getMkdir().getRequiredDepth() && findNode(ancestor) == null) {
+        requirePermission(permissions.mayChangeChild(resolveParent(ancestor), null));
+        requireMatch(operation.mayMutate());
+        ModelNode created = createNode(ancestor, EntryType.DIRECTORY, 0755, 0300);
+        boolean last = reply == null ? firstLevelOnly : depth + 1 == reply.getMissingDepth();
+        putNode(ancestor, last ? matchReply(created) : created);
+        if (last) {
+          return;
+        }
+      }
+    }
+    requireMatch(!partial);
+    createEntry(path, EntryType.DIRECTORY, 0755);
+  }
+
   private void createEntry(List<ByteString> path, EntryType type, int defaultMode)
       throws StepFailure {
     ModelNode existing = findNode(path);
@@ -202,6 +238,14 @@ final class ModelStep {
               || permissions.mayAccess(existing, ModelPermissions.WRITE));
     }
     requirePermission(permissions.mayChangeChild(parent, existing));
+    putNode(path, matchReply(createNode(path, type, defaultMode, 0)));
+    countRemovedName(existing);
+  }
+
+  private ModelNode createNode(
+      List<ByteString> path, EntryType type, int defaultMode, int addedModeBits)
+      throws StepFailure {
+    ModelNode parent = resolveParent(path);
     Principal caller = operation.caller();
     NewEntry options = ClientRequests.getNewEntry(request);
     requirePermission(caller.superuser() || !EntryTypes.isDevice(type));
@@ -213,7 +257,7 @@ final class ModelStep {
         EntryRow.newBuilder()
             .setId(UNKNOWN)
             .setType(type)
-            .setMode(options.hasMode() ? options.getMode() : defaultMode)
+            .setMode((options.hasMode() ? options.getMode() : defaultMode) | addedModeBits)
             .setOwner(caller.user())
             .setGroup(inheritsGroup ? parent.attributes().getGroup() : caller.groups().get(0))
             .setSize(request.getCreate().getSize())
@@ -230,15 +274,14 @@ final class ModelStep {
     } else if ((created.getMode() & 010) != 0 && !permissions.isInGroup(created.getGroup())) {
       created.setMode(created.getMode() & ~SETGID);
     }
-    if (request.getMkdir().getHomeRoot()) {
+    if (request.getMkdir().getHomeRoot() && path.size() == 1) {
       EntryRow inherited = parent.attributes();
       created
           .setOwner(inherited.getOwner())
           .setGroup(inherited.getGroup())
           .setMode(inherited.getMode());
     }
-    putNode(path, matchReply(ModelNode.fromAttributes(created.build())));
-    countRemovedName(existing);
+    return ModelNode.fromAttributes(created.build());
   }
 
   private void deleteEntry(List<ByteString> path) throws StepFailure {

@@ -45,6 +45,11 @@ final class RequestGenerator {
       return Requests.list(drawElement(directories), random.nextInt(1, 5));
     } else if (percentile < 59) {
       return Requests.create(drawChild(), Requests.DEFAULT_FILE_MODE, random.nextBoolean());
+    } else if (percentile < 63) {
+      return Requests.mkdirs(
+          drawChild().resolve(drawElement(NAMES)),
+          Requests.DEFAULT_DIRECTORY_MODE,
+          root.getDepth());
     } else if (percentile < 71) {
       return Requests.mkdir(drawChild(), Requests.DEFAULT_DIRECTORY_MODE);
     } else if (percentile < 72) {

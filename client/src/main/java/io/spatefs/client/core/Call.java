@@ -2,15 +2,11 @@ package io.spatefs.client.core;
 
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.FileLocks;
-import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.ClientRequest.OperationCase;
-import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.NoArguments;
 import io.spatefs.protocol.wire.Status;
@@ -79,15 +75,6 @@ public final class Call {
     return request.build();
   }
 
-  private boolean readsChildren() {
-    return request.getOperationCase() == OperationCase.LIST
-        || request.getOperationCase() == OperationCase.GET_CHILD_CHANGE_TIME;
-  }
-
-  private SpatePath getDirectory() {
-    return readsChildren() ? path : path.getParent();
-  }
-
   void start() {
     sendAttempt(startNanos);
   }
@@ -102,10 +89,12 @@ public final class Call {
       request.clearRedirectedToInode();
     }
     if (origin == Origin.NEW) {
-      request.setPartition(core.hints.getPartition(getDirectory(), partitionCount));
+      request.setPartition(core.partitions.selectPartition(request, path, partitionCount));
     } else if (origin == Origin.CALLER_ID) {
       request
-          .setPartition(Partitioning.hashDirectory(getDirectory(), partitionCount))
+          .setPartition(
+              Partitioning.hashDirectory(
+                  PartitionSelector.getDirectory(request, path), partitionCount))
           .setAttempt(1);
     }
     if (request.hasLocator()) {
@@ -204,7 +193,7 @@ public final class Call {
     } else {
       core.retryPolicy.recordCompletion(nowNanos);
       router.recordLatency(startNanos, nowNanos);
-      updateHints(reply);
+      core.partitions.recordOutcome(request, path, reply);
       complete(reply);
     }
   }
@@ -214,7 +203,7 @@ public final class Call {
     if (reply.getRedirectToInode()) {
       request.setRedirectedToInode(true);
     } else {
-      core.hints.putPartition(getDirectory(), partition, core.discovery.getPartitionCount());
+      core.partitions.recordRedirect(request, path, reply);
     }
     // If the old id may have been used before, so may the new one: its attempts count as retries.
     boolean inDoubt = origin != Origin.NEW;
@@ -227,22 +216,6 @@ public final class Call {
       sendAttempt(nowNanos);
     } else {
       attempts.scheduleResend(nowNanos, 0);
-    }
-  }
-
-  /** Saves the redirect of the first operation in a directory that was just created or renamed. */
-  private void updateHints(ClientReply reply) {
-    boolean renamed = request.getOperationCase() == OperationCase.RENAME;
-    if (reply.getStatus() == Status.OK
-        && (renamed || request.getOperationCase() == OperationCase.MKDIR)) {
-      Attributes attributes = Messages.parse(Attributes.parser(), reply.getAttributes());
-      if (attributes.getType() == EntryType.DIRECTORY) {
-        core.hints.removeHint(path);
-        SpatePath directory =
-            renamed ? SpatePath.decode(request.getRename().getDestination()) : path;
-        core.hints.putPartition(
-            directory, attributes.getChildPartition(), core.discovery.getPartitionCount());
-      }
     }
   }
 

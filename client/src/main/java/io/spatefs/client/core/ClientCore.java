@@ -33,13 +33,7 @@ public final class ClientCore {
   final ElapsedClock elapsedClock;
   final RetryPolicy retryPolicy;
   final Discovery discovery;
-  final PartitionHints hints = new PartitionHints();
-
-  /** How many ancestors the latest {@link RecursiveMkdir} created. */
-  int createdAncestorCount;
-
-  /** The smaller count of the latest two. */
-  int expectedAncestorCount;
+  final PartitionSelector partitions = new PartitionSelector();
 
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();

@@ -1,5 +1,7 @@
 package io.spatefs.client.core;
 
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -15,6 +17,9 @@ import java.util.function.Consumer;
  * OUTCOME_UNKNOWN} if a mutation may have taken effect or still may.
  */
 public final class Session {
+  /** Bounds the restarts of {@link #mkdirs} if another client keeps deleting the ancestors. */
+  private static final int MAX_MKDIRS_CONFLICT_COUNT = 16;
+
   private final ClientCore core;
   private final Router router;
   private final long sessionId;
@@ -51,7 +56,35 @@ public final class Session {
 
   /** Creates {@code path} and its missing ancestors. An {@code OK} reply has its attributes. */
   public void mkdirs(SpatePath path, int mode, Consumer<ClientReply> callback) {
-    new RecursiveMkdir(core, this, path, mode, callback).start();
+    continueMkdirs(path, mode, 0, 0, callback);
+  }
+
+  private void continueMkdirs(
+      SpatePath path,
+      int mode,
+      int createdDepth,
+      int conflictCount,
+      Consumer<ClientReply> callback) {
+    execute(
+        Requests.mkdirs(path, mode, createdDepth),
+        reply -> {
+          Status status = reply.getStatus();
+          if (status == Status.OK && reply.getMissingDepth() != 0) {
+            continueMkdirs(path, mode, reply.getMissingDepth() - 1, conflictCount, callback);
+          } else if (status == Status.NOT_FOUND && conflictCount < MAX_MKDIRS_CONFLICT_COUNT) {
+            continueMkdirs(path, mode, 0, conflictCount + 1, callback);
+          } else if (status != Status.ALREADY_EXISTS) {
+            callback.accept(reply);
+          } else if (EntryRows.isDirectory(reply.getAttributes())) {
+            callback.accept(reply.toBuilder().setStatus(Status.OK).setExisted(true).build());
+          } else {
+            callback.accept(
+                reply.toBuilder()
+                    .clearAttributes()
+                    .setMessage("the entry is not a directory")
+                    .build());
+          }
+        });
   }
 
   /** Closes the connections of a light session. Call it after the last operation has ended. */

@@ -85,7 +85,9 @@ public final class HdfsOperations {
     if (createParent && path.startsWith(getTrashRoot())) {
       createTrashRoot();
     }
-    if (!(createParent ? createDirectories(path, mode, false) : createDirectory(path, mode, false))
+    if (!(createParent
+            ? createDirectories(path, mode, false)
+            : executeUnlessExists(createMkdirRequest(path, mode, false)))
         && client.stat(path.toString()).getType() != EntryType.DIRECTORY) {
       throw new OperationFailedException(
           Status.ALREADY_EXISTS, path + " exists and is not a directory");
@@ -240,25 +242,33 @@ public final class HdfsOperations {
   /** Returns false if {@code path} exists. Unlike the client's mkdirs, it uses this view's ids. */
   private boolean createDirectories(SpatePath path, int mode, boolean ancestor)
       throws SpateException {
+    ClientRequest.Builder request = createMkdirRequest(path, mode, ancestor);
+    request.getMkdirBuilder().setRecursive(true);
     try {
-      return createDirectory(path, mode, ancestor);
+      for (ClientReply reply = contents.executeMutation(request.clone());
+          reply.getMissingDepth() != 0;
+          reply = contents.executeMutation(request.clone())) {
+        request
+            .setPath(Requests.getResolvedPath(SpatePath.decode(request.getPath()), reply).encode())
+            .getMkdirBuilder()
+            .clearHomeRoot()
+            .setRequiredDepth(reply.getMissingDepth() - 1);
+      }
+      return true;
     } catch (OperationFailedException e) {
-      requireStatus(e, Status.NOT_FOUND);
-      createAncestors(path, mode);
-      return createDirectory(path, mode, ancestor);
+      requireStatus(e, Status.ALREADY_EXISTS);
+      return false;
     }
   }
 
-  private boolean createDirectory(SpatePath path, int mode, boolean ancestor)
-      throws SpateException {
+  private ClientRequest.Builder createMkdirRequest(SpatePath path, int mode, boolean ancestor) {
     // Only a superuser who names /user itself chooses its mode.
     boolean homeRoot =
-        path.equals(SpatePath.HOME_ROOT) && (ancestor || !client.getPrincipal().superuser());
-    return !path.isRoot()
-        && executeUnlessExists(
-            Requests.withNewEntry(
-                Requests.mkdir(path, mode, options -> options.setHomeRoot(homeRoot)),
-                newEntry -> newEntry.setInheritGroup(true)));
+        path.startsWith(SpatePath.HOME_ROOT)
+            && (ancestor || path.getDepth() > 1 || !client.getPrincipal().superuser());
+    return Requests.withNewEntry(
+        Requests.mkdir(path, mode, options -> options.setHomeRoot(homeRoot)),
+        newEntry -> newEntry.setInheritGroup(true));
   }
 
   private boolean executeUnlessExists(ClientRequest.Builder request) throws SpateException {

@@ -13,9 +13,8 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -364,21 +363,19 @@ class SessionTest {
   }
 
   @Test
-  void mkdirsStartsAtTheLeaf() {
-    Set<SpatePath> directories = new HashSet<>(List.of(PATH.getPrefix(1)));
-    cluster.script =
-        attempt -> {
-          SpatePath path = SpatePath.decode(attempt.request().getPath());
-          attempt.reply(
-              directories.contains(path.getParent()) && directories.add(path)
-                  ? Status.OK
-                  : Status.NOT_FOUND);
-        };
+  void mkdirsRestartsIfItsAncestorIsDeleted() {
+    Iterator<ClientReply.Builder> replies =
+        List.of(
+                ClientReply.newBuilder().setStatus(Status.OK).setMissingDepth(3),
+                ClientReply.newBuilder().setStatus(Status.NOT_FOUND).setMissingDepth(2),
+                ClientReply.newBuilder().setStatus(Status.OK))
+            .iterator();
+    cluster.script = attempt -> attempt.responder().accept(replies.next());
     core.openSession(ClientMode.DIRECT).mkdirs(PATH, 0755, this::recordOutcome);
     cluster.advanceMillis(100);
     assertThat(cluster.attempts)
-        .extracting(attempt -> attempt.request().getPath().toStringUtf8())
-        .containsExactly("/a/b/c", "/a/b", "/a/b/c");
+        .extracting(attempt -> attempt.request().getMkdir().getRequiredDepth())
+        .containsExactly(0, 2, 0);
     assertThat(outcomes).containsExactly(Status.OK);
   }
 }

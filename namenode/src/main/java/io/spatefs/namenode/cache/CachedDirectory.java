@@ -2,6 +2,7 @@ package io.spatefs.namenode.cache;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.wire.DirectorySnapshot;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class CachedDirectory {
   private int lastUseSeconds;
   private int pinCount;
   private int missCount;
+  private int addedSubdirectoryCount;
   private boolean referenced;
   private boolean confirmed;
   private long confirmationSequence;
@@ -70,6 +72,17 @@ public final class CachedDirectory {
 
   public long getCreationTimeMicros() {
     return creationTimeMicros;
+  }
+
+  public int getAddedSubdirectoryCount() {
+    return addedSubdirectoryCount;
+  }
+
+  /** Counts the encoded {@code entry}, which the owner has created here or moved here. */
+  public void recordAddition(ByteString entry) {
+    if (EntryRows.isDirectory(entry) && addedSubdirectoryCount < Short.MAX_VALUE) {
+      addedSubdirectoryCount++;
+    }
   }
 
   int getPathHash() {

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.cache;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -22,6 +23,9 @@ public record Page(long directoryId, List<CachedEntry> entries, Name end) {
     for (CachedEntry entry : entries) {
       page.addNames(entry.getName().encode())
           .addAttributes(attributeFilter.apply(entry.getEncoded()));
+      if (EntryRows.isDirectory(entry.getEncoded())) {
+        page.setHasSubdirectory(true);
+      }
     }
     return page.build();
   }

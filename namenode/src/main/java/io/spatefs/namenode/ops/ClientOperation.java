@@ -214,9 +214,17 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     }
   }
 
-  private void requirePartition(Transaction transaction, EntryRow directory, int depth) {
+  /**
+   * Redirects unless {@code directory}, at {@code depth} names of the path, has its children here.
+   */
+  final void requirePartition(Transaction transaction, EntryRow directory, int depth) {
     if (directory.getChildPartition() != transaction.getPartitionIndex()) {
-      throw OperationException.createRedirect(directory);
+      ClientReply.Builder redirect = OperationException.createRedirect(directory).toReply();
+      if (!redirect.getRedirectToInode()) {
+        redirect.setRouteHint(
+            PlacementPolicy.createHint(transaction, path.getPrefix(depth), directory));
+      }
+      throw new OperationException(redirect);
     }
     transaction.recordLoad(path, depth);
   }

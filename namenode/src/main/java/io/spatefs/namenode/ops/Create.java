@@ -9,7 +9,7 @@ import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
@@ -61,7 +61,9 @@ final class Create extends UnlinkingOperation {
         !options.getInheritGroup() || (mode & Permissions.SET_GROUP_ID) == 0,
         "mode must not have the setgid bit if the entry takes its parent's group");
     Arguments.require(
-        !request.getMkdir().getHomeRoot() || path.equals(SpatePath.HOME_ROOT),
+        !request.getMkdir().getHomeRoot()
+            || path.equals(SpatePath.HOME_ROOT)
+            || (request.getMkdir().getRecursive() && path.startsWith(SpatePath.HOME_ROOT)),
         "home_root is valid only for the directory /user");
   }
 
@@ -114,12 +116,13 @@ final class Create extends UnlinkingOperation {
 
     transaction.confirmDirectory(
         parent, () -> DirectoryChecks.locateDirectory(transaction, path.getParent()));
-    EntryRow.Builder entry = createAttributes(transaction, parent);
-    SubtreeGuard.prepareCreation(transaction, path, parent, entry);
-    ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
+    EntryRow.Builder entry = createAttributes(transaction, parent, 0);
     if (type == EntryType.DIRECTORY) {
+      PlacementPolicy.placeDirectory(transaction, parent, path, request.getSessionId(), entry);
       transaction.recordPath(parent, path.getParent());
     }
+    SubtreeGuard.prepareCreation(transaction, path, parent, entry);
+    ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     ClientReply.Builder reply =
         createReply(location.addEntry(transaction.getWrites(), entry.build()));
     if (replaced != null && unlinks) {
@@ -132,7 +135,7 @@ final class Create extends UnlinkingOperation {
   @Override
   ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location) {
     Arguments.require(file.getReplace() && !hasTemporaryName(), "the request replaces no link");
-    EntryRow.Builder entry = createAttributes(transaction, location.directory());
+    EntryRow.Builder entry = createAttributes(transaction, location.directory(), 0);
     SubtreeGuard.prepareCreation(transaction, path, location.directory(), entry);
     ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     Step replacement =
@@ -165,7 +168,11 @@ final class Create extends UnlinkingOperation {
     Inodes.unlink(transaction, link, conditions);
   }
 
-  private void requireCreatable(EntryRow parent, @Nullable EntryRow replaced) {
+  int getMode() {
+    return mode;
+  }
+
+  void requireCreatable(EntryRow parent, @Nullable EntryRow replaced) {
     if (replaced == null) {
       Permissions.requireAccess(principal, parent, Permissions.WRITE);
     } else if (type == EntryType.DIRECTORY) {
@@ -184,10 +191,11 @@ final class Create extends UnlinkingOperation {
             || !(EntryTypes.isDevice(type) || options.hasOwner() || options.hasGroup()));
   }
 
-  private EntryRow.Builder createAttributes(Transaction transaction, EntryRow parent) {
+  /** Returns a new entry. A directory has no child partition yet. */
+  EntryRow.Builder createAttributes(Transaction transaction, EntryRow parent, int addedModeBits) {
     long nowMicros = transaction.getTimeMicros();
     EntryRow.Builder entry =
-        createIdentity(parent)
+        createIdentity(parent, mode | addedModeBits)
             .setId(transaction.allocateId())
             .setMtimeMicros(nowMicros)
             .setCtimeMicros(nowMicros);
@@ -195,7 +203,6 @@ final class Create extends UnlinkingOperation {
       case DIRECTORY ->
           entry
               .setCreationTimeMicros(nowMicros)
-              .setChildPartition(Partitioning.hashDirectory(path, transaction.getPartitionCount()))
               .setOwnerRemovable(RemovableSubtrees.isEligible(entry));
       case SYMLINK ->
           entry
@@ -207,20 +214,20 @@ final class Create extends UnlinkingOperation {
   }
 
   /** Returns the type, mode, owner and group. */
-  private EntryRow.Builder createIdentity(EntryRow parent) {
+  private EntryRow.Builder createIdentity(EntryRow parent, int entryMode) {
     int inheritedBits = parent.getMode() & Permissions.SET_GROUP_ID;
     boolean inheritsGroup =
         options.getInheritGroup() || inheritedBits != 0 || principal.groups().isEmpty();
     EntryRow.Builder entry =
         EntryRow.newBuilder()
             .setType(type)
-            .setMode(type == EntryType.DIRECTORY ? mode | inheritedBits : mode)
+            .setMode(type == EntryType.DIRECTORY ? entryMode | inheritedBits : entryMode)
             .setOwner(options.hasOwner() ? options.getOwner() : principal.user())
             .setGroup(inheritsGroup ? parent.getGroup() : principal.groups().getFirst());
     if (options.hasGroup()) {
       entry.setGroup(options.getGroup());
     }
-    if (request.getMkdir().getHomeRoot()) {
+    if (request.getMkdir().getHomeRoot() && parent.getId() == RecordKeys.ROOT_ID) {
       entry.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
     }
     AttributeRules.restrictCreationMode(entry, principal);

@@ -39,7 +39,12 @@ public final class Operations {
       case LIST -> new ListDirectory(request, principal);
       case GET_CHILD_CHANGE_TIME -> new GetChildChangeTime(request, principal);
       case CREATE -> new Create(request, principal, request.getCreate().getEntryType(), 0644);
-      case MKDIR -> new Create(request, principal, EntryType.DIRECTORY, 0755);
+      case MKDIR -> {
+        Create creation = new Create(request, principal, EntryType.DIRECTORY, 0755);
+        yield request.getMkdir().getRecursive()
+            ? new MakeDirectories(request, principal, creation)
+            : creation;
+      }
       case CREATE_SYMLINK -> new Create(request, principal, EntryType.SYMLINK, 0777);
       case RENAME -> new Rename(request, principal);
       case LINK -> new Link(request, principal);

@@ -114,7 +114,10 @@ public final class OwnedPartition {
   public long apply(WriteSet writes, long nowMicros, boolean recoverable) {
     checkState(isServing(), "partition %s is not being served", index);
     for (WriteSet.EntryWrite write : writes.getEntries()) {
-      applyEntry(write, recoverable);
+      CachedDirectory cached = applyEntry(write, recoverable);
+      if (!write.value().isEmpty() && !writes.getChangedDirectories().isEmpty()) {
+        cached.recordAddition(write.value());
+      }
     }
     if (!recoverable) {
       applyChildChanges(writes, nowMicros);
@@ -142,7 +145,7 @@ public final class OwnedPartition {
     }
   }
 
-  private void applyEntry(WriteSet.EntryWrite write, boolean recoverable) {
+  private CachedDirectory applyEntry(WriteSet.EntryWrite write, boolean recoverable) {
     Name name = write.name();
     if (write.reachable()) {
       checkState(
@@ -163,6 +166,7 @@ public final class OwnedPartition {
     if (write.value().isEmpty()) {
       log.awaitDurable(sequence, _ -> cached.purgeTombstone(name));
     }
+    return cached;
   }
 
   private void applyGarbage(WriteSet writes, long nowMicros) {

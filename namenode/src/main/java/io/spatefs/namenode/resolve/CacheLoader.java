@@ -90,7 +90,7 @@ public final class CacheLoader {
     // A reader with locks must wound whoever delays its fetch, which takes the directory's id.
     WaitList prefetch =
         reader.getWaitPriority() == LockHolder.NO_PRIORITY
-            ? prefetcher.handleMiss(reader.getReadSet(), path, index, directory, cached)
+            ? prefetcher.handleMiss(reader, path, index, directory, cached)
             : null;
     return prefetch != null
         ? reader.suspendOn(prefetch)

@@ -7,6 +7,7 @@ import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.cache.Prefetches;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
@@ -19,8 +20,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the rest of a path in parallel with its first missing entry. A directory's partition
- * usually follows from its path, and that partition's owner finds the directory by the path's hash.
+ * Fetches the rest of a path in parallel with its first missing entry. A directory's partition is
+ * usually the hash of its path or, inside a group, that of its parent, and that partition's owner
+ * finds the directory by the path's hash.
  *
  * <p>A wrong guess only wastes a call: the reply names the directory's id, and the copy is shared
  * and invalidated like any other.
@@ -52,7 +54,9 @@ public final class PathPrefetcher {
    * the waiters of that entry's prefetch, or null if the caller has to fetch it.
    */
   @Nullable WaitList handleMiss(
-      ReadSet reads, SpatePath path, int index, EntryRow directory, CachedDirectory cached) {
+      Reader reader, SpatePath path, int index, EntryRow directory, CachedDirectory cached) {
+    ReadSet reads = reader.getReadSet();
+    boolean inherited = directory.getPlacement().getInherited();
     Prefetches.Key key = createKey(path, index);
     WaitList waiters =
         metadata.getPartition(directory.getChildPartition()).getPrefetches().find(key);
@@ -60,10 +64,21 @@ public final class PathPrefetcher {
     if (waiters == null
         && directory.getCreationTimeMicros() != 0
         && !cached.isFetching(key.name())
-        && reads.recordPrefetch(path)) {
+        && reads.recordPrefetch(path, inherited)) {
       int endIndex = Math.min(path.getDepth(), index + 1 + MAX_NAME_COUNT);
       for (int laterIndex = index + 1; laterIndex < endIndex; laterIndex++) {
-        prefetchEntry(path, laterIndex, reads.getPinMillis());
+        int partition =
+            inherited
+                ? directory.getChildPartition()
+                : Partitioning.hashDirectory(
+                    path.getPrefix(laterIndex), environment.options().partitionCount());
+        OwnedPartition owned = partitions.getOwned(partition);
+        if (owned == null) {
+          prefetchEntry(path, laterIndex, partition, reads.getPinMillis());
+        } else if (owned == reader.findPartition()) {
+          // The request was routed here, so the rest of its path is probably in this group.
+          break;
+        }
       }
     }
     return waiters;
@@ -73,12 +88,7 @@ public final class PathPrefetcher {
     return new Prefetches.Key(path.getPrefix(index).hashCode(), new Name(path.getNameBytes(index)));
   }
 
-  private void prefetchEntry(SpatePath path, int index, int pinMillis) {
-    int partition =
-        Partitioning.hashDirectory(path.getPrefix(index), environment.options().partitionCount());
-    if (partitions.getOwned(partition) != null) {
-      return;
-    }
+  private void prefetchEntry(SpatePath path, int index, int partition, int pinMillis) {
     PartitionCache cache = metadata.getPartition(partition);
     Prefetches.Key key = createKey(path, index);
     WaitList waiters = cache.getPrefetches().begin(key);

@@ -151,10 +151,11 @@ public final class ReadSet {
     return first;
   }
 
-  /** Returns whether the previous prefetch was for another path. */
-  boolean recordPrefetch(SpatePath path) {
-    boolean other = prefetchedPathHash != path.hashCode();
-    prefetchedPathHash = path.hashCode();
+  /** Returns whether the previous prefetch was for another path, or guessed other partitions. */
+  boolean recordPrefetch(SpatePath path, boolean inGroup) {
+    int hash = inGroup ? ~path.hashCode() : path.hashCode();
+    boolean other = prefetchedPathHash != hash;
+    prefetchedPathHash = hash;
     return other;
   }
 

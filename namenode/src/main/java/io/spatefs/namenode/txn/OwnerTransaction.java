@@ -520,6 +520,11 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  public int getAddedSubdirectoryCount(EntryRow directory) {
+    return getPartition().openDirectory(directory).getAddedSubdirectoryCount();
+  }
+
+  @Override
   public void recordPath(EntryRow directory, SpatePath path) {
     getPartition().openDirectory(directory).setPathHash(path.hashCode());
   }

@@ -179,6 +179,9 @@ public interface Transaction {
    */
   void recordLoad(SpatePath path, int depth);
 
+  /** Returns how many subdirectories the owned {@code directory} has gained while it was cached. */
+  int getAddedSubdirectoryCount(EntryRow directory);
+
   /** Lets other instances prefetch the entries of {@code directory} by its path. */
   void recordPath(EntryRow directory, SpatePath path);
 

@@ -125,7 +125,11 @@ public final class WarmUp {
 
   private void runOperation(ClientRequest.Builder request) {
     int sequence = statuses.size();
-    request.setSequence(sequence).setTimestampMicros(loop.getWallClockMicros() + sequence);
+    // Directories of different sessions are placed by the hashes of their paths.
+    request
+        .setSessionId(sequence)
+        .setSequence(sequence)
+        .setTimestampMicros(loop.getWallClockMicros() + sequence);
     rpc.call(
         "first",
         Envelope.newBuilder().setClientRequest(request),

@@ -293,6 +293,11 @@ final class InMemoryNamespace {
     public void recordLoad(SpatePath path, int depth) {}
 
     @Override
+    public int getAddedSubdirectoryCount(EntryRow directory) {
+      return 0;
+    }
+
+    @Override
     public void recordPath(EntryRow directory, SpatePath path) {}
   }
 }

@@ -14,6 +14,7 @@ import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A process with one session of the production client, which records its operations. */
 public final class SimulatedClient {
@@ -23,7 +24,8 @@ public final class SimulatedClient {
   private final List<Operation> history;
   private final int index;
   private final SimulatedProcess process;
-  private final Session session;
+  private final Supplier<Session> sessionFactory;
+  private Session session;
 
   SimulatedClient(SimulatedCluster cluster, int index, SimulatedProcess process, ClientMode mode) {
     this.scheduler = cluster.getScheduler();
@@ -31,7 +33,14 @@ public final class SimulatedClient {
     this.index = index;
     this.process = process;
     Network network = cluster.getNetwork().attachProcess(process);
-    session = new ClientCore(process, network, cluster.getOptions().settings()).openSession(mode);
+    ClientCore core = new ClientCore(process, network, cluster.getOptions().settings());
+    sessionFactory = () -> core.openSession(mode);
+    session = sessionFactory.get();
+  }
+
+  /** Runs later operations in a new session, whose directories start new groups. */
+  public void replaceSession() {
+    session = sessionFactory.get();
   }
 
   public SimulatedProcess getProcess() {
