@@ -36,7 +36,7 @@ class BenchIT {
     Report report = ReportFiles.read(reportFile);
     assertThat(report.hasPassed()).isTrue();
     assertThat(report.operationCount()).isBetween(2700L, 3300L);
-    assertThat(report.operations()).hasSize(OperationKind.values().length);
+    assertThat(report.operations()).hasSize(OperationKind.TRACE_KINDS.size());
     assertThat(report.conditions()).containsEntry("superuser", false);
     assertThat(report.serverCpuSecondsByRole())
         .containsOnlyKeys("namenode", "store", "coordinator");

@@ -176,7 +176,8 @@ class ImportIT {
       client.delete(top, true);
       ClientRequest.Builder garbageRequest =
           Requests.stat(SpatePath.ROOT)
-              .setCollectGarbage(CollectGarbageRequest.getDefaultInstance());
+              .setCollectGarbage(
+                  CollectGarbageRequest.newBuilder().setMaxTimestampMicros(Long.MAX_VALUE));
       garbageRequest.getLocatorBuilder().setPartition(partition);
       List<Path> garbageSources =
           await()
