@@ -9,4 +9,5 @@ if ! command -v mvn >/dev/null; then
   echo "mvnw: mvn not found: install Maven 3.8.7 or later, as with 'apt-get install maven'" >&2
   exit 1
 fi
-exec mvn "$@"
+# A module's tests can start a cluster, which needs about 8 cores. Maven uses the first -T option.
+exec mvn "$@" -T "$((($(nproc) + 7) / 8))"

@@ -37,6 +37,7 @@
     <hadoop.version>3.5.0</hadoop.version>
     <protobuf.version>4.36.2</protobuf.version>
     <skipTests>false</skipTests>
+    <test.timeout>5m</test.timeout>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
@@ -256,6 +257,9 @@
           <configuration>
             <runOrder>alphabetical</runOrder>
             <argLine>${argLine} -XX:TieredStopAtLevel=1</argLine>
+            <systemPropertyVariables>
+              <junit.jupiter.execution.timeout.default>${test.timeout}</junit.jupiter.execution.timeout.default>
+            </systemPropertyVariables>
             <environmentVariables>
               <LC_ALL>C.UTF-8</LC_ALL>
               <SPATE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</SPATE_JAVA_OPTIONS>

@@ -9,7 +9,6 @@
   <artifactId>spate-integration</artifactId>
 
   <properties>
-    <test.timeout>5m</test.timeout>
   </properties>
   <dependencies>
     <dependency>
@@ -73,7 +72,6 @@
           <systemPropertyVariables>
             <spate.root>${project.basedir}/..</spate.root>
             <spate.version>${project.version}</spate.version>
-            <junit.jupiter.execution.timeout.default>${test.timeout}</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>
         </configuration>
         <executions>
@@ -95,6 +93,7 @@
             </goals>
             <configuration>
               <groups>fresh-cluster</groups>
+              <forkCount>0.07C</forkCount>
             </configuration>
           </execution>
         </executions>
