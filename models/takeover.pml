@@ -1,6 +1,7 @@
 /*
  * Two instances compete for one partition that holds a counter, and a third shares it (S2, C5), as
- * in Acquisition and Ownership. Claims and commits land at any time after they are sent.
+ * in Acquisition and Ownership. Claims and commits land at any time after they are sent. The
+ * sharer may keep its copy across a takeover, and then reports it in its acknowledgement.
  *
  * Property: an owner's cache and the sharer's copy include every acknowledged write, and the store
  * never loses one.
@@ -10,15 +11,22 @@
 #define MAX_EPOCH 3
 #define MAX_VALUE 3
 
-mtype = { IDLE, REVOKING, CLAIMING, SERVING };
+mtype = { IDLE, REVOKING, CLAIMING, SERVING, UNSENT, RETAINED, DROPPED };
 
-byte store_epoch, store_owner, store_value = 1, acknowledged_value = 1, shared_copy;
-mtype phase[2] = IDLE;
+byte store_epoch, store_owner, store_value = 1, acknowledged_value = 1, shared_copy, fetched_value;
+mtype phase[2] = IDLE, broadcast[2];
+bool registered[2];
+
+inline abandon_partition(index) {
+  phase[index] = IDLE;
+  broadcast[index] = 0;
+  registered[index] = false
+}
 
 active [2] proctype Instance() {
   byte epoch, recorded_owner, attempted_epoch, cached_value;
   byte claim_epoch, claimed_value, commit_epoch, commit_value;
-  bool first_attempt, may_have_sharer;
+  bool first_attempt;
 end:
   do
   :: d_step { phase[_pid] == IDLE -> epoch = store_epoch + 1; recorded_owner = store_owner }
@@ -28,13 +36,14 @@ end:
   :: d_step {
        phase[_pid] == REVOKING && claim_epoch == 0 ->
 #ifndef WITHOUT_REVOCATION
-       phase[recorded_owner] = IDLE;
+       abandon_partition(recorded_owner);
 #endif
        phase[_pid] = CLAIMING;
        claim_epoch = epoch;
        claimed_value = 0;
+       registered[_pid] = false;
 #ifndef WITHOUT_BROADCAST
-       may_have_sharer = true;
+       broadcast[_pid] = UNSENT;
 #endif
        first_attempt = epoch > attempted_epoch;
 #ifndef WITHOUT_SINGLE_CLAIM_ATTEMPT
@@ -55,20 +64,37 @@ end:
        phase[_pid] = SERVING;
        cached_value = claimed_value
      }
-  :: d_step { phase[_pid] != IDLE -> phase[_pid] = IDLE }
+  :: d_step { phase[_pid] != IDLE -> abandon_partition(_pid) }
   :: d_step { phase[_pid] == SERVING -> assert(cached_value >= acknowledged_value) }
-  :: d_step {
+  :: d_step { /* The owner answers a fetch. */
        phase[_pid] == SERVING && commit_epoch != epoch ->
-       shared_copy = cached_value;
-       may_have_sharer = true
+       fetched_value = cached_value;
+       registered[_pid] = true
      }
-  :: d_step { /* A takeover's broadcast runs beside its claim. */
-       (phase[_pid] == CLAIMING || phase[_pid] == SERVING) && may_have_sharer ->
+  :: d_step { fetched_value > 0 -> shared_copy = fetched_value; fetched_value = 0 }
+  :: d_step { /* A takeover's broadcast runs beside its claim. The sharer lists its copy. */
+       broadcast[_pid] == UNSENT ->
+#ifndef WITHOUT_VOIDED_FETCH
+       fetched_value = 0;
+#endif
+       broadcast[_pid] = (shared_copy > 0 -> RETAINED : DROPPED)
+     }
+  :: d_step { /* The acknowledgement arrives. */
+       broadcast[_pid] == RETAINED || broadcast[_pid] == DROPPED ->
+#ifndef WITHOUT_RETAINED_REGISTRATION
+       registered[_pid] = registered[_pid] || broadcast[_pid] == RETAINED;
+#endif
+       broadcast[_pid] = 0
+     }
+  :: d_step { /* An invalidation. */
+       phase[_pid] == SERVING && broadcast[_pid] == 0 && registered[_pid] ->
        shared_copy = 0;
-       may_have_sharer = false
+       fetched_value = 0;
+       registered[_pid] = false
      }
   :: d_step {
-       phase[_pid] == SERVING && !may_have_sharer && commit_epoch == 0 && cached_value < MAX_VALUE ->
+       phase[_pid] == SERVING && broadcast[_pid] == 0 && !registered[_pid] && commit_epoch == 0 &&
+       cached_value < MAX_VALUE ->
        cached_value++;
        commit_epoch = epoch;
        commit_value = cached_value

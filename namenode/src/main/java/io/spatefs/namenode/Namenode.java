@@ -130,7 +130,9 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
     ownership = components.ownership;
     handoffs = new HandoffSender(environment, fleet, ownership);
-    copies = new SharedCopies(cache, partition -> components.ownership.getOwned(partition) != null);
+    copies =
+        new SharedCopies(
+            instanceId, cache, partition -> components.ownership.getOwned(partition) != null);
     relay = new InvalidationRelay(rpc, instanceId);
     preparation = new JoinPreparation(environment, fleet, prepareJoin);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
@@ -222,13 +224,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
               responder.accept(
                   reply.setReply(result.setTimestampMicros(environment.clock().readMicros()))));
     } else if (message.hasInvalidation()) {
-      copies.invalidate(message.getInvalidation());
+      copies.invalidate(message.getInvalidation(), reply);
       responder.accept(reply.setAcknowledgedBy(fleet.getInstanceId()));
     } else if (message.hasGroupInvalidation()) {
-      copies.invalidate(message.getGroupInvalidation().getInvalidation());
-      relay.relay(
-          message.getGroupInvalidation(),
-          result -> responder.accept(reply.setGroupAcknowledgement(result)));
+      copies.invalidate(message.getGroupInvalidation().getInvalidation(), reply);
+      relay.relay(message.getGroupInvalidation(), reply, responder);
     } else if (message.hasPing()) {
       responder.accept(reply.setPong(true));
     } else if (message.hasJoiningAddress()) {

@@ -237,7 +237,7 @@ public final class CachedDirectory {
     if (filter != null) {
       filter.recordWrite(name, entry.exists());
     }
-    addBytes(measureEntry(entry));
+    onAdd(entry);
     requiredSequence = Math.max(requiredSequence, entry.getRequiredSequence());
     storedSequence = entry.getStoredSequence();
     setEncodedListing(ByteString.EMPTY, 0);
@@ -259,7 +259,7 @@ public final class CachedDirectory {
     if (entries.get(name) == null) {
       CachedEntry entry = CachedEntry.createDurable(name, encoded);
       entries.put(name, entry);
-      addBytes(measureEntry(entry));
+      onAdd(entry);
     }
   }
 
@@ -374,6 +374,10 @@ public final class CachedDirectory {
     return byteCount;
   }
 
+  Iterable<CachedEntry> getEntries() {
+    return entries;
+  }
+
   int getEntryCount() {
     return entries.size();
   }
@@ -405,7 +409,7 @@ public final class CachedDirectory {
   void drop() {
     setPathHash(0);
     partition.remove(this);
-    entries.forEach(entry -> entry.setTraversable(false));
+    entries.forEach(CachedEntry::markRemoved);
     entries.clear();
     if (filter != null) {
       filter.clear();
@@ -445,8 +449,13 @@ public final class CachedDirectory {
     }
   }
 
+  private void onAdd(CachedEntry entry) {
+    entry.markAdded(partition);
+    addBytes(measureEntry(entry));
+  }
+
   private void onRemove(CachedEntry entry) {
-    entry.setTraversable(false);
+    entry.markRemoved();
     addBytes(-measureEntry(entry));
   }
 

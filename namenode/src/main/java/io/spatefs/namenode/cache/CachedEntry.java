@@ -24,6 +24,9 @@ public final class CachedEntry implements NameOrderedList.Named {
   private boolean searchableByAll;
   private boolean traversable;
 
+  /** The cache that holds this version, or null once it has been removed. */
+  private @Nullable PartitionCache partition;
+
   private CachedEntry(Name name, ByteString encoded, long sequence) {
     this.nameLength = (short) name.bytes().length;
     this.bytes = Arrays.copyOf(name.bytes(), nameLength + encoded.size());
@@ -87,6 +90,20 @@ public final class CachedEntry implements NameOrderedList.Named {
    */
   boolean isTraversable() {
     return traversable;
+  }
+
+  /** A dropped partition is freed gradually, and its entries stay traversable until then. */
+  boolean isInDroppedPartition() {
+    return partition != null && partition.isDropped();
+  }
+
+  void markAdded(PartitionCache partition) {
+    this.partition = partition;
+  }
+
+  void markRemoved() {
+    partition = null;
+    traversable = false;
   }
 
   public void setTraversable(boolean traversable) {

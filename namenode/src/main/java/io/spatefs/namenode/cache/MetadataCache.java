@@ -3,6 +3,7 @@ package io.spatefs.namenode.cache;
 import io.spatefs.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class MetadataCache {
 
   /** Bounds the time of one eviction pass, in entries trimmed and directories visited. */
   private static final int MAX_WORK_PER_PASS = 4096;
+
+  /** Most older copies belong to finished tasks, and registering them would delay a takeover. */
+  private static final int MAX_RETAINED_IDLE_SECONDS = 3;
 
   private static final int TRIM_ENTRY_COUNT = 1024;
   private static final int LARGE_DIRECTORY_ENTRY_COUNT = 4 * Page.MAX_ENTRY_COUNT;
@@ -65,12 +69,38 @@ public final class MetadataCache {
     PartitionCache dropped = partitions[partition];
     partitions[partition] = null;
     if (dropped != null) {
-      dropped.voidPrefetches();
+      dropped.markDropped();
       if (droppedPartitions.isEmpty()) {
         loop.execute(this::freeDroppedPartitions);
       }
       droppedPartitions.add(dropped);
     }
+  }
+
+  /**
+   * Like {@link #dropPartition} for a partition that is not owned, but keeps the entries of its
+   * recently used directories, up to {@code maxEntryCount}. Returns their keys.
+   */
+  public List<EntryKey> retainRecentCopies(int partition, int maxEntryCount) {
+    PartitionCache previous = partitions[partition];
+    List<EntryKey> keys = new ArrayList<>();
+    if (previous == null) {
+      return keys;
+    }
+    dropPartition(partition);
+    for (CachedDirectory directory : previous.getDirectories()) {
+      // One large directory leaves at least half of the remaining count to the others.
+      if (seconds - directory.getLastUseSeconds() <= MAX_RETAINED_IDLE_SECONDS
+          && directory.getEntryCount() <= (maxEntryCount - keys.size()) / 2) {
+        CachedDirectory copy = getPartition(partition).openDirectory(directory.getId(), 0, false);
+        for (CachedEntry entry : directory.getEntries()) {
+          Name name = entry.getName();
+          copy.fill(name, entry.getEncoded());
+          keys.add(new EntryKey(directory.getId(), name));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns whether entries of a dropped partition may still be marked as traversable. */

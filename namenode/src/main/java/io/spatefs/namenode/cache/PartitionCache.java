@@ -47,6 +47,7 @@ public final class PartitionCache {
   private long uncachedCreationTimeMicros;
 
   private long confirmationCount;
+  private boolean dropped;
 
   PartitionCache(MetadataCache cache, LongSupplier durableSequence) {
     this.cache = cache;
@@ -202,7 +203,20 @@ public final class PartitionCache {
     return durableSequence.getAsLong();
   }
 
-  void voidPrefetches() {
+  boolean isDropped() {
+    return dropped;
+  }
+
+  void markDropped() {
+    dropped = true;
+    voidPrefetches();
+  }
+
+  Iterable<CachedDirectory> getDirectories() {
+    return directories.values();
+  }
+
+  private void voidPrefetches() {
     if (prefetches != null) {
       prefetches.voidAll();
     }

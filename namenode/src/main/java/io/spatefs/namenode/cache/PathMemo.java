@@ -55,13 +55,13 @@ public final class PathMemo {
     int slot = findSlot(directory.hashCode());
     Resolution resolution = slot < 0 ? null : slots[slot];
     if (resolution == null
-        || cache.hasUnfreedPartitions()
         || !directory.hasEncoding(resolution.path)
         || ++resolution.hitCount % HITS_PER_WALK == 0) {
       return null;
     }
+    boolean freeing = cache.hasUnfreedPartitions();
     for (CachedEntry entry : resolution.entries) {
-      if (!entry.isTraversable()) {
+      if (!entry.isTraversable() || (freeing && entry.isInDroppedPartition())) {
         return null;
       }
     }

@@ -22,12 +22,19 @@ public final class InvalidationRelay {
     this.instanceId = instanceId;
   }
 
-  /** Requires that this instance has already dropped its own copies. */
-  public void relay(GroupInvalidation request, Consumer<GroupAcknowledgement.Builder> responder) {
+  /**
+   * Requires that this instance has already dropped its own copies, or listed them in {@code
+   * response}.
+   */
+  public void relay(
+      GroupInvalidation request,
+      PeerMessage.Builder response,
+      Consumer<PeerMessage.Builder> responder) {
     var acknowledgement = GroupAcknowledgement.newBuilder().addInstanceIds(instanceId);
     Runnable countDown =
         Waiter.createCountDown(
-            request.getAddressesCount() + 1, () -> responder.accept(acknowledgement));
+            request.getAddressesCount() + 1,
+            () -> responder.accept(response.setGroupAcknowledgement(acknowledgement)));
     PeerMessage message =
         PeerMessage.newBuilder().setInvalidation(request.getInvalidation()).build();
     for (String address : request.getAddressesList()) {
@@ -38,6 +45,7 @@ public final class InvalidationRelay {
           reply -> {
             if (reply != null && reply.getPeer().hasAcknowledgedBy()) {
               acknowledgement.addInstanceIds(reply.getPeer().getAcknowledgedBy());
+              response.addAllRetainedCopies(reply.getPeer().getRetainedCopiesList());
             }
             countDown.run();
           });

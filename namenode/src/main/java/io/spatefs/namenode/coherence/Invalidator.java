@@ -10,10 +10,12 @@ import io.spatefs.protocol.wire.GroupInvalidation;
 import io.spatefs.protocol.wire.Invalidation;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.RetainedCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,15 +59,16 @@ public final class Invalidator {
     final Consumer<Invalidation.Builder> content;
     final Runnable countDown;
     final List<LeaseId> revoked = new ArrayList<>(0);
+    final Map<LeaseId, RetainedCopies> retained = new LinkedHashMap<>(0);
 
     Broadcast(
         int partition,
         Consumer<Invalidation.Builder> content,
         int sharerCount,
-        Consumer<List<LeaseId>> callback) {
+        Consumer<Broadcast> callback) {
       this.partition = partition;
       this.content = content;
-      this.countDown = Waiter.createCountDown(sharerCount, () -> callback.accept(revoked));
+      this.countDown = Waiter.createCountDown(sharerCount, () -> callback.accept(this));
     }
   }
 
@@ -109,14 +112,15 @@ public final class Invalidator {
    * Passes {@code callback} the revoked ones of {@code sharers}, once all others have replied (C4).
    */
   void ping(List<LeaseId> sharers, int partition, Consumer<List<LeaseId>> callback) {
-    broadcast(sharers, partition, callback, _ -> {});
+    broadcast(sharers, partition, result -> callback.accept(result.revoked), _ -> {});
   }
 
   /**
    * Runs {@code callback} once no other instance, {@code omitted} aside, has a copy from before
-   * this call.
+   * this call, except for the copies that are passed to it.
    */
-  void invalidateEverywhere(int partition, @Nullable LeaseId omitted, Runnable callback) {
+  void invalidateEverywhere(
+      int partition, @Nullable LeaseId omitted, Consumer<Map<LeaseId, RetainedCopies>> callback) {
     lease.listHolders(
         holders ->
             broadcast(
@@ -125,23 +129,23 @@ public final class Invalidator {
                         holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
                     .toList(),
                 partition,
-                _ -> callback.run(),
+                result -> callback.accept(result.retained),
                 message -> message.addWholePartitions(partition)));
   }
 
   private void broadcast(
       List<LeaseId> sharers,
       int partition,
-      Consumer<List<LeaseId>> callback,
+      Consumer<Broadcast> callback,
       Consumer<Invalidation.Builder> content) {
+    var broadcast = new Broadcast(partition, content, sharers.size(), callback);
     if (sharers.isEmpty()) {
-      loop.execute(() -> callback.accept(List.of()));
+      loop.execute(() -> callback.accept(broadcast));
       return;
     }
     if (unsent.isEmpty()) {
       loop.execute(this::sendAll);
     }
-    var broadcast = new Broadcast(partition, content, sharers.size(), callback);
     sharers.forEach(
         sharer -> unsent.computeIfAbsent(sharer, _ -> new ArrayList<>(1)).add(broadcast));
   }
@@ -189,13 +193,11 @@ public final class Invalidator {
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setGroupInvalidation(request)),
         GROUP_TIMEOUT,
         reply -> {
-          List<Long> acknowledgedIds =
-              reply == null
-                  ? List.of()
-                  : reply.getPeer().getGroupAcknowledgement().getInstanceIdsList();
+          PeerMessage response = reply == null ? PeerMessage.getDefaultInstance() : reply.getPeer();
+          List<Long> acknowledgedIds = response.getGroupAcknowledgement().getInstanceIdsList();
           for (Delivery delivery : group) {
             if (acknowledgedIds.contains(delivery.sharer.getInstanceId())) {
-              delivery.acknowledge();
+              delivery.acknowledge(response);
             } else {
               delivery.sendDirectly();
             }
@@ -226,7 +228,7 @@ public final class Invalidator {
           CALL_TIMEOUT,
           reply -> {
             if (reply != null && reply.getPeer().getAcknowledgedBy() == sharer.getInstanceId()) {
-              acknowledge();
+              acknowledge(reply.getPeer());
             } else {
               timer.cancel();
               revocation.wake();
@@ -234,10 +236,29 @@ public final class Invalidator {
           });
     }
 
-    void acknowledge() {
+    void acknowledge(PeerMessage response) {
       timer.cancel();
       suspects.remove(sharer);
+      if (response.getRetainedCopiesCount() > 0) {
+        recordRetainedCopies(response.getRetainedCopiesList());
+      }
       IntStream.range(0, broadcasts.size()).forEach(this::complete);
+    }
+
+    private void recordRetainedCopies(List<RetainedCopies> groupCopies) {
+      Map<Integer, RetainedCopies> copiesByPartition = new HashMap<>();
+      for (RetainedCopies copies : groupCopies) {
+        if (copies.getInstanceId() == sharer.getInstanceId()) {
+          // If the message names a partition twice, the first list includes the second.
+          copiesByPartition.putIfAbsent(copies.getPartition(), copies);
+        }
+      }
+      for (int index = 0; index < broadcasts.size(); index++) {
+        RetainedCopies copies = copiesByPartition.get(broadcasts.get(index).partition);
+        if (copies != null && !completed.get(index)) {
+          broadcasts.get(index).retained.put(sharer, copies);
+        }
+      }
     }
 
     private void revoke() {

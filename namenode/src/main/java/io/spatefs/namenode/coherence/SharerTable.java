@@ -194,6 +194,11 @@ public final class SharerTable {
 
   /** Invalidates the copies of {@code key}. Returns the list in which to wait, or null if none. */
   public @Nullable WaitList invalidate(EntryKey key) {
+    // A takeover may still add sharers, and none may be added during an invalidation (C3).
+    WaitList takeoverQueue = findTakeoverQueue();
+    if (takeoverQueue != null) {
+      return takeoverQueue;
+    }
     Registration registration = findWithoutLostSharers(key);
     if (registration == null) {
       return null;
@@ -251,6 +256,7 @@ public final class SharerTable {
       PartitionHandoff handoff, long ownInstanceId, @Nullable TakeoverBroadcast started) {
     if (!handoff.getSharersKnown()) {
       takeover = started != null ? started : TakeoverBroadcast.start(registry, partition, null);
+      takeover.registerCopies(this);
     }
     for (SharedKey shared : handoff.getSharedKeysList()) {
       EntryKey key = new EntryKey(shared.getDirectoryId(), Name.decode(shared.getName()));

@@ -10,6 +10,21 @@ import org.junit.jupiter.api.Test;
 
 class PathMemoTest {
   @Test
+  void pathResolvesWhileAnotherPartitionIsFreed() {
+    MetadataCache cache = new MetadataCache(new VirtualTimeLoop(), 2, 1 << 30, 8192);
+    PathMemo memo = new PathMemo(cache, 1 << 30);
+    CachedEntry entry = CachedEntry.createDurable(Name.MIN, RecordKeys.DEFAULT_ROOT.toByteString());
+    cache.getPartition(0).openDirectory(1, 0, true).write(Name.MIN, entry);
+    cache.getPartition(1).openDirectory(2, 0, true);
+    entry.setTraversable(true);
+    memo.put(SpatePath.ROOT, List.of(entry));
+
+    cache.dropPartition(1);
+
+    assertThat(memo.find(SpatePath.ROOT)).containsExactly(entry);
+  }
+
+  @Test
   void pathThroughADroppedPartitionNeverResolvesWhileThatIsFreed() {
     VirtualTimeLoop loop = new VirtualTimeLoop();
     MetadataCache cache = new MetadataCache(loop, 1, 1 << 30, 8192);
