@@ -58,6 +58,10 @@ public final class ClusterLayout {
             addresses.add(host + ":" + (basePort + role.getPortOffset() + indexOnHost));
           }
           values.put(role.getAddressSetting(), String.join(",", addresses));
+          if (role == Role.STORE) {
+            // Each node then leads one shard. More add commit latency and load the nodes unevenly.
+            values.put(Setting.SHARD_COUNT, Integer.toString(hosts.size()));
+          }
         });
     values.put(Setting.HTTP_PORT_OFFSET, Integer.toString(HTTP_PORT_OFFSET));
     values.put(Setting.INVOKER_PORT_RANGE, formatInstancePorts(basePort + ROLE_PORT_COUNT));
@@ -83,8 +87,6 @@ public final class ClusterLayout {
               .nextInt(FIRST_AUTOMATIC_INSTANCE_PORT, END_AUTOMATIC_PORT - INSTANCE_PORT_COUNT);
       values.put(Setting.INVOKER_PORT_RANGE, formatInstancePorts(firstPort));
     }
-    // One shard for each store node: more shards add commit latency and save no CPU.
-    values.put(Setting.SHARD_COUNT, Integer.toString(threeHosts.size()));
     // The store and the clients need the other half of the cores.
     int coreCount = Runtime.getRuntime().availableProcessors();
     int minInstances = Math.clamp(coreCount / 3, 2, 10);
