@@ -67,8 +67,9 @@ final class Assigner {
     this.publisher = publisher;
     this.platform = platform;
     autoscaler = new Autoscaler(time::getFleetTimeMicros, settings);
-    controller = new FleetController(loop, clock, settings, fleet, platform);
     outliers = new OutlierDetector(clock, fleet);
+    controller =
+        new FleetController(loop, clock, settings, fleet, platform, outliers::listAvoidedHosts);
     partitions = new PartitionAssigner(clock, settings, fleet, outliers, publisher);
   }
 
@@ -86,6 +87,10 @@ final class Assigner {
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
     handleFailures(suspectedByPeers);
+    if (controller.completeResumptions()) {
+      // A resumed spare connects to its peers once a table lists it.
+      partitions.reassignFailedPartitions();
+    }
     outliers.updateDelayScores(partitions::isRelievable);
     if (outliers.ejectOutliers()) {
       replaceLostInstances();
@@ -141,8 +146,7 @@ final class Assigner {
 
   private void resizeFleet(Set<Long> ownerIds) {
     outliers.endProbations(autoscaler.getDesiredCount()).forEach(controller::stopInstance);
-    controller.resizeFleet(
-        autoscaler.getDesiredCount(), autoscaler.getLimits().getMaxInstances(), ownerIds);
+    controller.resizeFleet(autoscaler.getDesiredCount(), autoscaler.getLimits(), ownerIds);
   }
 
   void expireInstances(List<Long> instanceIds) {
@@ -184,6 +188,7 @@ final class Assigner {
         members.stream().mapToInt(member -> member.getReport().getUnservedPartitionCount()).sum();
     return status
         .setUnservedPartitionCount(ownedCount == 0 ? publisher.getPartitionCount() : unservedCount)
+        .setPool(controller.createPoolStatus())
         .setStartingInstanceCount(controller.countStartingInstances())
         .addAllUnavailableInvokerAddresses(platform.listUnavailableInvokers())
         .setOperationsPerSecond(
@@ -202,6 +207,7 @@ final class Assigner {
   /** An exit closes the connection, and a freeze does not. */
   private List<Instance> listRunningInstances() {
     return fleet.getInstances().stream()
+        .filter(instance -> !instance.isSpare())
         .filter(
             instance ->
                 instance.getConnection() != null && instance.getReportingRenewal().hasReport())

@@ -103,7 +103,7 @@ public final class Coordinator {
     loop.scheduleRepeating(TICK_INTERVAL, this::runTick);
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeats);
     loop.scheduleRepeating(CLOCK_CHECK_INTERVAL, this::checkClocks);
-    loop.scheduleRepeating(EVICTION_INTERVAL, () -> fleet.evictSilentInstances(leases));
+    loop.scheduleRepeating(EVICTION_INTERVAL, this::evictInstances);
     clock.advance();
   }
 
@@ -122,6 +122,11 @@ public final class Coordinator {
       }
       assigner.runTick(election::isSuspectedByPeers);
     }
+  }
+
+  private void evictInstances() {
+    fleet.recordSuspensions(platform.listInstances());
+    fleet.evictSilentInstances(leases);
   }
 
   private void checkClocks() {

@@ -20,6 +20,7 @@ import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.warmup.JoinPreparation;
+import io.spatefs.namenode.warmup.Training;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -85,7 +86,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         () -> secret,
         AuditLog.DISABLED,
         _ -> {},
-        /* prepareJoin= */ false);
+        Training.COMPLETED);
   }
 
   Namenode(
@@ -99,7 +100,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       Supplier<ClusterSecret> secret,
       AuditLog auditLog,
       Consumer<String> ownershipLog,
-      boolean prepareJoin) {
+      Training training) {
     this.gate = new LeaseGate(loop, network, lease);
     RpcClient rpc = new RpcClient(loop, gate);
     LoadMeter meter = new LoadMeter(options.partitionCount());
@@ -134,7 +135,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         new SharedCopies(
             instanceId, cache, partition -> components.ownership.getOwned(partition) != null);
     relay = new InvalidationRelay(rpc, instanceId);
-    preparation = new JoinPreparation(environment, fleet, prepareJoin);
+    preparation = new JoinPreparation(environment, fleet, training);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
     clients = new ClientConnections(environment, fleet);
     handles = new HandleAuthority(secret, environment.clock()::readMicros);
@@ -312,7 +313,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
           RoutedInstance coordinator = previous.getOwner(source);
           return coordinator != null && !fleet.isListed(coordinator.getInstanceId());
         });
-    if (fleet.getGeneration() == null && fleet.hasAssignment()) {
+    if (fleet.getGeneration() == null && preparation.needsLease()) {
       environment.lease().activate();
     }
   }
@@ -321,8 +322,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   public LoadReport.Builder collectLoadReport() {
     cache.updateClock();
     return isolation
-        .addFindings(environment.meter().collectReport())
-        .setPreparing(!preparation.isFinished())
+        .addFindings(preparation.addProgress(environment.meter().collectReport()))
         .setConnectionCount(clients.getCount())
         .setPendingOperationCount(
             components.executor.getPendingCount()

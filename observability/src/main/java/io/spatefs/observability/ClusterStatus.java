@@ -21,6 +21,7 @@ public record ClusterStatus(
     Autoscaler autoscaler,
     List<Deployment> deployments,
     List<Instance> instances,
+    Pool pool,
     List<Directory> hotDirectories,
     List<Coordinator> coordinators,
     List<Clock> outlyingClocks,
@@ -53,6 +54,12 @@ public record ClusterStatus(
       double utilization,
       Load load) {}
 
+  /** {@code trainingCpuSeconds} is the total of all instances, exited ones included. */
+  public record Pool(int desiredSpares, List<Spare> spares, double trainingCpuSeconds) {}
+
+  /** {@code residentBytes} is 0 until the spare is suspended. */
+  public record Spare(String id, long pid, String address, boolean suspended, long residentBytes) {}
+
   public record Directory(String path, double operationsPerSecond) {}
 
   public record Coordinator(String address, long pid, boolean reachable, boolean assigner) {}
@@ -83,6 +90,7 @@ public record ClusterStatus(
         autoscaler,
         deployments,
         instances,
+        pool,
         List.of(),
         coordinators,
         outlyingClocks,

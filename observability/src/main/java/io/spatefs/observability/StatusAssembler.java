@@ -49,6 +49,7 @@ final class StatusAssembler {
                 fleet.getAutoscalerActionMicros() / 1000),
             listDeployments(instances),
             instances.stream().map(this::describeInstance).toList(),
+            describePool(fleet),
             listHotDirectories(instances),
             fleet.getCoordinatorsList().stream()
                 .map(
@@ -79,6 +80,22 @@ final class StatusAssembler {
         instances.stream()
             .collect(Collectors.toMap(InstanceStatus::getInstanceId, InstanceStatus::getReport));
     return status;
+  }
+
+  private static ClusterStatus.Pool describePool(FleetStatus fleet) {
+    return new ClusterStatus.Pool(
+        fleet.getPool().getDesiredCount(),
+        fleet.getPool().getSparesList().stream()
+            .map(
+                spare ->
+                    new ClusterStatus.Spare(
+                        Long.toHexString(spare.getInstanceId()),
+                        spare.getPid(),
+                        spare.getAddress(),
+                        spare.getSuspended(),
+                        spare.getResidentBytes()))
+            .toList(),
+        fleet.getTotals().getTrainingCpuMicros() / 1e6);
   }
 
   /** Omits silent instances, whose last report is out of date. */

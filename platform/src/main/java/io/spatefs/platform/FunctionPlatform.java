@@ -28,6 +28,27 @@ public interface FunctionPlatform {
   /** Requests an instance with {@code instanceId}. Returns false if there is no free capacity. */
   boolean startInstance(long instanceId);
 
+  /**
+   * Requests an instance on {@code host}, which is one of {@link #listHosts}. With {@code train},
+   * the instance compiles its code by a training run.
+   */
+  default boolean startInstance(long instanceId, Host host, boolean train) {
+    return startInstance(instanceId);
+  }
+
+  /**
+   * Returns the machines that can start, suspend and resume instances now. A platform that cannot
+   * suspend returns none: it then has no spares, and chooses each instance's machine itself.
+   */
+  default List<Host> listHosts() {
+    return List.of();
+  }
+
+  /** Requests the suspension or resumption of an instance, which {@link #listInstances} shows. */
+  default void setSuspended(long instanceId, boolean suspended) {
+    signalInstance(instanceId, suspended ? InstanceSignal.SUSPEND : InstanceSignal.RESUME, _ -> {});
+  }
+
   /** Requests the end of an instance, frozen or not. Ignores an unknown {@code instanceId}. */
   void stopInstance(long instanceId);
 

@@ -1,5 +1,6 @@
 package io.spatefs.platform;
 
+import com.google.common.collect.Sets;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;
@@ -11,9 +12,9 @@ import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.InvokerMessage;
 import io.spatefs.protocol.wire.InvokerState;
 import io.spatefs.protocol.wire.SignalRequest;
+import io.spatefs.protocol.wire.StartRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,20 +76,28 @@ public final class InvokerPool implements FunctionPlatform {
 
   @Override
   public boolean startInstance(long instanceId) {
+    return listHosts().stream().anyMatch(host -> startInstance(instanceId, host, false));
+  }
+
+  @Override
+  public boolean startInstance(long instanceId, Host host, boolean train) {
+    Optional<InvokerLink> link =
+        invokers.stream()
+            .filter(invoker -> host.acceptsStart() && invoker.address.equals(host.address()))
+            .findAny();
+    link.ifPresent(invoker -> invoker.startInstance(instanceId, train));
+    return link.isPresent();
+  }
+
+  @Override
+  public List<Host> listHosts() {
     boolean discovering =
         loop.getMonotonicNanos() - lastDiscoveryNanos < DISCOVERY_TIMEOUT.toNanos()
             && invokers.stream().anyMatch(invoker -> invoker.state.getCapacity() == 0);
-    Optional<InvokerLink> leastLoaded =
-        invokers.stream()
-            .filter(
-                invoker ->
-                    invoker.available && invoker.countInstances() < invoker.state.getCapacity())
-            .filter(invoker -> !discovering || invoker.countInstances() == 0)
-            .min(
-                Comparator.comparingDouble(
-                    invoker -> (invoker.countInstances() + 1.0) / invoker.state.getCoreCount()));
-    leastLoaded.ifPresent(invoker -> invoker.startInstance(instanceId));
-    return leastLoaded.isPresent();
+    return invokers.stream()
+        .filter(invoker -> invoker.available)
+        .map(invoker -> invoker.describeHost(discovering))
+        .toList();
   }
 
   /** A namenode has no state to save, and only SIGKILL ends a frozen one. */
@@ -145,8 +154,13 @@ public final class InvokerPool implements FunctionPlatform {
       this.address = address;
     }
 
-    int countInstances() {
-      return listedIds.size() + requestedIds.size();
+    Host describeHost(boolean discovering) {
+      List<Long> instanceIds = List.copyOf(Sets.union(listedIds, requestedIds));
+      return new Host(
+          address,
+          state.getCoreCount(),
+          instanceIds,
+          instanceIds.size() < (discovering ? 1 : state.getCapacity()));
     }
 
     void checkConnection() {
@@ -162,10 +176,11 @@ public final class InvokerPool implements FunctionPlatform {
       }
     }
 
-    void startInstance(long instanceId) {
+    void startInstance(long instanceId, boolean train) {
       requestedIds.add(instanceId);
       call(
-          InvokerMessage.newBuilder().setStartInstanceId(instanceId),
+          InvokerMessage.newBuilder()
+              .setStart(StartRequest.newBuilder().setInstanceId(instanceId).setTrain(train)),
           accepted -> {
             requestedIds.remove(instanceId);
             // The next attempt goes to another invoker, unless this one reports its state again.

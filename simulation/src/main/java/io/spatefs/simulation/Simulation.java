@@ -25,11 +25,16 @@ public final class Simulation {
 
   /** What one or more runs did. */
   public record Totals(
-      long operationCount, long mutationCount, long eventCount, long simulatedNanos) {
+      long operationCount,
+      long mutationCount,
+      long resumptionCount,
+      long eventCount,
+      long simulatedNanos) {
     Totals addTotals(Totals other) {
       return new Totals(
           operationCount + other.operationCount,
           mutationCount + other.mutationCount,
+          resumptionCount + other.resumptionCount,
           eventCount + other.eventCount,
           simulatedNanos + other.simulatedNanos);
     }
@@ -85,6 +90,7 @@ public final class Simulation {
     return new Totals(
         cluster.getHistory().size(),
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),
+        cluster.getPlatform().getResumptionCount(),
         scheduler.getEventCount(),
         scheduler.getNanos());
   }

@@ -3,6 +3,8 @@ package io.spatefs.cli.cluster;
 import com.google.common.collect.Sets;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.control.ControlClient;
+import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -59,8 +62,10 @@ final class ReplaceInstancesCommand implements Callable<Integer> {
   }
 
   private static Set<Long> listInstanceIds(ControlClient control) throws IOException {
-    return control.getStatus().getInstancesList().stream()
-        .map(InstanceStatus::getInstanceId)
+    FleetStatus status = control.getStatus();
+    return Stream.concat(
+            status.getInstancesList().stream().map(InstanceStatus::getInstanceId),
+            status.getPool().getSparesList().stream().map(InstanceProcess::getInstanceId))
         .collect(Collectors.toSet());
   }
 }

@@ -66,6 +66,16 @@ final class StatusText {
         + CLOCKS.formatRows(status.outlyingClocks(), maxRowCount);
   }
 
+  private static String formatPool(ClusterStatus.Pool pool) {
+    return String.format(
+        Locale.ROOT,
+        "Spares: %d of %d suspended, in %,d MiB; training has used %,.0f s of CPU time",
+        pool.spares().stream().filter(ClusterStatus.Spare::suspended).count(),
+        pool.spares().size(),
+        pool.spares().stream().mapToLong(ClusterStatus.Spare::residentBytes).sum() >> 20,
+        pool.trainingCpuSeconds());
+  }
+
   private static String formatSummary(ClusterStatus status) {
     Load load = status.load();
     ClusterStatus.Autoscaler autoscaler = status.autoscaler();
@@ -97,6 +107,9 @@ final class StatusText {
               autoscaler.maxInstances(),
               autoscaler.startingInstances(),
               lastAction));
+      if (!status.pool().spares().isEmpty()) {
+        lines.add(formatPool(status.pool()));
+      }
       lines.add(
           status.coordinators().stream()
               .map(

@@ -35,11 +35,10 @@ final class TrainingWorkload implements AutoCloseable {
   private final SpateClient client;
   private final AtomicInteger taskCount = new AtomicInteger();
 
-  TrainingWorkload(Settings settings) {
+  TrainingWorkload(Settings settings, ClusterSecret secret) {
     this.settings = settings;
-    token =
-        ClusterSecret.read(settings.getPath(Setting.SECRET_FILE))
-            .issueToken("training", List.of(), false, Duration.ofHours(1));
+    // The namenodes check the expiry by the real cluster's clock, which may be far from this one.
+    token = secret.issueToken("training", List.of(), false, Duration.ofDays(365));
     runtime = NettyRuntime.createClient(settings, token);
     client = connectClient("direct");
   }
@@ -53,12 +52,16 @@ final class TrainingWorkload implements AutoCloseable {
     }
   }
 
-  /** Runs tasks on all workers for {@code duration}. */
-  void runTasks(Duration duration) throws IOException, InterruptedException {
+  /**
+   * Runs tasks on all workers until {@code maxCount} have started or {@code duration} ends, and
+   * returns their number.
+   */
+  int runTasks(int maxCount, Duration duration) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Callable<Boolean> worker =
         () -> {
-          while (System.nanoTime() - startNanos < duration.toNanos()) {
+          while (taskCount.get() < maxCount
+              && System.nanoTime() - startNanos < duration.toNanos()) {
             runTask(taskCount.incrementAndGet());
           }
           return true;
@@ -70,6 +73,7 @@ final class TrainingWorkload implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new IOException("a training task failed", e.getCause());
     }
+    return taskCount.get();
   }
 
   private void runTask(int taskId) throws SpateException {
@@ -90,13 +94,44 @@ final class TrainingWorkload implements AutoCloseable {
         default -> statMissingFile(output + "/_SUCCESS");
       }
     }
+    runRareOperations(directory, stage + "/marker-" + taskId, taskId);
     client.rename(output, stage + "/output-" + taskId);
+    if (taskId % 2 == 0) {
+      client.delete(stage + "/output-" + taskId, true);
+    }
     client.delete(directory, true);
     if (taskId % TASKS_PER_LIGHT_SESSION == 0) {
       try (SpateClient lightClient = connectClient("light")) {
         readInputs(lightClient);
       }
     }
+  }
+
+  /** A branch that the training never takes costs a deoptimization when real load takes it. */
+  private void runRareOperations(String directory, String marker, int taskId)
+      throws SpateException {
+    String input = getInputDirectory(taskId % INPUT_DIRECTORY_COUNT) + "/part-0";
+    client.mkdir(directory + "/empty");
+    client.mkdirs(directory + "/empty");
+    client.listPage(directory + "/empty", 1, null);
+    client.delete(directory + "/empty");
+    client.stat(directory);
+    client.stat("/training/runs");
+    client.listPage(directory, 1, client.listPage(directory, 1, null));
+    client.setAttributes(directory, new AttributeChanges().setMode(0750));
+    statMissingFile(directory + "/absent/file");
+    statMissingFile(marker);
+    client.create(marker);
+    client.create(marker, 0600, true);
+    client.stat(marker);
+    client.rename(directory + "/part-0", marker, true);
+    client.delete(marker);
+    if (taskId % 2 == 0) {
+      client.link(input, directory + "/input");
+    } else {
+      client.createSymlink(directory + "/input", input);
+    }
+    client.statLink(directory + "/input");
   }
 
   private static void readInputs(SpateClient reader) throws SpateException {

@@ -10,7 +10,9 @@ import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.InstanceState;
+import io.spatefs.protocol.wire.PoolStatus;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +39,7 @@ import java.util.stream.Stream;
  * ACTIVE            -> DRAINING  the fleet is too large, or its replacement has started
  * DRAINING          -> DRAINED   it is assigned nothing and owns nothing
  * DRAINED           -> STOPPING  clients have had time to learn the new routes
+ * DRAINED           -> SPARE     the same, and the {@link SparePool} has room
  * STOPPING          -> DRAINED   the platform did not stop it
  * DRAINING, DRAINED -> ACTIVE    the fleet is too small
  * any               -> SILENT    its lease expires
@@ -61,6 +65,7 @@ public final class FleetController {
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
+  private final SparePool pool;
   private final Duration lifetime;
   private Set<Long> expiredIds = Set.of();
 
@@ -69,11 +74,14 @@ public final class FleetController {
       RunningClock clock,
       Settings settings,
       Fleet fleet,
-      FunctionPlatform platform) {
+      FunctionPlatform platform,
+      Supplier<Set<String>> avoidedHosts) {
     this.clock = clock;
     this.fleet = fleet;
     this.platform = platform;
     processes = new ProcessTracker(loop, clock, fleet, platform);
+    pool =
+        new SparePool(clock, settings, fleet, platform, processes, this::isExpired, avoidedHosts);
     lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
     if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
       throw new ConfigurationException(
@@ -102,8 +110,18 @@ public final class FleetController {
     expiredIds = Set.copyOf(instanceIds);
   }
 
+  /** Includes the spares that are being resumed. */
   public int countStartingInstances() {
-    return processes.countStartingInstances();
+    return processes.countStartingInstances() + fleet.listInstances(InstanceState.RESUMING).size();
+  }
+
+  /** Activates the resumed spares that have renewed, and returns whether there was one. */
+  public boolean completeResumptions() {
+    return pool.completeResumptions();
+  }
+
+  public PoolStatus createPoolStatus() {
+    return pool.createStatus();
   }
 
   /**
@@ -114,6 +132,9 @@ public final class FleetController {
     int liveCount = 0;
     boolean changed = false;
     for (Instance instance : fleet.getInstances()) {
+      if (instance.isSpare()) {
+        continue;
+      }
       if (fleet.isLive(instance)) {
         liveCount++;
         if (instance.getState() == InstanceState.SILENT) {
@@ -146,7 +167,9 @@ public final class FleetController {
   /** Returns the number of impaired instances whose replacement would make CPU starvation worse. */
   private long countUnreplacedInstances() {
     boolean hasFreeCore =
-        platform.listInstances().size() < platform.getCoreCount() && !fleet.isStarved();
+        platform.listInstances().stream().filter(process -> !process.getSuspended()).count()
+                < platform.getCoreCount()
+            && !fleet.isStarved();
     return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
         + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
   }
@@ -158,10 +181,13 @@ public final class FleetController {
 
   /**
    * Starts, drains and stops instances. {@code ownerIds} are those that are assigned a partition.
-   * No process starts while {@code maxCount} of them exist, plus the allowance for replacements.
+   * No process starts while the maximum of {@code limits} exists, plus the allowance for
+   * replacements.
    */
-  public void resizeFleet(int desiredCount, int maxCount, Set<Long> ownerIds) {
+  public void resizeFleet(int desiredCount, FleetLimits limits, Set<Long> ownerIds) {
     processes.checkProcesses();
+    pool.updateStates();
+    pool.updateSize(desiredCount, limits);
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
     active.sort(
         Comparator.comparing((Instance instance) -> !isExpired(instance))
@@ -175,14 +201,11 @@ public final class FleetController {
     long replacedCount =
         Math.clamp(maxReplacedCount, 0, active.stream().filter(this::isExpired).count());
 
-    long missingCount =
-        desiredCount
-            + replacedCount
-            - active.size()
-            - countUnreplacedInstances()
-            - countStartingInstances();
-    boolean satisfied =
-        addInstances(missingCount, maxCount + (int) Math.ceil(MAX_REPLACED_FRACTION * maxCount));
+    int maxProcessCount =
+        limits.getMaxInstances()
+            + (int) Math.ceil(MAX_REPLACED_FRACTION * limits.getMaxInstances());
+    long missingCount = (long) desiredCount - active.size() - countStartingInstances();
+    boolean satisfied = addInstances(missingCount, replacedCount, maxProcessCount);
     if (!satisfied
         && replacedCount > 0
         && active.size() > 1
@@ -191,20 +214,35 @@ public final class FleetController {
       fleet.changeState(active.getFirst(), InstanceState.DRAINING);
     }
     fleet.getInstances().forEach(instance -> advanceShutdown(instance, ownerIds));
+    pool.refillPool(maxProcessCount);
   }
 
-  /** Returns false if the platform lacks the capacity for {@code missingCount} more instances. */
-  private boolean addInstances(long missingCount, int maxProcessCount) {
-    if (missingCount <= 0) {
+  /**
+   * Adds {@code missingCount} instances and {@code replacedCount} replacements of expired ones.
+   * Returns false if the platform lacks the capacity.
+   */
+  private boolean addInstances(long missingCount, long replacedCount, int maxProcessCount) {
+    long totalCount = missingCount + replacedCount;
+    if (totalCount <= 0) {
       return true;
     }
+    long requiredCount = totalCount - countUnreplacedInstances();
     int roomCount = maxProcessCount - processes.countProcesses();
     Iterator<Instance> reusable = listReusableInstances().iterator();
-    for (long addedCount = 0; addedCount < missingCount; addedCount++) {
-      if (reusable.hasNext()) {
+    for (long addedCount = 0; addedCount < totalCount; addedCount++) {
+      boolean replacement = addedCount >= missingCount;
+      Predicate<Instance> eligible = spare -> !replacement || !isExpired(spare);
+      if (addedCount >= requiredCount) {
+        // A resumption compiles nothing, so it need not wait until an instance is known to be lost.
+        if (fleet.isStarved() || !pool.activateSpare(eligible.and(Instance::isSuspended), true)) {
+          break;
+        }
+      } else if (reusable.hasNext()) {
         fleet.changeState(reusable.next(), InstanceState.ACTIVE);
-      } else if (roomCount-- <= 0 || !processes.startInstance()) {
-        stopImpairedInstances(missingCount - addedCount);
+      } else if (!pool.activateSpare(eligible, roomCount > 0)
+          && !pool.promoteStartingSpare()
+          && (roomCount-- <= 0 || !pool.startInstance())) {
+        stopImpairedInstances(requiredCount - addedCount);
         return false;
       }
     }
@@ -247,12 +285,11 @@ public final class FleetController {
         new SplittableRandom(instance.getId())
             .nextDouble(MIN_LIFETIME_FRACTION, MAX_LIFETIME_FRACTION);
     return expiredIds.contains(instance.getId())
-        || instance.getUptime().toMillis() > fraction * lifetime.toMillis();
+        || instance.getAge(clock.getNanos()).toMillis() > fraction * lifetime.toMillis();
   }
 
   public void stopInstance(Instance instance) {
-    fleet.changeState(instance, InstanceState.STOPPING);
-    platform.stopInstance(instance.getId());
+    processes.stopInstance(instance);
   }
 
   private void advanceShutdown(Instance instance, Set<Long> ownerIds) {
@@ -266,7 +303,7 @@ public final class FleetController {
         }
       }
       case DRAINED -> {
-        if (clock.hasElapsed(sinceNanos, RELAY_DURATION)) {
+        if (clock.hasElapsed(sinceNanos, RELAY_DURATION) && !pool.retainInstance(instance)) {
           stopInstance(instance);
         }
       }

@@ -6,6 +6,7 @@ import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,18 +47,27 @@ final class ProcessTracker {
     this.platform = platform;
   }
 
-  /** Returns false if the platform has no free capacity. */
-  boolean startInstance() {
+  void stopInstance(Instance instance) {
+    fleet.changeState(instance, InstanceState.STOPPING);
+    platform.stopInstance(instance.getId());
+  }
+
+  /**
+   * Passes a new instance id to {@code request}, and returns whether the platform accepted that.
+   */
+  boolean startInstance(LongPredicate request) {
     long instanceId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-    boolean accepted = platform.startInstance(instanceId);
+    boolean accepted = request.test(instanceId);
     if (accepted) {
       silences.put(instanceId, new Silence(clock.getNanos(), true));
     }
     return accepted;
   }
 
+  /** Omits spares. */
   int countStartingInstances() {
-    return (int) streamStartingIds().count();
+    return (int)
+        streamStartingIds().filter(id -> !fleet.getStartingSpareIds().contains(id)).count();
   }
 
   private Stream<Long> streamStartingIds() {
@@ -73,7 +84,7 @@ final class ProcessTracker {
     return (int)
         Stream.of(
                 streamStartingIds(),
-                streamReachableIds(),
+                listReachableIds().stream(),
                 fleet.getInstances().stream().filter(fleet::isLive).map(Instance::getId))
             .flatMap(ids -> ids)
             .distinct()
@@ -82,7 +93,7 @@ final class ProcessTracker {
 
   /** Returns the instances that may be ended to make room, the longest silent first. */
   List<Long> listExpendableIds() {
-    Set<Long> reachableIds = streamReachableIds().collect(Collectors.toSet());
+    Set<Long> reachableIds = listReachableIds();
     return silences.entrySet().stream()
         .filter(entry -> reachableIds.contains(entry.getKey()))
         .filter(
@@ -95,8 +106,10 @@ final class ProcessTracker {
         .toList();
   }
 
-  private Stream<Long> streamReachableIds() {
-    return platform.listReachableInstances().stream().map(InstanceProcess::getInstanceId);
+  Set<Long> listReachableIds() {
+    return platform.listReachableInstances().stream()
+        .map(InstanceProcess::getInstanceId)
+        .collect(Collectors.toSet());
   }
 
   /** Forgets the observations of an earlier term as the assigner. */
@@ -111,7 +124,7 @@ final class ProcessTracker {
       listedIds.add(instanceId);
       Instance instance = fleet.findInstance(instanceId);
       Silence silence = silences.get(instanceId);
-      if (instance != null && fleet.isLive(instance)) {
+      if (process.getSuspended() || (instance != null && fleet.isLive(instance))) {
         silences.remove(instanceId);
       } else if (silence == null || process.getAddress().isEmpty()) {
         silences.put(instanceId, new Silence(clock.getNanos(), instance == null));
@@ -125,5 +138,6 @@ final class ProcessTracker {
             entry ->
                 !listedIds.contains(entry.getKey())
                     && clock.hasElapsed(entry.getValue().sinceNanos, LISTING_TIMEOUT));
+    fleet.getStartingSpareIds().retainAll(streamStartingIds().collect(Collectors.toSet()));
   }
 }

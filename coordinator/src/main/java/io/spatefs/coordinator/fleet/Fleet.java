@@ -3,6 +3,7 @@ package io.spatefs.coordinator.fleet;
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.lease.LeaseTable;
 import io.spatefs.protocol.runtime.Connection;
+import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
@@ -12,8 +13,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,10 @@ public final class Fleet {
   private final Duration silenceTimeout;
   private final Duration suspicionDelay;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
+
+  /** The instances that were requested as spares, and have not renewed yet. */
+  private final Set<Long> startingSpareIds = new LinkedHashSet<>();
+
   private LoadReport.Builder totals = LoadReport.newBuilder();
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
@@ -53,7 +60,11 @@ public final class Fleet {
   public void recordRenewal(Connection source, Renewal renewal) {
     LeaseId leaseId = renewal.getLeaseId();
     Instance instance =
-        instances.computeIfAbsent(leaseId.getInstanceId(), _ -> new Instance(leaseId));
+        instances.computeIfAbsent(
+            leaseId.getInstanceId(), _ -> new Instance(leaseId, clock.getNanos()));
+    if (startingSpareIds.remove(instance.getId())) {
+      changeState(instance, InstanceState.SPARE);
+    }
     instance.recordRenewal(source, clock.getNanos());
     if (renewal.getDelayMicros() > 0) {
       instance.recordRenewalDelay(renewal.getDelayMicros());
@@ -61,7 +72,10 @@ public final class Fleet {
     Renewal previous = instance.getReportingRenewal();
     if (renewal.hasReport()
         && (!previous.hasReport() || renewal.getUptimeMicros() > previous.getUptimeMicros())) {
-      addToTotals(previous.getReport(), renewal.getReport());
+      // The adopted totals include what a resumed spare has reported to an earlier assigner.
+      if (previous.hasReport() || instance.getState() != InstanceState.RESUMING) {
+        addToTotals(previous.getReport(), renewal.getReport());
+      }
       instance.recordReport(renewal);
     }
   }
@@ -101,10 +115,39 @@ public final class Fleet {
             totals.getProcessCpuMicros()
                 + after.getProcessCpuMicros()
                 - before.getProcessCpuMicros())
+        .setTrainingCpuMicros(
+            totals.getTrainingCpuMicros()
+                + after.getTrainingCpuMicros()
+                - before.getTrainingCpuMicros())
         .setEventLoopCpuMicros(
             totals.getEventLoopCpuMicros()
                 + after.getEventLoopCpuMicros()
                 - before.getEventLoopCpuMicros());
+  }
+
+  /** Returns the modifiable set of the instances that become spares at their first renewal. */
+  public Set<Long> getStartingSpareIds() {
+    return startingSpareIds;
+  }
+
+  /** Records which of the platform's {@code processes} are suspended, and adds the unknown ones. */
+  public void recordSuspensions(List<InstanceProcess> processes) {
+    instances.values().forEach(instance -> instance.setSuspended(false));
+    for (InstanceProcess process : processes) {
+      if (process.getSuspended()) {
+        Instance instance =
+            instances.computeIfAbsent(
+                process.getInstanceId(),
+                id ->
+                    new Instance(
+                        LeaseId.newBuilder()
+                            .setInstanceId(id)
+                            .setAddress(process.getAddress())
+                            .build(),
+                        clock.getNanos()));
+        instance.setSuspended(!instance.hasExited());
+      }
+    }
   }
 
   public void recordClose(Connection closed) {
@@ -181,7 +224,7 @@ public final class Fleet {
    */
   public List<Long> listSuspectedIds() {
     return instances.values().stream()
-        .filter(instance -> instance.getConnection() != null)
+        .filter(instance -> instance.getConnection() != null && !instance.isSuspended())
         .filter(instance -> clock.hasElapsed(instance.getLastRenewalNanos(), suspicionDelay))
         .map(Instance::getId)
         .toList();
@@ -230,11 +273,17 @@ public final class Fleet {
 
   /** Bounds memory by removing long-silent instances, here and from {@code leases}. */
   public void evictSilentInstances(LeaseTable leases) {
+    // A suspended instance stops being a holder, so that no takeover sends to it.
+    instances.values().stream()
+        .filter(Instance::isSuspended)
+        .forEach(instance -> leases.forgetInstance(instance.getId()));
     instances
         .values()
         .removeIf(
             instance ->
-                clock.hasElapsed(
+                !instance.isSuspended()
+                    && instance.getState() != InstanceState.RESUMING
+                    && clock.hasElapsed(
                         instance.getLastRenewalNanos(),
                         instance.getConnection() == null
                             ? DISCONNECTED_RETENTION

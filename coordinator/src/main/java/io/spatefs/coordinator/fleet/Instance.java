@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.TrainingState;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class Instance {
   private long lastRenewalNanos;
   private boolean exited;
   private boolean revoked;
+  private boolean suspended;
+  private boolean resumed;
+  private long activationNanos;
   private long preparationNanos;
   private long warmUpDelayNanos;
   private InstanceState state = InstanceState.SILENT;
@@ -40,7 +44,9 @@ public final class Instance {
   private boolean handoffAllowed;
   private OptionalLong rejoinNanos = OptionalLong.empty();
 
-  Instance(LeaseId leaseId) {
+  Instance(LeaseId leaseId, long nowNanos) {
+    lastRenewalNanos = nowNanos;
+    activationNanos = nowNanos;
     route =
         RoutedInstance.newBuilder()
             .setInstanceId(leaseId.getInstanceId())
@@ -87,9 +93,38 @@ public final class Instance {
     return Duration.ofNanos(reportingRenewal.getUptimeMicros() * 1_000);
   }
 
-  /** Returns whether it is new, and still compiles code and opens connections. */
+  /**
+   * Returns the time since it started. Unlike the reported uptime, this grows during a suspension.
+   */
+  public Duration getAge(long nowNanos) {
+    return getUptime().plusNanos(nowNanos - lastRenewalNanos);
+  }
+
+  /** Returns whether it belongs to the pool of spares, whose silence is no fault. */
+  public boolean isSpare() {
+    return state == InstanceState.SPARE
+        || state == InstanceState.SUSPENDED
+        || state == InstanceState.RESUMING;
+  }
+
+  /** Returns whether the platform last listed it as suspended. */
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  void setSuspended(boolean suspended) {
+    this.suspended = suspended;
+  }
+
+  /** Returns whether a training or earlier service has compiled its code. */
+  public boolean isWarm() {
+    return resumed || getReport().getTrainingState() == TrainingState.TRAINED;
+  }
+
+  /** Returns whether it has just joined, and still compiles code or opens connections. */
   public boolean isPreparing() {
-    return getReport().getPreparing() && getUptime().compareTo(PREPARATION_TIMEOUT) < 0;
+    return getReport().getPreparing()
+        && lastRenewalNanos - activationNanos < PREPARATION_TIMEOUT.toNanos();
   }
 
   /**
@@ -163,6 +198,10 @@ public final class Instance {
         && recentLapseCount > 0
         && nowNanos - lastLapseNanos > Fleet.BRIEF_SILENCE.toNanos()) {
       rejoinNanos = OptionalLong.of(nowNanos);
+    }
+    if (newState == InstanceState.ACTIVE && isSpare()) {
+      activationNanos = nowNanos;
+      resumed |= state == InstanceState.RESUMING;
     }
     state = newState;
     stateChangeNanos = nowNanos;

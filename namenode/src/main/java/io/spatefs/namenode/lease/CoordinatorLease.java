@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Grant;
 import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.Renewal;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.time.Duration;
@@ -166,14 +167,14 @@ public final class CoordinatorLease implements Lease {
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = loop.getMonotonicNanos() + REPORT_INTERVAL_NANOS;
       ProcessUsage usage = loop.getProcessUsage();
+      LoadReport.Builder report = getListener().collectLoadReport();
       renewal
           .setPid(usage.pid())
           .setUptimeMicros((loop.getMonotonicNanos() - startNanos) / 1_000)
           .setReport(
-              getListener()
-                  .collectLoadReport()
+              report
                   .setRenewalDelayMicros(renewalTimer.takeMeanMicros())
-                  .setProcessCpuMicros(usage.processCpuMicros())
+                  .setProcessCpuMicros(report.getProcessCpuMicros() + usage.processCpuMicros())
                   .setEventLoopCpuMicros(usage.eventLoopCpuMicros()));
     }
     sendRenewal(renewal);

@@ -6,110 +6,173 @@ import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.RoutedInstance;
+import io.spatefs.protocol.wire.TrainingState;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Prepares an instance that has a lease but no partitions yet: it compiles the operations, and
- * opens the connections to the store and to and from every peer. A busy fleet's assigner waits for
- * that, so that no request does. The first assigned partition ends the preparation.
+ * Prepares an instance whenever a routing table newly lists it without partitions: it opens the
+ * connections to the store and to and from every peer, and before its first work it compiles the
+ * operations. A busy fleet's assigner waits for that, so that no request does. The first assigned
+ * partition ends the preparation.
  */
 public final class JoinPreparation {
   /** The JVM compiles a method after about 200 calls. */
   private static final int CALL_COUNT = 400;
 
-  private static final int MAX_PENDING_CALL_COUNT = 8;
+  /** Evenly spaced partitions reach every shard of a store with up to this many. */
+  private static final int STORE_PROBE_COUNT = 32;
+
+  private static final int MAX_PENDING_CALL_COUNT = 16;
+
+  /** A load above this many operations per report needs the cores, and compiles the code itself. */
+  private static final int MAX_OPERATIONS_WHILE_TRAINING = 1_000;
+
   public static final Duration CALL_TIMEOUT = Duration.ofMillis(300);
 
   private final Environment environment;
   private final FleetView fleet;
-  private final Deque<Consumer<Runnable>> unsentCalls = new ArrayDeque<>();
-  private boolean started;
-  private volatile boolean finished;
+  private final Training training;
 
-  /** A preparation that is not {@code enabled} is finished from the start, and starts no thread. */
-  public JoinPreparation(Environment environment, FleetView fleet, boolean enabled) {
+  /** The preparation since the instance was last listed, or null while it is unlisted. */
+  private @Nullable Attempt attempt;
+
+  private boolean served;
+  private long reportedOperationCount;
+
+  public JoinPreparation(Environment environment, FleetView fleet, Training training) {
     this.environment = environment;
     this.fleet = fleet;
-    this.finished = !enabled;
+    this.training = training;
   }
 
-  public boolean isFinished() {
-    return finished;
+  /** Adds the progress to {@code report}, and cancels the training if that shows a high load. */
+  public LoadReport.Builder addProgress(LoadReport.Builder report) {
+    long operationCount = report.getReadCount() + report.getWriteCount();
+    if (operationCount - reportedOperationCount > MAX_OPERATIONS_WHILE_TRAINING) {
+      training.cancel();
+    }
+    reportedOperationCount = operationCount;
+    return training.addToReport(report).setPreparing(attempt == null || !attempt.finished);
+  }
+
+  /**
+   * Takeovers wait for every lease holder, so an instance with uncompiled code takes none early.
+   */
+  public boolean needsLease() {
+    return served || (attempt != null && training.getState() == TrainingState.TRAINED);
   }
 
   public void onRoutingChange() {
-    if (finished || !fleet.isListed(fleet.getInstanceId())) {
+    if (!fleet.isListed(fleet.getInstanceId())) {
+      if (attempt != null) {
+        attempt.finish();
+        attempt = null;
+      }
       return;
     }
+    boolean joined = attempt == null;
+    if (attempt == null) {
+      attempt = new Attempt();
+    }
     if (fleet.hasAssignment()) {
-      finish();
-    } else if (!started) {
-      started = true;
-      start();
+      served = true;
+      attempt.finish();
+    } else if (joined) {
+      attempt.start();
     }
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: serving instances go first.
-  private void start() {
-    // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
-    environment.lease().listHolders(_ -> {});
-    environment.lease().revoke(LeaseId.getDefaultInstance(), 0, () -> {});
-    String host = RoutingView.getHost(fleet.getAddress());
-    for (RoutedInstance peer : fleet.getRouting().getTable().getInstancesList()) {
-      // A connection within the machine opens quickly, and may never be needed.
-      if (!RoutingView.getHost(peer.getAddress()).equals(host)) {
-        addCall(peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(fleet.getAddress()));
+  private final class Attempt {
+    private final List<Consumer<Runnable>> unsentCalls = new ArrayList<>();
+    private volatile boolean finished;
+
+    void start() {
+      boolean cold = !served && training.getState() == TrainingState.UNTRAINED;
+      // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
+      environment.lease().listHolders(_ -> {});
+      environment.lease().revoke(LeaseId.getDefaultInstance(), 0, () -> {});
+      addStoreCalls(
+          cold ? CALL_COUNT : Math.min(STORE_PROBE_COUNT, environment.options().partitionCount()));
+      String host = RoutingView.getHost(fleet.getAddress());
+      for (RoutedInstance peer : fleet.getRouting().getTable().getInstancesList()) {
+        // A connection within the machine opens quickly, and may never be needed.
+        if (!RoutingView.getHost(peer.getAddress()).equals(host)) {
+          addPeerCall(
+              peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(fleet.getAddress()));
+        }
+      }
+      for (int index = 0; cold && index < CALL_COUNT; index++) {
+        addPeerCall(fleet.getAddress(), PeerMessage.newBuilder().setPing(true));
+      }
+      // Instances that join together must not all send their handshakes to the same peer first.
+      Collections.shuffle(unsentCalls, environment.loop().getRandom());
+      Runnable countDown = Waiter.createCountDown(MAX_PENDING_CALL_COUNT + 1, this::finish);
+      for (int index = 0; index < MAX_PENDING_CALL_COUNT; index++) {
+        sendNextCall(countDown);
+      }
+      Runnable onCompiled = () -> environment.loop().execute(countDown);
+      if (cold) {
+        startWarmUp(onCompiled);
+      } else {
+        training.addEndListener(onCompiled);
       }
     }
-    for (int index = 0; index < CALL_COUNT; index++) {
-      int partition =
-          environment.loop().getRandom().nextInt(environment.options().partitionCount());
-      unsentCalls.add(callback -> environment.store().readState(partition, _ -> callback.run()));
-      addCall(fleet.getAddress(), PeerMessage.newBuilder().setPing(true));
-    }
-    Runnable countDown = Waiter.createCountDown(MAX_PENDING_CALL_COUNT + 1, this::finish);
-    for (int index = 0; index < MAX_PENDING_CALL_COUNT; index++) {
-      sendNextCall(countDown);
-    }
-    Thread.ofPlatform()
-        .name("spate-warm-up")
-        .daemon()
-        .priority(Thread.MIN_PRIORITY)
-        .start(
-            () -> {
-              WarmUp.runRounds(round -> round < CALL_COUNT && !finished);
-              environment.loop().execute(countDown);
-            });
-  }
 
-  private void addCall(String address, PeerMessage.Builder message) {
-    unsentCalls.add(
-        callback ->
-            environment
-                .rpc()
-                .call(
-                    address,
-                    Envelope.newBuilder().setPeer(message),
-                    CALL_TIMEOUT,
-                    _ -> callback.run()));
-  }
-
-  private void sendNextCall(Runnable onEnd) {
-    if (finished || unsentCalls.isEmpty()) {
-      onEnd.run();
-    } else {
-      unsentCalls.remove().accept(() -> sendNextCall(onEnd));
+    @SuppressWarnings(
+        "ThreadPriorityCheck") // Only speed depends on it: serving instances go first.
+    private void startWarmUp(Runnable onEnd) {
+      Thread.ofPlatform()
+          .name("spate-warm-up")
+          .daemon()
+          .priority(Thread.MIN_PRIORITY)
+          .start(
+              () -> {
+                WarmUp.runRounds(round -> round < CALL_COUNT && !finished);
+                onEnd.run();
+              });
     }
-  }
 
-  private void finish() {
-    finished = true;
-    unsentCalls.clear();
-    environment.lease().expediteReport();
+    private void addStoreCalls(int callCount) {
+      for (int index = 0; index < callCount; index++) {
+        int partition = index * environment.options().partitionCount() / callCount;
+        unsentCalls.add(callback -> environment.store().readState(partition, _ -> callback.run()));
+      }
+    }
+
+    private void addPeerCall(String address, PeerMessage.Builder message) {
+      unsentCalls.add(
+          callback ->
+              environment
+                  .rpc()
+                  .call(
+                      address,
+                      Envelope.newBuilder().setPeer(message),
+                      CALL_TIMEOUT,
+                      _ -> callback.run()));
+    }
+
+    private void sendNextCall(Runnable onEnd) {
+      if (finished || unsentCalls.isEmpty()) {
+        onEnd.run();
+      } else {
+        unsentCalls.removeLast().accept(() -> sendNextCall(onEnd));
+      }
+    }
+
+    void finish() {
+      if (!finished) {
+        finished = true;
+        unsentCalls.clear();
+        environment.lease().expediteReport();
+      }
+    }
   }
 }

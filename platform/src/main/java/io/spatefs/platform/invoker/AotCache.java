@@ -12,7 +12,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class AotCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
-  private static final String TRAINING_CLASS = "io.spatefs.cli.training.TrainingRun";
+  private static final String TRAINING_CLASS = "io.spatefs.namenode.RecordedNamenode";
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
 
   private final List<String> jvmCommand;
@@ -113,11 +112,9 @@ final class AotCache {
       }
       Path recording = cacheDirectory.resolve("recording.tmp");
       Path output = cacheDirectory.resolve("cache.tmp");
-      List<String> training =
-          new ArrayList<>(List.of(TRAINING_CLASS, invokerDirectory.toString(), tlsMode));
-      training.addAll(jvmCommand);
-      Collections.addAll(training, "-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording);
-      runJvm(training);
+      runJvm(
+          List.of(
+              "-XX:AOTMode=record", "-XX:AOTConfiguration=" + recording, TRAINING_CLASS, tlsMode));
       runJvm(
           List.of(
               "-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + output));

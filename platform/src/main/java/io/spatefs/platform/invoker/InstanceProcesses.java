@@ -1,16 +1,22 @@
 package io.spatefs.platform.invoker;
 
 import io.spatefs.platform.local.ProcessRecord;
+import io.spatefs.platform.local.Processes;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.StartRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.regex.Matcher;
@@ -29,6 +35,7 @@ final class InstanceProcesses {
   private static final Pattern FILE_NAME =
       Pattern.compile("namenode-(\\p{XDigit}{1,16})-(\\d{1,5})(\\.\\w+)");
   private static final String LOG_SUFFIX = ".log";
+  private static final String SUSPENDED_SUFFIX = ".suspended";
   private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_EXITED_LOG_COUNT = 200;
 
@@ -43,7 +50,11 @@ final class InstanceProcesses {
   /** The start times of the processes that do not listen yet. */
   private final Map<Entry, Long> startNanos = new LinkedHashMap<>();
 
+  /** The resident memory of each suspended process, by instance id. */
+  private final Map<Long, Long> suspendedBytes = new HashMap<>();
+
   private final Queue<Path> exitedLogs = new ArrayDeque<>();
+  private final ExitDetector exits = new ExitDetector();
 
   InstanceProcesses(Path directory, PortRange ports, InstanceCommand command) {
     this.directory = directory;
@@ -65,9 +76,12 @@ final class InstanceProcesses {
             ProcessRecord.findProcess(resolveFile(instanceId, port, ProcessRecord.SUFFIX));
         if (process.isPresent()) {
           entries.put(instanceId, new Entry(instanceId, port, process.get().pid(), null));
+          if (name.group(3).equals(SUSPENDED_SUFFIX)) {
+            suspendedBytes.put(instanceId, readResidentBytes(process.get().pid()));
+          }
         } else if (name.group(3).equals(LOG_SUFFIX)) {
           exitedLogs.add(file);
-        } else if (name.group(3).equals(ProcessRecord.SUFFIX)) {
+        } else if (List.of(ProcessRecord.SUFFIX, SUSPENDED_SUFFIX).contains(name.group(3))) {
           Files.deleteIfExists(file);
         }
       }
@@ -83,6 +97,8 @@ final class InstanceProcesses {
                     .setInstanceId(entry.instanceId)
                     .setAddress(ports.formatAddress(entry.port))
                     .setPid(entry.pid)
+                    .setSuspended(suspendedBytes.containsKey(entry.instanceId))
+                    .setResidentBytes(suspendedBytes.getOrDefault(entry.instanceId, 0L))
                     .build())
         .toList();
   }
@@ -95,13 +111,14 @@ final class InstanceProcesses {
     return startNanos.size();
   }
 
-  /** {@code exitCallback} runs on another thread, after the process has been reaped. */
-  void startProcess(long instanceId, Runnable exitCallback) throws IOException {
+  /** {@code exitCallback} runs on another thread, once the process can never run again. */
+  void startProcess(StartRequest request, Runnable exitCallback) throws IOException {
+    long instanceId = request.getInstanceId();
     int port =
         ports.findFreePort(
             candidate -> entries.values().stream().anyMatch(entry -> entry.port == candidate));
     ProcessBuilder builder =
-        new ProcessBuilder(command.buildArguments(instanceId, ports.formatAddress(port)))
+        new ProcessBuilder(command.buildArguments(request, ports.formatAddress(port)))
             .redirectErrorStream(true)
             .redirectOutput(resolveFile(instanceId, port, LOG_SUFFIX).toFile());
     // glibc otherwise gives each thread an arena, which keeps the JIT compiler's freed memory.
@@ -114,7 +131,7 @@ final class InstanceProcesses {
       child.destroyForcibly();
       throw e;
     }
-    var _ = child.onExit().thenRun(exitCallback);
+    exits.watchProcess(child, exitCallback);
     Entry started = new Entry(instanceId, port, child.pid(), child);
     entries.put(instanceId, started);
     startNanos.put(started, System.nanoTime());
@@ -132,26 +149,49 @@ final class InstanceProcesses {
     if (process.isEmpty()) {
       return false;
     }
+    Path marker = resolveFile(instanceId, Objects.requireNonNull(entry).port, SUSPENDED_SUFFIX);
     return switch (signal) {
       case KILL -> process.get().destroyForcibly();
-      // Java cannot send these, and the shell's kill exists where the program may not.
-      case STOP, CONT ->
-          new ProcessBuilder(
-                      "/bin/sh", "-c", "kill -s " + signal.name() + " " + process.get().pid())
-                  .redirectError(ProcessBuilder.Redirect.DISCARD)
-                  .start()
-                  .onExit()
-                  .join()
-                  .exitValue()
-              == 0;
+      case STOP, CONT -> Processes.sendSignal(List.of(process.get()), signal);
+      case SUSPEND -> {
+        PrivateFiles.createFile(marker);
+        suspendedBytes.put(instanceId, readResidentBytes(entry.pid));
+        exits.setPolled(entry.pid, false);
+        yield signalProcess(instanceId, InstanceSignal.STOP);
+      }
+      case RESUME -> {
+        boolean delivered = signalProcess(instanceId, InstanceSignal.CONT);
+        exits.setPolled(entry.pid, true);
+        suspendedBytes.remove(instanceId);
+        Files.deleteIfExists(marker);
+        yield delivered;
+      }
       default -> false;
     };
+  }
+
+  /** Returns 0 if the process has exited, or the system has no /proc. */
+  private static long readResidentBytes(long pid) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + pid + "/status"))) {
+      return 1024
+          * lines
+              .filter(line -> line.startsWith("VmRSS:"))
+              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+              .sum();
+    } catch (IOException | UncheckedIOException _) {
+      return 0;
+    }
+  }
+
+  void close() {
+    exits.close();
   }
 
   void removeExitedProcesses() throws IOException {
     for (Entry entry : List.copyOf(entries.values())) {
       if (findProcess(entry).isEmpty()) {
         entries.remove(entry.instanceId);
+        suspendedBytes.remove(entry.instanceId);
         Path log = resolveFile(entry.instanceId, entry.port, LOG_SUFFIX);
         LOGGER.info(
             "Instance {} exited with status {}; its log is {}",
@@ -160,6 +200,7 @@ final class InstanceProcesses {
             log);
         exitedLogs.add(log);
         Files.deleteIfExists(resolveFile(entry.instanceId, entry.port, ProcessRecord.SUFFIX));
+        Files.deleteIfExists(resolveFile(entry.instanceId, entry.port, SUSPENDED_SUFFIX));
       }
     }
     while (exitedLogs.size() > MAX_EXITED_LOG_COUNT) {

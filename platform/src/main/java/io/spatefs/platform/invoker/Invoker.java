@@ -10,10 +10,12 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InvokerMessage;
 import io.spatefs.protocol.wire.InvokerState;
+import io.spatefs.protocol.wire.StartRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +58,7 @@ public final class Invoker implements AutoCloseable {
   private final Set<Connection> subscribers = new LinkedHashSet<>();
 
   /** The first one is being started, or waits for earlier starts to complete. */
-  private final LinkedHashSet<Long> queuedIds = new LinkedHashSet<>();
+  private final LinkedHashMap<Long, StartRequest> queuedStarts = new LinkedHashMap<>();
 
   private List<InstanceProcess> running;
   private InvokerState publishedState = InvokerState.getDefaultInstance();
@@ -103,15 +105,16 @@ public final class Invoker implements AutoCloseable {
         _ -> loop.schedule(EXIT_CHECK_INTERVAL, this::checkExits));
   }
 
-  private boolean enqueueStart(long instanceId) {
-    if (queuedIds.contains(instanceId)
+  private boolean enqueueStart(StartRequest request) {
+    long instanceId = request.getInstanceId();
+    if (queuedStarts.containsKey(instanceId)
         || running.stream().anyMatch(process -> process.getInstanceId() == instanceId)) {
       return true;
     }
-    if (running.size() + queuedIds.size() >= capacity) {
+    if (running.size() + queuedStarts.size() >= capacity) {
       return false;
     }
-    queuedIds.add(instanceId);
+    queuedStarts.put(instanceId, request);
     if (!starting) {
       startNextInstance();
     }
@@ -119,9 +122,10 @@ public final class Invoker implements AutoCloseable {
   }
 
   private void startNextInstance() {
-    starting = !queuedIds.isEmpty();
+    starting = !queuedStarts.isEmpty();
     if (starting) {
-      long instanceId = queuedIds.getFirst();
+      StartRequest request = queuedStarts.firstEntry().getValue();
+      long instanceId = request.getInstanceId();
       int runningCount = running.size();
       runProcessTask(
           () -> {
@@ -129,13 +133,13 @@ public final class Invoker implements AutoCloseable {
                 !startLimiter.tryStart(
                     runningCount, processes.countStartingProcesses(), System.nanoTime());
             if (!postponed) {
-              processes.startProcess(instanceId, () -> loop.execute(() -> publishExit(instanceId)));
+              processes.startProcess(request, () -> loop.execute(() -> publishExit(instanceId)));
             }
             return postponed;
           },
           postponed -> {
             if (!postponed) {
-              queuedIds.remove(instanceId);
+              queuedStarts.remove(instanceId);
             }
             loop.schedule(START_INTERVAL, this::startNextInstance);
           });
@@ -176,8 +180,11 @@ public final class Invoker implements AutoCloseable {
             .setCapacity(capacity)
             .setCoreCount(coreCount)
             .addAllInstances(running);
-    queuedIds.forEach(
-        instanceId -> builder.addInstances(InstanceProcess.newBuilder().setInstanceId(instanceId)));
+    queuedStarts
+        .keySet()
+        .forEach(
+            instanceId ->
+                builder.addInstances(InstanceProcess.newBuilder().setInstanceId(instanceId)));
     InvokerState state = builder.build();
     if (!state.equals(publishedState)) {
       publishedState = state;
@@ -205,6 +212,7 @@ public final class Invoker implements AutoCloseable {
   @Override
   public void close() {
     processExecutor.close();
+    processes.close();
   }
 
   private final class RequestHandler implements Network.Handler {
@@ -224,8 +232,8 @@ public final class Invoker implements AutoCloseable {
           subscribers.add(connection);
           sendState(connection);
         }
-        case START_INSTANCE_ID -> {
-          boolean accepted = enqueueStart(message.getStartInstanceId());
+        case START -> {
+          boolean accepted = enqueueStart(message.getStart());
           // One state covers a batch of requests, and precedes their replies.
           loop.execute(
               () -> {

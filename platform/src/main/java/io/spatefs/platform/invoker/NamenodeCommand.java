@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.StartRequest;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,12 +127,19 @@ final class NamenodeCommand implements InstanceCommand {
   }
 
   @Override
-  public List<String> buildArguments(long instanceId, String address) {
+  public List<String> buildArguments(StartRequest request, String address) {
     List<String> arguments = new ArrayList<>(jvmCommand);
     aotCache.ifPresent(
         cache -> cache.findJvmOption().ifPresentOrElse(arguments::add, cache::startTraining));
     Collections.addAll(
-        arguments, MAIN_CLASS, configFile.toString(), Long.toString(instanceId), address);
+        arguments,
+        MAIN_CLASS,
+        configFile.toString(),
+        Long.toString(request.getInstanceId()),
+        address);
+    if (request.getTrain()) {
+      arguments.add("train");
+    }
     return arguments;
   }
 }

@@ -15,23 +15,26 @@ public final class Processes {
 
   private Processes() {}
 
-  /** Sends {@code signal} to those of {@code processes} that are alive. */
-  public static void sendSignal(List<ProcessHandle> processes, InstanceSignal signal)
+  /**
+   * Sends {@code signal} to those of {@code processes} that are alive, and returns whether it did.
+   */
+  public static boolean sendSignal(List<ProcessHandle> processes, InstanceSignal signal)
       throws IOException {
     // The JDK sends only TERM and KILL. The shell's kill needs no further package.
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "sh", signal.name()));
-    if (command.addAll(
-        processes.stream()
-            .filter(ProcessHandle::isAlive)
-            .map(process -> Long.toString(process.pid()))
-            .toList())) {
-      new ProcessBuilder(command)
-          .redirectError(ProcessBuilder.Redirect.DISCARD)
-          .start()
-          .onExit()
-          .join();
-    }
+    return command.addAll(
+            processes.stream()
+                .filter(ProcessHandle::isAlive)
+                .map(process -> Long.toString(process.pid()))
+                .toList())
+        && new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .onExit()
+                .join()
+                .exitValue()
+            == 0;
   }
 
   static void killAll(List<ProcessHandle> processes) throws IOException {

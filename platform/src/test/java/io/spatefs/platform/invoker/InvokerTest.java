@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class InvokerTest {
   private static final InstanceCommand SLEEP =
-      (instanceId, _) -> List.of("sleep", Long.toString(100 + instanceId));
+      (request, _) -> List.of("sleep", Long.toString(100 + request.getInstanceId()));
 
   private final List<ProcessHandle> started = new ArrayList<>();
   @TempDir Path directory;

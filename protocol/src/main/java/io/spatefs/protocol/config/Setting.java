@@ -56,6 +56,10 @@ public enum Setting {
   TARGET_CONNECTIONS("autoscaler.target.connections", "8000", "Connections of one namenode."),
   SCALE_IN_DELAY("autoscaler.scale-in.delay", "20s", "Duration of low demand before scale-in."),
   MAX_COMMIT_LATENCY("autoscaler.commit.latency.max", "100ms", "A slower store stops scale-out."),
+  SPARE_COUNT(
+      "autoscaler.spares",
+      null,
+      "Suspended namenodes beside the smallest fleet; default: one per four cores."),
   INSTANCE_LIFETIME("instance.lifetime", "15m", "Longest time until a namenode is replaced."),
   INSTANCE_JVM_OPTIONS("instance.jvm.options", null, "Additional JVM options of a namenode."),
   INVOKER_PORT_RANGE("invoker.port.range", null, "FIRST-LAST; default: 1,000 after the invoker's."),

@@ -62,6 +62,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final SecureRandom secureRandom = new SecureRandom();
   private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
   private volatile boolean closed;
+  private volatile boolean isolated;
 
   private NettyRuntime(
       Settings settings, Supplier<Credentials> credentialReader, boolean failStop) {
@@ -113,6 +114,15 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return new NettyRuntime(settings, () -> credentials, false);
   }
 
+  /**
+   * Like {@link #createClient}, for a second cluster that must not set this process's token clock.
+   */
+  public static NettyRuntime createIsolated(Settings settings, Credentials credentials) {
+    NettyRuntime runtime = createClient(settings, credentials);
+    runtime.isolated = true;
+    return runtime;
+  }
+
   private static ClusterSecret readSecret(Settings settings) {
     return ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
   }
@@ -146,7 +156,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   @Override
   public void setMedianWallClock(long micros) {
-    ExpiryClock.synchronize(micros);
+    if (!isolated) {
+      ExpiryClock.synchronize(micros);
+    }
   }
 
   @Override

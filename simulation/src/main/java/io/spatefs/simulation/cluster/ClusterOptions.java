@@ -26,13 +26,16 @@ public record ClusterOptions(
     long maxSkewMicros,
     double maxDrift) {
 
-  /** Returns production defaults with a fixed fleet, exact clocks and a 2 ms round trip. */
+  /**
+   * Returns production defaults with a fixed fleet, no spares, exact clocks and a 2 ms round trip.
+   */
   public static ClusterOptions createDefault(int instanceCount, int partitionCount) {
     Settings settings =
         Settings.DEFAULTS
             .with(Setting.COORDINATOR_ADDRESSES, "coordinator0:1,coordinator1:1,coordinator2:1")
             .with(Setting.PARTITION_COUNT, partitionCount)
             .with(Setting.DEPLOYMENT_COUNT, 1)
+            .with(Setting.SPARE_COUNT, 0)
             .with(Setting.MIN_INSTANCES, instanceCount)
             .with(Setting.MAX_INSTANCES, instanceCount);
     return new ClusterOptions(
@@ -55,6 +58,7 @@ public record ClusterOptions(
             .with(Setting.MAX_INSTANCES, instanceCount + scheduler.getRandom().nextInt(3))
             .with(Setting.TARGET_RATE, scheduler.drawElement(List.of(10, 20_000)))
             .with(Setting.SCALE_IN_DELAY, "1s")
+            .with(Setting.SPARE_COUNT, scheduler.drawElement(List.of(0, 1, 3)))
             .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")

@@ -4,6 +4,7 @@ import io.spatefs.namenode.Namenode;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.platform.Host;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.InstanceProcess;
@@ -32,6 +33,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
   private double exitReportLossProbability;
   private int hostCount = 1;
   private int startCount;
+  private int resumptionCount;
 
   /** A namenode process that has not exited. */
   public record Instance(long id, String address, SimulatedProcess process) {}
@@ -126,6 +128,30 @@ public final class SimulatedPlatform implements FunctionPlatform {
     }
   }
 
+  @Override
+  public List<Host> listHosts() {
+    return List.of(new Host("invoker:1", CAPACITY, List.copyOf(instances.keySet()), true));
+  }
+
+  /** Takes effect after a random delay, so requests can overtake each other. */
+  @Override
+  public void setSuspended(long instanceId, boolean suspended) {
+    Scheduler scheduler = cluster.getScheduler();
+    Instance instance = instances.get(instanceId);
+    if (instance != null) {
+      scheduler.schedule(
+          scheduler.drawNanos(1, 4 * cluster.getOptions().latencyNanos()),
+          () -> {
+            resumptionCount += instance.process.isSuspended() && !suspended ? 1 : 0;
+            instance.process.setSuspended(suspended);
+          });
+    }
+  }
+
+  public int getResumptionCount() {
+    return resumptionCount;
+  }
+
   /** Declines: the simulator injects faults into processes directly. */
   @Override
   public void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
@@ -140,6 +166,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
                 InstanceProcess.newBuilder()
                     .setInstanceId(instance.id)
                     .setAddress(instance.address)
+                    .setSuspended(instance.process.isSuspended())
                     .build())
         .toList();
   }

@@ -40,6 +40,7 @@ public final class SimulatedProcess implements EventLoop {
   private long clockReadNanos;
   private boolean iterationPending;
   private boolean alive = true;
+  private boolean suspended;
   private int clockReadsUntilInterrupt;
   private Runnable interrupt = () -> {};
 
@@ -194,6 +195,17 @@ public final class SimulatedProcess implements EventLoop {
     clockRate = rate;
   }
 
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Stops or continues the loop between two iterations. The clocks keep running. */
+  public void setSuspended(boolean suspended) {
+    scheduler.traceEvent(() -> name + (suspended ? " is suspended" : " resumes"));
+    this.suspended = suspended;
+    scheduleIteration();
+  }
+
   public void stepWallClock(long deltaMicros) {
     wallOriginMicros += deltaMicros;
   }
@@ -249,6 +261,10 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   private void runIteration() {
+    if (suspended) {
+      iterationPending = false;
+      return;
+    }
     if (wakeNanos > scheduler.getNanos()) {
       scheduler.schedule(wakeNanos - scheduler.getNanos(), this::runIteration);
       return;
