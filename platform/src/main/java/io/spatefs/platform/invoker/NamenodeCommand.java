@@ -59,6 +59,8 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:-UsePerfData",
         "-XX:TrimNativeHeapInterval=5000",
         "-XX:+UnlockDiagnosticVMOptions",
+        // This optimization can replace a live reference or a field's value (JDK-8385993).
+        "-XX:-ReduceAllocationMerges",
         // Unrelocated pages of the AOT cache are shared among the instances of a machine.
         "-XX:ArchiveRelocationMode=0",
         // A method that has a profile in the AOT cache goes straight to the optimizing compiler.
