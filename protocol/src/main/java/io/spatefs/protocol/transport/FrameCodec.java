@@ -1,12 +1,19 @@
 package io.spatefs.protocol.transport;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between messages and frames: a 4-byte big-endian length, then the message. Bytes pass
@@ -18,7 +25,18 @@ final class FrameCodec {
   static final int MAX_USER_REQUEST_BYTES = 64 << 10;
   static final int MAX_FRAME_BYTES = 16 << 20;
 
+  private static final int CALL_ID_TAG = Envelope.CALL_ID_FIELD_NUMBER << 3;
+  private static final int REPLY_TO_TAG = Envelope.REPLY_TO_FIELD_NUMBER << 3;
+  private static final int CLIENT_CLOCK_TAG = Envelope.CLIENT_CLOCK_MICROS_FIELD_NUMBER << 3;
+  private static final int CLIENT_REQUEST_TAG =
+      Envelope.CLIENT_REQUEST_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int CLIENT_REPLY_TAG =
+      Envelope.CLIENT_REPLY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
   private final byte[] reusedArray = new byte[256 << 10];
+  private final Envelope.Builder envelope = Envelope.newBuilder();
+  private final ClientRequest.Builder request = ClientRequest.newBuilder();
+  private final ClientReply.Builder reply = ClientReply.newBuilder();
 
   void encode(MessageLite message, ByteBuf output) {
     int size = message.getSerializedSize();
@@ -32,9 +50,50 @@ final class FrameCodec {
   }
 
   <T> T decode(Parser<T> parser, ByteBuf input, int size) throws InvalidProtocolBufferException {
+    return parser.parseFrom(readPayload(input, size), 0, size);
+  }
+
+  /** Equivalent to {@link #decode} with the parser of {@link Envelope}. */
+  Envelope decodeEnvelope(ByteBuf input, int size) throws IOException {
+    byte[] array = readPayload(input, size);
+    Envelope parsed = parseClientEnvelope(CodedInputStream.newInstance(array, 0, size));
+    return parsed != null ? parsed : Envelope.parser().parseFrom(array, 0, size);
+  }
+
+  /**
+   * Parses with reused builders. The generated parser allocates new ones, which are twice as large
+   * as their messages. Returns null for a second body, or for a field that is not listed here.
+   */
+  private @Nullable Envelope parseClientEnvelope(CodedInputStream input) throws IOException {
+    envelope.clear();
+    int bodyCount = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case CALL_ID_TAG -> envelope.setCallId(input.readUInt64());
+        case REPLY_TO_TAG -> envelope.setReplyTo(input.readUInt64());
+        case CLIENT_CLOCK_TAG -> envelope.setClientClockMicros(input.readInt64());
+        case CLIENT_REQUEST_TAG -> {
+          input.readMessage(request.clear(), ExtensionRegistryLite.getEmptyRegistry());
+          envelope.setClientRequest(request);
+          bodyCount++;
+        }
+        case CLIENT_REPLY_TAG -> {
+          input.readMessage(reply.clear(), ExtensionRegistryLite.getEmptyRegistry());
+          envelope.setClientReply(reply);
+          bodyCount++;
+        }
+        default -> {
+          return null;
+        }
+      }
+    }
+    return bodyCount > 1 ? null : envelope.build();
+  }
+
+  private byte[] readPayload(ByteBuf input, int size) {
     byte[] array = getArray(size);
     input.skipBytes(HEADER_BYTES).readBytes(array, 0, size);
-    return parser.parseFrom(array, 0, size);
+    return array;
   }
 
   private byte[] getArray(int size) {

@@ -1,7 +1,6 @@
 package io.spatefs.protocol.transport;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -130,14 +129,14 @@ final class FrameReader extends ByteToMessageDecoder {
         } else if (input.readableBytes() < FrameCodec.HEADER_BYTES + size) {
           return;
         } else if (authenticated) {
-          readEnvelope(runtime.getCodec().decode(Envelope.parser(), input, (int) size));
+          readEnvelope(runtime.getCodec().decodeEnvelope(input, (int) size));
         } else {
           readHandshake(
               context.channel(),
               runtime.getCodec().decode(HandshakeFrame.parser(), input, (int) size));
         }
       }
-    } catch (InvalidProtocolBufferException e) {
+    } catch (IOException e) {
       rejectFrame("frame is malformed: " + e.getMessage());
     } catch (AuthenticationException e) {
       rejectFrame(String.valueOf(e.getMessage()));
