@@ -48,6 +48,21 @@ public final class EntryRows {
     return Messages.parse(Attributes.parser(), toAttributes(row.toByteString()));
   }
 
+  /** Reads only the type of the encoded {@code row}, which at most its contents precede. */
+  public static boolean isSymlink(ByteString row) {
+    try {
+      CodedInputStream input = row.newCodedInput();
+      int tag = input.readTag();
+      if (tag == CONTENT_TAG) {
+        input.skipField(tag);
+        tag = input.readTag();
+      }
+      return tag == TYPE_TAG && input.readEnum() == EntryType.SYMLINK_VALUE;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns a row without private fields. */
   public static EntryRow fromAttributes(Attributes attributes) {
     return Messages.parse(EntryRow.parser(), attributes.toByteString());

@@ -20,7 +20,7 @@ public final class SpatePath {
 
   public static final int MAX_PATH_BYTES = 16_384;
   public static final int MAX_DEPTH = 1_000;
-  public static final SpatePath ROOT = new SpatePath(new byte[] {'/'}, new int[] {0}, 0);
+  public static final SpatePath ROOT = new SpatePath(new byte[] {'/'}, new short[] {0}, 0);
 
   /** The parent of the home directories, by the convention of Hadoop. */
   public static final SpatePath HOME_ROOT = parse("/user");
@@ -31,11 +31,11 @@ public final class SpatePath {
   /**
    * Name {@code i} lies between the indexes {@code separators[i]} and {@code separators[i + 1]}.
    */
-  private final int[] separators;
+  private final short[] separators;
 
   private final int depth;
 
-  private SpatePath(byte[] bytes, int[] separators, int depth) {
+  private SpatePath(byte[] bytes, short[] separators, int depth) {
     this.bytes = bytes;
     this.separators = separators;
     this.depth = depth;
@@ -47,6 +47,11 @@ public final class SpatePath {
    * @throws IllegalArgumentException if {@code text} is not a valid path
    */
   public static SpatePath parse(String text) {
+    return split(encodeText(text), ROOT);
+  }
+
+  /** Returns {@code text} in UTF-8, without repeated and trailing slashes. */
+  private static byte[] encodeText(String text) {
     String canonical = text.contains("//") ? text.replaceAll("/+", "/") : text;
     if (canonical.length() > 1 && canonical.endsWith("/")) {
       canonical = canonical.substring(0, canonical.length() - 1);
@@ -58,7 +63,7 @@ public final class SpatePath {
       }
       index += Character.charCount(codePoint);
     }
-    return split(canonical.getBytes(StandardCharsets.UTF_8));
+    return canonical.getBytes(StandardCharsets.UTF_8);
   }
 
   /**
@@ -70,10 +75,11 @@ public final class SpatePath {
     if (!encoded.isValidUtf8()) {
       throw new IllegalArgumentException("path is not valid UTF-8");
     }
-    return split(encoded.toByteArray());
+    return split(encoded.toByteArray(), ROOT);
   }
 
-  private static SpatePath split(byte[] bytes) {
+  /** Validates the names of {@code bytes} that follow those of its {@code ancestor}. */
+  private static SpatePath split(byte[] bytes, SpatePath ancestor) {
     if (bytes.length > MAX_PATH_BYTES) {
       throw new IllegalArgumentException(
           "path has " + bytes.length + " bytes; the limit is " + MAX_PATH_BYTES);
@@ -85,17 +91,17 @@ public final class SpatePath {
     if (bytes.length == 1) {
       return ROOT;
     }
-    int[] separators = new int[16];
-    int depth = 0;
+    int depth = ancestor.depth;
+    short[] separators = Arrays.copyOf(ancestor.separators, depth + 14);
     boolean escaped = false;
-    for (int index = 1; index <= bytes.length; index++) {
+    for (int index = separators[depth] + 1; index <= bytes.length; index++) {
       if (index == bytes.length || bytes[index] == '/') {
         validateName(bytes, separators[depth] + 1, index, escaped);
         escaped = false;
         if (++depth == separators.length) {
           separators = Arrays.copyOf(separators, depth * 2);
         }
-        separators[depth] = index;
+        separators[depth] = (short) index;
       } else if (bytes[index] == FileNames.ESCAPE) {
         escaped = true;
       }
@@ -153,7 +159,13 @@ public final class SpatePath {
 
   /** Appends {@code relativePath}, under the rules of {@link #parse}. */
   public SpatePath resolve(String relativePath) {
-    return parse((isRoot() ? "/" : this + "/") + relativePath);
+    byte[] suffix = encodeText("/" + relativePath);
+    if (suffix.length == 1) {
+      return this;
+    }
+    byte[] joined = Arrays.copyOf(bytes, separators[depth] + suffix.length);
+    System.arraycopy(suffix, 0, joined, separators[depth], suffix.length);
+    return split(joined, this);
   }
 
   /** Returns whether this path equals {@code ancestor} or lies below it. */

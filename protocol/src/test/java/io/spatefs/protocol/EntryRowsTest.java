@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ExtendedAttribute;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Placement;
+import java.util.EnumSet;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,17 @@ class EntryRowsTest {
     assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
     assertReducesTo(
         labeled, row -> row.addXattrs(ExtendedAttribute.newBuilder().setName("user.a")));
+  }
+
+  @Test
+  void detectsSymlinksWithAndWithoutContents() {
+    for (EntryType type : EnumSet.complementOf(EnumSet.of(EntryType.UNRECOGNIZED))) {
+      EntryRow.Builder row = EntryRow.newBuilder().setType(type).setMode(2).setId(2);
+      boolean expected = type == EntryType.SYMLINK;
+      assertThat(EntryRows.isSymlink(row.build().toByteString())).isEqualTo(expected);
+      row.setContent(FileContent.newBuilder().setVersion(2));
+      assertThat(EntryRows.isSymlink(row.build().toByteString())).isEqualTo(expected);
+    }
   }
 
   private static void assertReducesTo(

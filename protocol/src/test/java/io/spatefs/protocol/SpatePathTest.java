@@ -1,10 +1,13 @@
 package io.spatefs.protocol;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +17,29 @@ class SpatePathTest {
   @ValueSource(strings = {"", "relative", "/a/./b", "/a/..", "/a\0b", "/a\uD800"})
   void rejectsInvalidText(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> SpatePath.parse(text));
+  }
+
+  @Test
+  void resolveAgreesWithParsingTheJoinedText() {
+    List<String> parts =
+        List.of("/", "/", "/", "a", "b/c/d/e/f/g", ".", "é", "\0", "x".repeat(130));
+    var random = new Random(1);
+    SpatePath base = SpatePath.ROOT;
+    for (int index = 0; index < 5_000; index++) {
+      SpatePath ancestor = base.getPrefix(random.nextInt(base.getDepth() + 1));
+      String suffix =
+          random.ints(random.nextInt(8), 0, parts.size()).mapToObj(parts::get).collect(joining());
+      try {
+        base = SpatePath.parse(ancestor + "/" + suffix);
+      } catch (IllegalArgumentException e) {
+        assertThatThrownBy(() -> ancestor.resolve(suffix)).hasMessage(e.getMessage());
+        continue;
+      }
+      SpatePath resolved = ancestor.resolve(suffix);
+      assertThat(resolved).isEqualTo(base);
+      assertThat(resolved.getDepth()).isEqualTo(base.getDepth());
+      assertThat(resolved.getParent()).isEqualTo(base.getParent());
+    }
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ public final class ClientCore {
 
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
-  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Map<Long, Call> calls = new HashMap<>();
   private long lastCallId = Link.PROBE_CALL_ID;
   private boolean checkScheduled;
   private boolean closed;

@@ -1,5 +1,7 @@
 package io.spatefs.namenode.cache;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.Messages;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** One immutable version of an entry, or the knowledge that a name is absent. */
 public final class CachedEntry implements NameOrderedList.Named {
   static final CachedEntry ABSENT = createDurable(Name.MIN, ByteString.EMPTY);
+
+  /** Shared strings stay in the processor's cache for the permission checks. */
+  private static final Interner<String> PRINCIPAL_NAMES = Interners.newWeakInterner();
 
   /** The name, then the encoded attributes: replies and commits need no other form. */
   private final byte[] bytes;
@@ -73,6 +78,11 @@ public final class CachedEntry implements NameOrderedList.Named {
     }
     EntryRow attributes = Messages.parse(EntryRow.parser(), getEncoded());
     if (attributes.getType() == EntryType.DIRECTORY) {
+      attributes =
+          attributes.toBuilder()
+              .setOwner(PRINCIPAL_NAMES.intern(attributes.getOwner()))
+              .setGroup(PRINCIPAL_NAMES.intern(attributes.getGroup()))
+              .build();
       directoryAttributes = attributes;
       searchableByAll = (attributes.getMode() & 0111) == 0111;
     }

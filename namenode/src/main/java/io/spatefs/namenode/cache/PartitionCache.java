@@ -70,6 +70,15 @@ public final class PartitionCache {
     return directory;
   }
 
+  /** Like {@link #openDirectory}, but returns null if the directory is not cached. */
+  public @Nullable CachedDirectory findDirectory(long id, long creationTimeMicros) {
+    CachedDirectory directory = directories.get(id);
+    if (directory != null) {
+      directory.touch(creationTimeMicros, cache.getSeconds());
+    }
+    return directory;
+  }
+
   /** Returns a cached directory that had a path with {@code pathHash}, if there is one. */
   public @Nullable CachedDirectory findByPathHash(int pathHash) {
     return directoriesByPathHash.get(pathHash);

@@ -2,6 +2,7 @@ package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
@@ -33,7 +34,7 @@ final class Stat extends ClientOperation {
       stopAtFollowedSymlink(location.directory(), inode);
       return createReply(inode.toByteString());
     }
-    if (request.getFollowSymlink()) {
+    if (request.getFollowSymlink() && EntryRows.isSymlink(entry.getEncoded())) {
       stopAtFollowedSymlink(location.directory(), entry.getAttributes());
     }
     return createReply(entry.getEncoded());

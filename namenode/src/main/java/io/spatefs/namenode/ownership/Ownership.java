@@ -50,6 +50,10 @@ public final class Ownership implements OwnedPartitions {
   private final DeferredFlusher flusher;
   private final OwnershipLog log;
   private final OwnershipState[] states;
+
+  /** Derived from {@link #states}. It saves each operation a miss of the processor's cache. */
+  private final @Nullable OwnedPartition[] servingPartitions;
+
   private final Map<Integer, WaitList> routeWaiters = new LinkedHashMap<>();
 
   /** Per partition, the highest epoch that this instance has tried to claim. */
@@ -80,22 +84,22 @@ public final class Ownership implements OwnedPartitions {
     this.log = new OwnershipLog(environment.loop(), logSink);
     this.states = new OwnershipState[environment.options().partitionCount()];
     this.attemptedEpochs = new long[states.length];
+    servingPartitions = new OwnedPartition[states.length];
     Arrays.fill(states, new Unowned());
   }
 
   @Override
   public @Nullable OwnedPartition getOwned(int partition) {
-    // Tests for the two classes, because a failed test for an interface is slow.
-    OwnershipState state = states[partition];
-    if (state instanceof Serving serving) {
-      return serving.partition();
+    OwnedPartition serving = servingPartitions[partition];
+    if (serving != null) {
+      return serving;
     }
-    return state instanceof Draining draining ? draining.partition() : null;
+    return states[partition] instanceof Draining draining ? draining.partition() : null;
   }
 
   @Override
   public @Nullable OwnedPartition getServing(int partition) {
-    return states[partition] instanceof Serving serving ? serving.partition() : null;
+    return servingPartitions[partition];
   }
 
   public int countOwnedPartitions() {
@@ -281,6 +285,7 @@ public final class Ownership implements OwnedPartitions {
         previous,
         next);
     states[partition] = next;
+    servingPartitions[partition] = next instanceof Serving serving ? serving.partition() : null;
     if (previous.getClass() != next.getClass()) {
       log.recordTransition(partition, previous, next);
     }

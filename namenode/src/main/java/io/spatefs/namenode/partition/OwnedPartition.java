@@ -79,6 +79,10 @@ public final class OwnedPartition {
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
   public CachedDirectory openDirectory(EntryRow directory) {
     long creationTimeMicros = directory.getCreationTimeMicros();
+    CachedDirectory cached = cache.findDirectory(directory.getId(), creationTimeMicros);
+    if (cached != null) {
+      return cached;
+    }
     long watermarkMicros =
         Math.min(
             cache.getUncachedCreationTimeMicros(), log.getHeader().getCreationWatermarkMicros());

@@ -18,8 +18,11 @@ public final class ReadSet {
   private static final int MIN_HOLD_MILLIS = 8;
   private static final int MAX_HOLD_MILLIS = 128;
 
-  private final List<CachedDirectory> directories = new ArrayList<>();
-  private final List<CachedEntry> entries = new ArrayList<>();
+  /** Most transactions read one entry below a memoized path. */
+  private static final int INITIAL_CAPACITY = 3;
+
+  private final List<CachedDirectory> directories = new ArrayList<>(INITIAL_CAPACITY);
+  private final List<CachedEntry> entries = new ArrayList<>(INITIAL_CAPACITY);
   private List<CachedDirectory> pins = List.of();
 
   /** The directories of the run that got furthest. */

@@ -30,7 +30,7 @@ import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -92,7 +92,7 @@ public final class Resolver {
     if (reader.getRequestClass() == RequestClass.CLIENT_READ) {
       reader.getReadSet().setMemoizedPath(entries);
     } else {
-      Collections.addAll(reader.getReadSet().getEntries(), entries);
+      reader.getReadSet().getEntries().addAll(Arrays.asList(entries));
     }
     return entries[depth].getAttributes();
   }
@@ -106,7 +106,7 @@ public final class Resolver {
     if (memoized == null) {
       walk(reader, Principal.SERVER, parent);
     } else {
-      Collections.addAll(entries, memoized);
+      entries.addAll(Arrays.asList(memoized));
     }
     return new ArrayList<>(
         Lists.transform(entries.subList(firstIndex, entries.size()), CachedEntry::getAttributes));

@@ -17,12 +17,21 @@ final class SigningKey {
 
   private final SecretKeySpec key;
 
+  /** Reused, because its creation takes longer than a signature. */
+  private final Mac mac;
+
   SigningKey(byte[] bytes) {
     if (bytes.length != BYTE_COUNT) {
       throw new IllegalArgumentException(
           "key has " + bytes.length + " bytes; expected " + BYTE_COUNT);
     }
     key = new SecretKeySpec(bytes, ALGORITHM);
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(key);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
+    }
   }
 
   static byte[] generateRandomBytes() {
@@ -45,19 +54,13 @@ final class SigningKey {
   }
 
   /** Signs {@code parts}. A signature is valid for its {@code purpose} only. */
-  byte[] sign(String purpose, ByteString... parts) {
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
-      mac.update(purpose.getBytes(StandardCharsets.UTF_8));
-      mac.update((byte) 0);
-      for (ByteString part : parts) {
-        mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(part.size()).flip());
-        mac.update(part.toByteArray());
-      }
-      return mac.doFinal();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK provides " + ALGORITHM, e);
+  synchronized byte[] sign(String purpose, ByteString... parts) {
+    mac.update(purpose.getBytes(StandardCharsets.UTF_8));
+    mac.update((byte) 0);
+    for (ByteString part : parts) {
+      mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(part.size()).flip());
+      mac.update(part.toByteArray());
     }
+    return mac.doFinal();
   }
 }
