@@ -3,6 +3,7 @@ package io.spatefs.namenode;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.procedure.AuditLog;
+import io.spatefs.namenode.warmup.BriefTraining;
 import io.spatefs.namenode.warmup.Training;
 import io.spatefs.namenode.warmup.TrainingHost;
 import io.spatefs.namenode.warmup.WarmUp;
@@ -34,7 +35,7 @@ public final class NamenodeMain {
           settings,
           Long.parseLong(arguments[1]),
           address,
-          train ? startTraining(settings, address) : Training.NONE);
+          train ? startTraining(settings, address) : new BriefTraining());
     } catch (IOException | RuntimeException e) {
       System.err.println("cannot start the namenode: " + e);
       System.exit(1);
@@ -44,7 +45,7 @@ public final class NamenodeMain {
   /** Starts a namenode that listens on {@code address} until the returned runtime is closed. */
   public static NettyRuntime start(Settings settings, long instanceId, String address)
       throws IOException {
-    return start(settings, instanceId, address, Training.NONE);
+    return start(settings, instanceId, address, new BriefTraining());
   }
 
   private static NettyRuntime start(

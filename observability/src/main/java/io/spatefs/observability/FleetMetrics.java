@@ -2,15 +2,24 @@ package io.spatefs.observability;
 
 import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.InstanceStatus;
 import io.spatefs.protocol.wire.LoadReport;
 import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** The namenodes' metrics, from the load reports that they already send to the coordinators. */
 final class FleetMetrics {
+  private static final Set<InstanceState> UNLISTED_STATES =
+      Set.of(
+          InstanceState.SPARE,
+          InstanceState.SUSPENDED,
+          InstanceState.RESUMING,
+          InstanceState.UNRECOGNIZED);
+
   private FleetMetrics() {}
 
   static void addMetrics(MetricSet metrics, FleetStatus fleet, ClusterStatus status) {
@@ -39,13 +48,23 @@ final class FleetMetrics {
     metrics.addCounter(
         "namenode_cpu_seconds", "CPU time of all instances.", totals.getProcessCpuMicros() / 1e6);
     metrics.addCounter("instance_seconds", "Allocated instance time.", fleet.getInstanceSeconds());
+    metrics.addCounter(
+        "training_cpu_seconds", "CPU time of trainings.", totals.getTrainingCpuMicros() / 1e6);
+    metrics.addGauge(
+        "spares", "Instances in the pool of spares.", fleet.getPool().getSparesCount());
+    metrics.addGauge(
+        "spare_resident_bytes",
+        "Memory of the suspended spares.",
+        fleet.getPool().getSparesList().stream()
+            .mapToLong(InstanceProcess::getResidentBytes)
+            .sum());
 
     metrics.addGauge(
         "ready", "1 if the fleet and every shard are in service.", status.ready() ? 1 : 0);
     metrics.addGauge(
         "desired_instances", "The autoscaler's fleet size.", fleet.getDesiredInstanceCount());
     for (InstanceState state : InstanceState.values()) {
-      if (state != InstanceState.UNRECOGNIZED) {
+      if (!UNLISTED_STATES.contains(state)) {
         long count =
             status.instances().stream().filter(instance -> instance.state() == state).count();
         metrics.addGauge(

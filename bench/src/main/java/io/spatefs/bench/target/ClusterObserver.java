@@ -11,6 +11,7 @@ import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.CoordinatorStatus;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.InstanceStatus;
 import io.spatefs.protocol.wire.RoutingRequest;
@@ -55,6 +56,7 @@ final class ClusterObserver implements AutoCloseable {
   private final ControlClient control;
   private final NettyRuntime runtime;
   private final RpcClient rpc;
+  private Map<String, Long> initialPool = Map.of();
 
   /** Keeps the last value of a process that has exited, so that the sums never fall. */
   private final Map<ProcessKey, Long> cpuMicros = new HashMap<>();
@@ -76,6 +78,17 @@ final class ClusterObserver implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("cannot read the fleet status: {}", e.getMessage());
       return null;
+    }
+    if (initialPool.isEmpty()) {
+      List<InstanceProcess> spares = fleet.getPool().getSparesList();
+      initialPool =
+          Map.of(
+              "suspended_count",
+              spares.stream().filter(InstanceProcess::getSuspended).count(),
+              "resident_bytes",
+              spares.stream().mapToLong(InstanceProcess::getResidentBytes).sum(),
+              "training_cpu_seconds",
+              fleet.getTotals().getTrainingCpuMicros() / 1_000_000);
     }
     for (CoordinatorStatus coordinator : fleet.getCoordinatorsList()) {
       cpuMicros.put(
@@ -100,6 +113,11 @@ final class ClusterObserver implements AutoCloseable {
         storeReadCount.addSample(fleet.getTotals().getStoreReadCount()),
         cpuMicrosByRole,
         diagnosis.diagnoseFleet(fleet.getInstancesList(), System.nanoTime()));
+  }
+
+  /** Describes the spares at the first sample, with the CPU time of all earlier trainings. */
+  synchronized Map<String, Long> getInitialPool() {
+    return initialPool;
   }
 
   /** Returns the median time for which the sampled namenodes waited for a commit, or 0. */

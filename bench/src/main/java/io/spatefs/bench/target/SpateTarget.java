@@ -95,7 +95,9 @@ public final class SpateTarget implements Target {
 
   @Override
   public Map<String, Object> getSampledConditions() {
-    return observer == null ? Map.of() : Map.of("store_commit_ms", observer.getCommitMillis());
+    return observer == null
+        ? Map.of()
+        : Map.of("store_commit_ms", observer.getCommitMillis(), "pool", observer.getInitialPool());
   }
 
   @Override

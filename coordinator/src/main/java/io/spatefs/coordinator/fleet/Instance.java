@@ -19,6 +19,9 @@ public final class Instance {
 
   private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(12);
 
+  /** As many as a training runs. */
+  private static final long WARM_OPERATION_COUNT = 200_000;
+
   private final RoutedInstance route;
   private final RenewalDelays renewalDelays = new RenewalDelays();
   private @Nullable Connection connection;
@@ -28,7 +31,7 @@ public final class Instance {
   private boolean exited;
   private boolean revoked;
   private boolean suspended;
-  private boolean resumed;
+
   private long activationNanos;
   private long preparationNanos;
   private long warmUpDelayNanos;
@@ -118,7 +121,8 @@ public final class Instance {
 
   /** Returns whether a training or earlier service has compiled its code. */
   public boolean isWarm() {
-    return resumed || getReport().getTrainingState() == TrainingState.TRAINED;
+    return getReport().getReadCount() + getReport().getWriteCount() >= WARM_OPERATION_COUNT
+        || getReport().getTrainingState() == TrainingState.TRAINED;
   }
 
   /** Returns whether it has just joined, and still compiles code or opens connections. */
@@ -201,7 +205,6 @@ public final class Instance {
     }
     if (newState == InstanceState.ACTIVE && isSpare()) {
       activationNanos = nowNanos;
-      resumed |= state == InstanceState.RESUMING;
     }
     state = newState;
     stateChangeNanos = nowNanos;

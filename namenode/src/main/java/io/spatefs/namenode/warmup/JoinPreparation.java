@@ -19,13 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares an instance whenever a routing table newly lists it without partitions: it opens the
- * connections to the store and to and from every peer, and before its first work it compiles the
- * operations. A busy fleet's assigner waits for that, so that no request does. The first assigned
- * partition ends the preparation.
+ * connections to the store and to and from every peer, and waits for its {@link Training}. A busy
+ * fleet's assigner waits for that, so that no request does. The first assigned partition ends the
+ * preparation.
  */
 public final class JoinPreparation {
-  /** The JVM compiles a method after about 200 calls. */
-  private static final int CALL_COUNT = 400;
 
   /** Evenly spaced partitions reach every shard of a store with up to this many. */
   private static final int STORE_PROBE_COUNT = 32;
@@ -71,6 +69,8 @@ public final class JoinPreparation {
   }
 
   public void onRoutingChange() {
+    boolean assigned = fleet.hasAssignment();
+    training.onRoutingChange(assigned);
     if (!fleet.isListed(fleet.getInstanceId())) {
       if (attempt != null) {
         attempt.finish();
@@ -82,7 +82,7 @@ public final class JoinPreparation {
     if (attempt == null) {
       attempt = new Attempt();
     }
-    if (fleet.hasAssignment()) {
+    if (assigned) {
       served = true;
       attempt.finish();
     } else if (joined) {
@@ -95,12 +95,14 @@ public final class JoinPreparation {
     private volatile boolean finished;
 
     void start() {
-      boolean cold = !served && training.getState() == TrainingState.UNTRAINED;
+      boolean cold = !served && training.getState() != TrainingState.TRAINED;
       // Loads the classes of both queries of a takeover. Its listing then needs one round, not two.
       environment.lease().listHolders(_ -> {});
       environment.lease().revoke(LeaseId.getDefaultInstance(), 0, () -> {});
       addStoreCalls(
-          cold ? CALL_COUNT : Math.min(STORE_PROBE_COUNT, environment.options().partitionCount()));
+          cold
+              ? BriefTraining.CALL_COUNT
+              : Math.min(STORE_PROBE_COUNT, environment.options().partitionCount()));
       String host = RoutingView.getHost(fleet.getAddress());
       for (RoutedInstance peer : fleet.getRouting().getTable().getInstancesList()) {
         // A connection within the machine opens quickly, and may never be needed.
@@ -109,7 +111,7 @@ public final class JoinPreparation {
               peer.getAddress(), PeerMessage.newBuilder().setJoiningAddress(fleet.getAddress()));
         }
       }
-      for (int index = 0; cold && index < CALL_COUNT; index++) {
+      for (int index = 0; cold && index < BriefTraining.CALL_COUNT; index++) {
         addPeerCall(fleet.getAddress(), PeerMessage.newBuilder().setPing(true));
       }
       // Instances that join together must not all send their handshakes to the same peer first.
@@ -118,26 +120,7 @@ public final class JoinPreparation {
       for (int index = 0; index < MAX_PENDING_CALL_COUNT; index++) {
         sendNextCall(countDown);
       }
-      Runnable onCompiled = () -> environment.loop().execute(countDown);
-      if (cold) {
-        startWarmUp(onCompiled);
-      } else {
-        training.addEndListener(onCompiled);
-      }
-    }
-
-    @SuppressWarnings(
-        "ThreadPriorityCheck") // Only speed depends on it: serving instances go first.
-    private void startWarmUp(Runnable onEnd) {
-      Thread.ofPlatform()
-          .name("spate-warm-up")
-          .daemon()
-          .priority(Thread.MIN_PRIORITY)
-          .start(
-              () -> {
-                WarmUp.runRounds(round -> round < CALL_COUNT && !finished);
-                onEnd.run();
-              });
+      training.addEndListener(() -> environment.loop().execute(countDown));
     }
 
     private void addStoreCalls(int callCount) {

@@ -6,12 +6,14 @@ import io.spatefs.protocol.wire.TrainingState;
 /** The training run that compiles an instance's code before load arrives. Methods never block. */
 @FunctionalInterface
 public interface Training {
-  Training NONE = () -> TrainingState.UNTRAINED;
 
   /** For an instance that has no code to compile, such as a simulated one. */
   Training COMPLETED = () -> TrainingState.TRAINED;
 
   TrainingState getState();
+
+  /** Called for each routing table. {@code assigned} is whether it gives this instance work. */
+  default void onRoutingChange(boolean assigned) {}
 
   /** Ends a running training early. */
   default void cancel() {}

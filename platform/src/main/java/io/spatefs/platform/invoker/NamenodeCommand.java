@@ -23,7 +23,10 @@ final class NamenodeCommand implements InstanceCommand {
   /** Up to this rate per instance, the optimizing compiler costs more CPU time than it saves. */
   private static final int MAX_UNOPTIMIZED_RATE = 1_000;
 
+  private static final String NO_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
+
   private final Path configFile;
+  private final boolean trainingEnabled;
   private final List<String> jvmCommand = new ArrayList<>();
   private final Optional<AotCache> aotCache;
 
@@ -33,6 +36,9 @@ final class NamenodeCommand implements InstanceCommand {
     jvmCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     jvmCommand.addAll(listJvmOptions(settings));
     Collections.addAll(jvmCommand, "-cp", classPath);
+    trainingEnabled =
+        settings.getBoolean(Setting.INSTANCE_TRAINING)
+            && !jvmCommand.contains(NO_OPTIMIZING_COMPILER);
     // The JVM caches only classes from jars, and a test's class path has directories.
     boolean cacheable =
         settings.getBoolean(Setting.INSTANCE_AOT_CACHE) && Files.isRegularFile(Path.of(classPath));
@@ -76,7 +82,7 @@ final class NamenodeCommand implements InstanceCommand {
         "-Dio.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
     if (settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE) <= MAX_UNOPTIMIZED_RATE) {
-      options.add("-XX:TieredStopAtLevel=1");
+      options.add(NO_OPTIMIZING_COMPILER);
     }
     List<String> configured =
         settings.isSet(Setting.INSTANCE_JVM_OPTIONS)
@@ -139,7 +145,7 @@ final class NamenodeCommand implements InstanceCommand {
         configFile.toString(),
         Long.toString(request.getInstanceId()),
         address);
-    if (request.getTrain()) {
+    if (trainingEnabled && request.getTrain()) {
       arguments.add("train");
     }
     return arguments;

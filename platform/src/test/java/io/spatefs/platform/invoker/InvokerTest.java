@@ -120,6 +120,24 @@ class InvokerTest {
   }
 
   @Test
+  void suspensionOutlastsInvokerRestart() throws Exception {
+    Path statusFile = Path.of("/proc/" + startInstance(1).pid() + "/status");
+    assertThat(signalInstance(1, InstanceSignal.SUSPEND)).isTrue();
+    stopInvoker();
+    startInvoker();
+    startInstance(2);
+
+    assertThat(poolRuntime.callAndWait(pool::listInstances))
+        .extracting(InstanceProcess::getSuspended)
+        .containsExactly(true, false);
+    assertThat(statusFile).content().contains("(stopped)");
+
+    assertThat(signalInstance(1, InstanceSignal.RESUME)).isTrue();
+    waitUntil(() -> pool.listInstances().stream().noneMatch(InstanceProcess::getSuspended));
+    assertThat(statusFile).content().doesNotContain("(stopped)");
+  }
+
+  @Test
   void busyPortIsNotAssigned() throws IOException {
     try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       PortRange ports = createPortRange(busy.getLocalPort() + " - " + busy.getLocalPort());

@@ -63,6 +63,10 @@ public enum Setting {
   INSTANCE_LIFETIME("instance.lifetime", "15m", "Longest time until a namenode is replaced."),
   INSTANCE_JVM_OPTIONS("instance.jvm.options", null, "Additional JVM options of a namenode."),
   INVOKER_PORT_RANGE("invoker.port.range", null, "FIRST-LAST; default: 1,000 after the invoker's."),
+  INSTANCE_TRAINING(
+      "instance.training",
+      "true",
+      "In a fleet with spares, namenodes compile their code by a training run."),
   INSTANCE_AOT_CACHE("instance.aot.cache", "true", "Start namenodes from a JDK AOT cache."),
   INVOKER_CAPACITY("invoker.capacity", null, "Namenodes per invoker; default: by memory."),
 
