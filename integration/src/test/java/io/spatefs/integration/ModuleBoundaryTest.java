@@ -66,6 +66,7 @@ class ModuleBoundaryTest {
             "content",
             "load",
             "lease",
+            "health",
             "cache",
             "commit",
             "coherence",

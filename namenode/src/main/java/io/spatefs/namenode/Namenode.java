@@ -10,6 +10,7 @@ import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
 import io.spatefs.namenode.frontend.HandleAuthority;
 import io.spatefs.namenode.frontend.LeaseGate;
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetState;
 import io.spatefs.namenode.isolation.IsolationMonitor;
@@ -103,11 +104,14 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       Training training) {
     this.gate = new LeaseGate(loop, network, lease);
     RpcClient rpc = new RpcClient(loop, gate);
+    PeerHealth health = new PeerHealth(loop, rpc, this::rerouteRequests);
+    rpc.setObserver(health);
     LoadMeter meter = new LoadMeter(options.partitionCount());
     environment =
         new Environment(
             loop,
             rpc,
+            health,
             new MonitoredStore(store),
             lease,
             options,
@@ -125,7 +129,13 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         new SharerRegistry(
             loop,
             new Invalidator(
-                loop, rpc, lease, instanceId, fleet::isListed, options.maxDirectInvalidations()),
+                loop,
+                rpc,
+                health,
+                lease,
+                instanceId,
+                fleet::isListed,
+                options.maxDirectInvalidations()),
             meter,
             sharerBytes);
     components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
@@ -267,6 +277,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         reply ->
             responder.accept(
                 PartitionReply.newBuilder().setStatus(Status.OK).setClientReply(reply)));
+  }
+
+  private void rerouteRequests() {
+    ownership.wakeRouteWaiters();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.coherence;
 
 import io.spatefs.namenode.cache.EntryKey;
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -17,10 +18,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -39,17 +38,14 @@ public final class Invalidator {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration GROUP_TIMEOUT = InvalidationRelay.TIMEOUT.plusMillis(30);
-  private static final int MAX_SUSPECT_COUNT = 4096;
 
   private final EventLoop loop;
   private final RpcClient rpc;
+  private final PeerHealth health;
   private final Lease lease;
   private final long instanceId;
   private final LongPredicate listedInstances;
   private final int maxDirectCount;
-
-  /** Sharers that were revoked before they replied. The next revocation starts at once. */
-  private final SequencedSet<LeaseId> suspects = new LinkedHashSet<>();
 
   private Map<LeaseId, List<Broadcast>> unsent = new LinkedHashMap<>();
 
@@ -75,6 +71,7 @@ public final class Invalidator {
   public Invalidator(
       EventLoop loop,
       RpcClient rpc,
+      PeerHealth health,
       Lease lease,
       long instanceId,
       LongPredicate listedInstances,
@@ -82,6 +79,7 @@ public final class Invalidator {
     this.listedInstances = listedInstances;
     this.loop = loop;
     this.rpc = rpc;
+    this.health = health;
     this.lease = lease;
     this.instanceId = instanceId;
     this.maxDirectCount = maxDirectCount;
@@ -167,7 +165,8 @@ public final class Invalidator {
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
     for (LeaseId sharer : sharers) {
-      boolean responsive = isListed(sharer) && !suspects.contains(sharer);
+      boolean responsive =
+          isListed(sharer) && health.getState(sharer.getAddress()).isReplyExpected();
       var delivery =
           new Delivery(sharer, broadcasts, message, responsive ? ACK_TIMEOUT : Duration.ZERO);
       if (responsive && sharers.size() > maxDirectCount) {
@@ -238,7 +237,6 @@ public final class Invalidator {
 
     void acknowledge(PeerMessage response) {
       timer.cancel();
-      suspects.remove(sharer);
       if (response.getRetainedCopiesCount() > 0) {
         recordRetainedCopies(response.getRetainedCopiesList());
       }
@@ -272,9 +270,7 @@ public final class Invalidator {
       if (completed.get(index)) {
         return;
       }
-      if (suspects.add(sharer) && suspects.size() > MAX_SUSPECT_COUNT) {
-        suspects.removeFirst();
-      }
+      health.markSuspected(sharer.getAddress());
       broadcasts.get(index).revoked.add(sharer);
       complete(index);
     }

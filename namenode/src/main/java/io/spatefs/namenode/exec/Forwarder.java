@@ -1,5 +1,6 @@
 package io.spatefs.namenode.exec;
 
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.ownership.Ownership;
@@ -7,9 +8,11 @@ import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PeerMessage;
+import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Forwards a procedure, once, to the instance that is believed to own its partition. */
@@ -20,7 +23,6 @@ final class Forwarder {
   private final Environment environment;
   private final FleetView fleet;
   private final Ownership ownership;
-  private final IndirectRoutes routes;
 
   /** Bounded per address, so that one frozen peer cannot exhaust this instance. */
   private final Map<String, Integer> pendingCounts = new HashMap<>();
@@ -29,18 +31,29 @@ final class Forwarder {
     this.ownership = ownership;
     this.environment = environment;
     this.fleet = fleet;
-    this.routes = new IndirectRoutes(environment, fleet);
   }
 
-  void start() {
-    environment
-        .loop()
-        .scheduleRepeating(
-            IndirectRoutes.CHECK_INTERVAL, () -> routes.checkLinks(pendingCounts.keySet()));
+  /**
+   * Returns {@code address}, or a third instance's while the link to it is cut. Other instances
+   * still reach both ends of such a link, so neither counts as isolated (L6).
+   */
+  private String selectNextHop(String address) {
+    if (environment.health().getState(address) != PeerHealth.State.UNREACHABLE) {
+      return address;
+    }
+    List<RoutedInstance> listed = fleet.getRouting().getTable().getInstancesList();
+    int startIndex = environment.loop().getRandom().nextInt(listed.size());
+    for (int offset = 0; offset < listed.size(); offset++) {
+      String candidate = listed.get((startIndex + offset) % listed.size()).getAddress();
+      if (!candidate.equals(fleet.getAddress()) && environment.health().isPrompt(candidate)) {
+        return candidate;
+      }
+    }
+    return address;
   }
 
   <R> void forward(Procedure<R> procedure, String ownerAddress, Duration timeout) {
-    String address = routes.selectNextHop(ownerAddress);
+    String address = selectNextHop(ownerAddress);
     PartitionRequest.Builder request = procedure.encodeRequest();
     if (request.getHopCount() > 1) {
       // The previous owner may have dropped the partition, and be sending its requests back.
@@ -73,7 +86,6 @@ final class Forwarder {
               if (reply == null || !reply.getPeer().hasReply()) {
                 procedure.refuse(Status.UNAVAILABLE, "no reply from " + address);
               } else {
-                routes.recordReply(address);
                 environment.clock().observePeer(reply.getPeer().getReply().getTimestampMicros());
                 procedure.respond(
                     procedure.decodeReply(

@@ -63,7 +63,6 @@ public final class OperationExecutor {
   }
 
   public void start() {
-    forwarder.start();
     loop.scheduleRepeating(TIMEOUT_CHECK_INTERVAL, this::expireTasks);
   }
 

@@ -2,6 +2,7 @@ package io.spatefs.namenode.instance;
 
 import io.spatefs.namenode.NamenodeOptions;
 import io.spatefs.namenode.commit.HybridClock;
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.load.MonitoredStore;
@@ -15,6 +16,7 @@ import java.time.Duration;
 public record Environment(
     EventLoop loop,
     RpcClient rpc,
+    PeerHealth health,
     MonitoredStore store,
     Lease lease,
     NamenodeOptions options,

@@ -6,6 +6,7 @@ import io.spatefs.protocol.wire.ReadReplicas;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class FleetState implements FleetView {
     table
         .getInstancesList()
         .forEach(routed -> listedAddresses.put(routed.getInstanceId(), routed.getAddress()));
+    environment.health().setListedAddresses(new HashSet<>(listedAddresses.values()));
     // This fails the calls to a frozen instance when it is replaced, so their timeouts can be long.
     previous.forEach(
         (instanceId, listedAddress) -> {

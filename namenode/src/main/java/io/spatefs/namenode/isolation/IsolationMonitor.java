@@ -1,18 +1,18 @@
 package io.spatefs.namenode.isolation;
 
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.wire.LoadReport;
-import java.time.Duration;
+import io.spatefs.protocol.wire.RoutedInstance;
 import java.util.List;
 
 /** Runs the checks for isolation (L6), and reports a change of their findings at once. */
 public final class IsolationMonitor {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final Environment environment;
 
-  private final PeerMonitor peers;
+  private final FleetView fleet;
   private final StoreMonitor store;
   private List<Long> unreachablePeerIds = List.of();
   private boolean shardUnreachable;
@@ -21,12 +21,12 @@ public final class IsolationMonitor {
   public IsolationMonitor(Environment environment, FleetView fleet) {
     this.environment = environment;
 
-    peers = new PeerMonitor(environment, fleet);
+    this.fleet = fleet;
     store = new StoreMonitor(environment, fleet);
   }
 
   public void start() {
-    environment.loop().scheduleRepeating(CHECK_INTERVAL, this::runChecks);
+    environment.loop().scheduleRepeating(PeerHealth.CHECK_INTERVAL, this::runChecks);
   }
 
   /** Probes the shard of {@code partition} for a peer. */
@@ -43,11 +43,18 @@ public final class IsolationMonitor {
 
   private void runChecks() {
     boolean newShardUnreachable = store.detectUnreachableShard();
-    List<Long> newPeerIds = peers.pingPeers();
+    PeerHealth health = environment.health();
+    List<RoutedInstance> monitored = fleet.getMonitoredPeers();
+    health.runCheck(monitored.stream().map(RoutedInstance::getAddress).toList());
+    List<Long> newPeerIds =
+        monitored.stream()
+            .filter(peer -> health.isReportable(peer.getAddress()))
+            .map(RoutedInstance::getInstanceId)
+            .toList();
     if (newShardUnreachable != shardUnreachable
         || !newPeerIds.equals(unreachablePeerIds)
-        || peers.hasConnected() != connected) {
-      connected = peers.hasConnected();
+        || health.hasConnected() != connected) {
+      connected = health.hasConnected();
       shardUnreachable = newShardUnreachable;
       unreachablePeerIds = newPeerIds;
       environment.lease().expediteReport();

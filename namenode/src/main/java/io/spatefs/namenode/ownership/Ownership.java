@@ -6,6 +6,7 @@ import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.CommitLog;
+import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.ownership.OwnershipState.Acquiring;
@@ -125,6 +126,15 @@ public final class Ownership implements OwnedPartitions {
 
   /** Returns where to forward a request that is not served here, or null if it should wait. */
   public @Nullable String findOwnerAddress(int partition) {
+    String address = findBelievedOwner(partition);
+    // Waiting for the next routing table costs less, and ends sooner, than refusals and retries.
+    return address == null
+            || environment.health().getState(address) == PeerHealth.State.RECONNECTING
+        ? null
+        : address;
+  }
+
+  private @Nullable String findBelievedOwner(int partition) {
     return switch (states[partition]) {
       case Unowned _ -> {
         RoutedInstance assigned = fleet.getRouting().getOwner(partition);
@@ -165,6 +175,10 @@ public final class Ownership implements OwnedPartitions {
       }
       acquireIfAssigned(partition);
     }
+    wakeRouteWaiters();
+  }
+
+  public void wakeRouteWaiters() {
     List.copyOf(routeWaiters.keySet()).forEach(this::wakeRouteWaiters);
   }
 

@@ -31,6 +31,7 @@ public final class RpcClient {
   private final Set<Link> busyLinks = new LinkedHashSet<>();
 
   private final Map<String, String> refusals = new HashMap<>();
+  private @Nullable Observer observer;
   private long lastCallId;
   private boolean timeoutCheckScheduled;
 
@@ -41,11 +42,30 @@ public final class RpcClient {
     void onReply(@Nullable Envelope reply);
   }
 
+  /** Sees each reply, late ones too, and each closed connection, before the calls' callbacks. */
+  public interface Observer {
+    void onMessage(String address);
+
+    void onClose(String address);
+  }
+
   private record Call(long id, Duration timeout, long deadlineNanos, Callback callback) {}
 
   public RpcClient(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+  }
+
+  public void setObserver(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** Returns the addresses that have an unanswered call. */
+  public List<String> listAwaitedAddresses() {
+    return busyLinks.stream()
+        .filter(link -> !link.calls.isEmpty())
+        .map(link -> link.address)
+        .toList();
   }
 
   public void call(String address, Envelope.Builder request, Duration timeout, Callback callback) {
@@ -160,6 +180,9 @@ public final class RpcClient {
     @Override
     public void onMessage(Connection source, Envelope envelope) {
       lastAnsweredCallId = lastCallId;
+      if (observer != null) {
+        observer.onMessage(address);
+      }
       Call call = calls.remove(envelope.getReplyTo());
       if (call != null) {
         call.callback.onReply(envelope);
@@ -168,6 +191,9 @@ public final class RpcClient {
 
     @Override
     public void onClose(Connection closed) {
+      if (observer != null) {
+        observer.onClose(address);
+      }
       links.remove(address, this);
       refusals.compute(address, (key, previous) -> closed.getRefusal());
       failCalls();
