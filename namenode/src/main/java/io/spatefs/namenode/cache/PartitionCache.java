@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +26,9 @@ public final class PartitionCache {
 
   /** Copying this much of a filter takes about as long as copying one entry. */
   private static final int FILTER_BYTES_PER_ENTRY = 512;
+
+  /** So does skipping this many directories. */
+  private static final int SKIPPED_DIRECTORIES_PER_ENTRY = 8;
 
   private static final int IDLE_SECONDS = 15;
 
@@ -114,14 +116,25 @@ public final class PartitionCache {
     }
   }
 
-  /** Returns about how many entries and directories a handoff has to copy or free. */
+  /** Returns about how many entries and directories a handoff has to copy. */
   public int countSnapshotEntries() {
-    long entryCount = 0;
+    long entryCount = directories.size() / SKIPPED_DIRECTORIES_PER_ENTRY;
+    long idleEntryCount = 0;
     for (CachedDirectory directory : directories.values()) {
-      entryCount +=
-          1 + directory.getEntryCount() + directory.getFilterByteCount() / FILTER_BYTES_PER_ENTRY;
+      entryCount += directory.getFilterByteCount() / FILTER_BYTES_PER_ENTRY;
+      if (isIdle(directory)) {
+        idleEntryCount += 1 + directory.getEntryCount();
+      } else {
+        entryCount += 1 + directory.getEntryCount();
+      }
     }
+    entryCount += Math.min(MAX_IDLE_SNAPSHOT_ENTRY_COUNT, idleEntryCount);
     return (int) Math.min(MAX_SNAPSHOT_ENTRY_COUNT, entryCount);
+  }
+
+  private boolean isIdle(CachedDirectory directory) {
+    return cache.getSeconds() - directory.getLastUseSeconds() > IDLE_SECONDS
+        && !cache.hasActiveFilter(directory);
   }
 
   /** Adds the directories that a successor is most likely to need. */
@@ -145,8 +158,9 @@ public final class PartitionCache {
   }
 
   private SequencedSet<CachedDirectory> selectForSnapshot() {
-    List<CachedDirectory> candidates = new ArrayList<>(directories.values());
-    Collections.reverse(candidates);
+    List<CachedDirectory> newestFirst = new ArrayList<>(directories.values()).reversed();
+    List<CachedDirectory> candidates = new ArrayList<>(newestFirst);
+    candidates.removeIf(this::isIdle);
     candidates.sort(
         Comparator.comparing(
                 (CachedDirectory directory) ->
@@ -155,10 +169,14 @@ public final class PartitionCache {
     SequencedSet<CachedDirectory> selected = new LinkedHashSet<>();
     int entryCount = 0;
     for (CachedDirectory directory : candidates) {
-      boolean idle = cache.getSeconds() - directory.getLastUseSeconds() > IDLE_SECONDS;
-      if (entryCount < (idle ? MAX_IDLE_SNAPSHOT_ENTRY_COUNT : MAX_SNAPSHOT_ENTRY_COUNT)
-          || cache.hasActiveFilter(directory)) {
+      if (entryCount < MAX_SNAPSHOT_ENTRY_COUNT || cache.hasActiveFilter(directory)) {
         selected.add(directory);
+        entryCount += 1 + directory.getEntryCount();
+      }
+    }
+    for (CachedDirectory directory : newestFirst) {
+      if (entryCount + directory.getEntryCount() < MAX_IDLE_SNAPSHOT_ENTRY_COUNT
+          && selected.add(directory)) {
         entryCount += 1 + directory.getEntryCount();
       }
     }

@@ -10,34 +10,54 @@ import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.PeerMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
- * Requests partitions from their recorded owners, a few at a time, so that only those few stall. An
- * owner that does not answer loses its partitions by takeover.
+ * Requests partitions from their recorded owners, a few at a time, so that only those few stall.
+ * Requests are pipelined, so that a slow owner's latency does not limit their rate. An owner that
+ * does not answer loses its partitions by takeover.
  */
 final class HandoffReceiver {
-  private static final int MAX_PARTITIONS_PER_REQUEST = 32;
+  private static final int FIRST_BATCH_SIZE = 4;
+  private static final int MAX_BATCH_SIZE = 32;
+  private static final int MAX_WINDOW_SIZE = 8;
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  private static final long REQUEST_INTERVAL_NANOS = 2_000_000;
 
-  private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
+  /** Restoring partitions takes at most the inverse of this as its share of the loop. */
+  private static final int RESTORE_TIME_FACTOR = 5;
 
-  /** With both, handoffs from many owners take a fraction of a new instance's loop. */
-  private static final long NANOS_PER_REQUEST = 2_000_000;
-
-  private static final long NANOS_PER_REPLY_BYTE = 200;
-
-  /** A dead owner is noticed only by the next request. */
+  /** A pause of this process during a restore must not stop the handoffs for long. */
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
   private final Environment environment;
   private final FleetView fleet;
-  private final Map<LeaseId, Deque<Acquisition>> queues = new HashMap<>();
+
+  /** In the order of their turns. */
+  private final SequencedMap<LeaseId, Donor> donors = new LinkedHashMap<>();
 
   private long nextRequestNanos;
+  private boolean requestScheduled;
+
+  private static final class Donor {
+    final LeaseId owner;
+    final Deque<Acquisition> queue = new ArrayDeque<>();
+
+    /** The first request names no partition, so that none stalls while the connection opens. */
+    int batchSize;
+
+    int windowSize = 1;
+    int inFlightCount;
+
+    Donor(LeaseId owner) {
+      this.owner = owner;
+    }
+  }
 
   HandoffReceiver(Environment environment, FleetView fleet) {
     this.environment = environment;
@@ -51,72 +71,106 @@ final class HandoffReceiver {
       acquisition.takeOver();
       return;
     }
-    Deque<Acquisition> queue = queues.get(owner);
-    if (queue == null) {
-      Deque<Acquisition> created = new ArrayDeque<>();
-      queues.put(owner, created);
-      // The first request names no partition: none stalls while the connection opens.
-      environment.loop().execute(() -> sendRequest(owner, created, 0));
-      queue = created;
-    }
-    queue.add(acquisition);
+    donors.computeIfAbsent(owner, Donor::new).queue.add(acquisition);
     acquisition.markQueued();
+    scheduleRequest();
   }
 
   void expedite(Acquisition acquisition) {
-    for (Deque<Acquisition> queue : queues.values()) {
-      if (queue.remove(acquisition)) {
-        queue.addFirst(acquisition);
+    for (Donor donor : donors.values()) {
+      if (donor.queue.remove(acquisition)) {
+        donor.queue.addFirst(acquisition);
       }
     }
   }
 
-  private void sendRequest(LeaseId owner, Deque<Acquisition> queue, int maxPartitionCount) {
-    queue.removeIf(Acquisition::isCancelled);
-    if (queue.isEmpty()) {
-      queues.remove(owner);
-      return;
+  void onRoutingChange() {
+    for (Donor donor : donors.values()) {
+      if (!fleet.isListed(donor.owner.getInstanceId())) {
+        takeOverAll(donor.queue);
+      }
     }
+  }
+
+  /** Paces by measured time, because a new instance is many times slower until it is compiled. */
+  void recordRestore(long durationNanos) {
+    delayNextRequest(RESTORE_TIME_FACTOR * durationNanos);
+  }
+
+  private void delayNextRequest(long delayNanos) {
+    long nowNanos = environment.loop().getMonotonicNanos();
+    nextRequestNanos =
+        nowNanos + Math.min(MAX_DELAY_NANOS, Math.max(0, nextRequestNanos - nowNanos) + delayNanos);
+  }
+
+  private void scheduleRequest() {
+    if (!requestScheduled) {
+      requestScheduled = true;
+      long delayNanos = Math.max(0, nextRequestNanos - environment.loop().getMonotonicNanos());
+      environment.loop().schedule(Duration.ofNanos(delayNanos), this::sendNextRequest);
+    }
+  }
+
+  private void sendNextRequest() {
+    requestScheduled = false;
+    for (Donor donor : List.copyOf(donors.values())) {
+      donor.queue.removeIf(Acquisition::isCancelled);
+      if (donor.queue.isEmpty() && donor.inFlightCount == 0) {
+        donors.remove(donor.owner);
+      } else if (!donor.queue.isEmpty() && donor.inFlightCount < donor.windowSize) {
+        donors.putLast(donor.owner, donor);
+        sendRequest(donor);
+        delayNextRequest(REQUEST_INTERVAL_NANOS);
+        scheduleRequest();
+        return;
+      }
+    }
+  }
+
+  private void sendRequest(Donor donor) {
     var request =
         HandoffRequest.newBuilder()
-            .setOwnerInstanceId(owner.getInstanceId())
+            .setOwnerInstanceId(donor.owner.getInstanceId())
             .setSuccessorAddress(fleet.getAddress())
             .setRoutingVersion(fleet.getRouting().getVersion());
     Map<Integer, Acquisition> requested = new LinkedHashMap<>();
-    while (requested.size() < maxPartitionCount && !queue.isEmpty()) {
-      Acquisition acquisition = queue.removeFirst();
+    while (requested.size() < donor.batchSize && !donor.queue.isEmpty()) {
+      Acquisition acquisition = donor.queue.removeFirst();
       acquisition.markTransferring();
       requested.put(acquisition.getPartition(), acquisition);
       request.addPartitions(acquisition.getPartition()).addEpochs(acquisition.getRecordedEpoch());
     }
+    donor.inFlightCount++;
     environment
         .rpc()
         .call(
-            owner.getAddress(),
+            donor.owner.getAddress(),
             Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
             TIMEOUT,
             reply -> {
-              requested.values().removeIf(Acquisition::isCancelled);
+              donor.inFlightCount--;
               if (reply != null && reply.getPeer().hasHandoffReply()) {
-                onReply(owner, queue, requested, reply.getPeer().getHandoffReply());
+                onReply(donor, requested, reply.getPeer().getHandoffReply());
               } else {
-                // Fails the requests that were forwarded meanwhile, which would wait for their
-                // timeout.
-                environment.rpc().failCalls(owner.getAddress());
-                queues.remove(owner);
-                queue.removeIf(Acquisition::isCancelled);
-                requested.values().forEach(Acquisition::takeOver);
-                queue.forEach(Acquisition::takeOver);
+                // The requests that were forwarded meanwhile would wait for their own timeouts.
+                environment.rpc().failCalls(donor.owner.getAddress());
+                takeOverAll(requested.values());
+                takeOverAll(donor.queue);
               }
+              scheduleRequest();
             });
   }
 
-  private void onReply(
-      LeaseId owner,
-      Deque<Acquisition> queue,
-      Map<Integer, Acquisition> requested,
-      HandoffReply reply) {
+  private static void takeOverAll(Collection<Acquisition> acquisitions) {
+    acquisitions.removeIf(Acquisition::isCancelled);
+    acquisitions.forEach(Acquisition::takeOver);
+    acquisitions.clear();
+  }
+
+  private void onReply(Donor donor, Map<Integer, Acquisition> requested, HandoffReply reply) {
     environment.clock().observePeer(reply.getTimestampMicros());
+    adaptRate(donor, requested.size(), reply.getReleasedCount());
+    requested.values().removeIf(Acquisition::isCancelled);
     for (PartitionHandoff handoff : reply.getReleasedList()) {
       Acquisition acquisition = requested.remove(handoff.getPartition());
       if (acquisition != null) {
@@ -128,25 +182,26 @@ final class HandoffReceiver {
       if (reply.getStalePartitionsList().contains(partition) || !fleet.isAssigned(partition)) {
         acquisition.restart();
       } else {
-        queue.add(acquisition);
-        acquisition.markQueued();
+        request(donor.owner, acquisition);
       }
     }
-    // Follow the rate at which the owner releases: a requested partition's requests wait here.
-    int nextCount = Math.min(MAX_PARTITIONS_PER_REQUEST, 2 * reply.getReleasedCount() + 1);
-    int intervalCount =
-        reply.getReleasedCount() > 0 ? 1 : 1 + environment.loop().getRandom().nextInt(8);
-    long nowNanos = environment.loop().getMonotonicNanos();
-    long delayNanos = Math.clamp(nextRequestNanos - nowNanos, 0, MAX_DELAY_NANOS);
-    nextRequestNanos =
-        nowNanos
-            + delayNanos
-            + NANOS_PER_REQUEST
-            + NANOS_PER_REPLY_BYTE * reply.getSerializedSize();
-    environment
-        .loop()
-        .schedule(
-            REQUEST_INTERVAL.multipliedBy(intervalCount).plusNanos(delayNanos),
-            () -> sendRequest(owner, queue, nextCount));
+  }
+
+  /** Follows the rate at which the owner releases: a requested partition's requests wait here. */
+  private void adaptRate(Donor donor, int requestedCount, int releasedCount) {
+    if (requestedCount == 0) {
+      donor.batchSize = FIRST_BATCH_SIZE;
+      donor.windowSize = 2;
+    } else if (releasedCount == requestedCount) {
+      donor.batchSize = Math.min(MAX_BATCH_SIZE, donor.batchSize + 1);
+      donor.windowSize = Math.min(MAX_WINDOW_SIZE, donor.windowSize + 1);
+    } else if (releasedCount > 0) {
+      // The reply was full.
+      donor.batchSize = releasedCount;
+    } else {
+      donor.batchSize = 1;
+      donor.windowSize = 1;
+      delayNextRequest(REQUEST_INTERVAL_NANOS * environment.loop().getRandom().nextInt(8));
+    }
   }
 }

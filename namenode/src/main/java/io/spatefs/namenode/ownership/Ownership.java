@@ -175,6 +175,7 @@ public final class Ownership implements OwnedPartitions {
       }
       acquireIfAssigned(partition);
     }
+    handoffs.onRoutingChange();
     wakeRouteWaiters();
   }
 
@@ -257,6 +258,7 @@ public final class Ownership implements OwnedPartitions {
       PartitionState claimed,
       PartitionHandoff handoff,
       List<PendingRecord> records) {
+    long startNanos = environment.loop().getMonotonicNanos();
     int index = acquisition.getPartition();
     CommitLog commits =
         new CommitLog(
@@ -278,6 +280,7 @@ public final class Ownership implements OwnedPartitions {
     transition(index, new Serving(partition));
     records.forEach(record -> listener.onRecord(partition, record, 0));
     wakeRouteWaiters(index);
+    handoffs.recordRestore(environment.loop().getMonotonicNanos() - startNanos);
   }
 
   private void acquireIfAssigned(int partition) {
