@@ -10,6 +10,7 @@ import io.spatefs.namenode.frontend.Admission;
 import io.spatefs.namenode.frontend.ClientConnections;
 import io.spatefs.namenode.frontend.HandleAuthority;
 import io.spatefs.namenode.frontend.LeaseGate;
+import io.spatefs.namenode.frontend.RoutingQueries;
 import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetState;
@@ -64,6 +65,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final JoinPreparation preparation;
   private final Admission admission;
   private final ClientConnections clients;
+  private final RoutingQueries routingQueries;
   private final HandleAuthority handles;
   private final IsolationMonitor isolation;
 
@@ -148,6 +150,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     preparation = new JoinPreparation(environment, fleet, training);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
     clients = new ClientConnections(environment, fleet);
+    routingQueries = new RoutingQueries(environment, fleet);
     handles = new HandleAuthority(secret, environment.clock()::readMicros);
     isolation = new IsolationMonitor(environment, fleet);
   }
@@ -183,9 +186,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
                 connection.reply(callId, Envelope.newBuilder().setClientReply(reply));
               });
       case ROUTING_REQUEST ->
-          connection.reply(
-              callId,
-              Envelope.newBuilder().setRoutingReply(clients.answer(envelope.getRoutingRequest())));
+          routingQueries.handleRequest(connection, callId, envelope.getRoutingRequest());
       case PEER ->
           onPeerMessage(
               connection,
@@ -319,6 +320,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   public void onRoutingTable(RoutingTable table) {
     RoutingView previous = fleet.getRouting();
     fleet.setRouting(table);
+    routingQueries.onRoutingChange();
     clients.onRoutingChange();
     preparation.onRoutingChange();
     ownership.reconcile();

@@ -159,9 +159,9 @@ final class AttemptMonitor {
     boolean silent = !liveRelay && silenceNanos >= RetryPolicy.SILENCE_NANOS;
     boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
     boolean overdue = nowNanos - attemptStartNanos >= RetryPolicy.SILENCE_NANOS;
+    // A namenode that answers forwards the attempt to the new owner itself.
     boolean rerouted =
-        hasNewOwner()
-            && (!sentToOwner || !current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
+        hasNewOwner() && (!current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
     if (!rerouted) {
       long timeoutNanos =
           RetryPolicy.computeTimeoutNanos(

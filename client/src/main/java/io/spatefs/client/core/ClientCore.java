@@ -40,6 +40,7 @@ public final class ClientCore {
   private final Map<Long, Call> calls = new HashMap<>();
   private long lastCallId = Link.PROBE_CALL_ID;
   private boolean checkScheduled;
+  private boolean checkExpedited;
   private boolean closed;
 
   public ClientCore(EventLoop loop, Network network, Settings settings) {
@@ -132,6 +133,7 @@ public final class ClientCore {
 
   private void checkProgress() {
     checkScheduled = false;
+    checkExpedited = false;
     if (!calls.isEmpty() || discovery.isActive()) {
       scheduleCheck();
       discovery.checkProgress(loop.getMonotonicNanos());
@@ -139,7 +141,15 @@ public final class ClientCore {
     }
   }
 
-  void checkCalls() {
+  /** Lets the calls react to a new table or a closed link at once, but only once per interval. */
+  void expediteCheck() {
+    if (!checkExpedited && checkScheduled) {
+      checkExpedited = true;
+      loop.execute(this::checkCalls);
+    }
+  }
+
+  private void checkCalls() {
     long nowNanos = loop.getMonotonicNanos();
     for (Call call : calls.values().toArray(new Call[0])) {
       call.checkProgress(nowNanos);

@@ -41,7 +41,7 @@ final class DirectRouter implements Router {
     }
     Link link = target == null ? null : getLink(target);
     if (link != null && link.isHealthy() && link != failedLink) {
-      return link;
+      return link.hasAnswered() || failedLink != null ? link : bypassHandshake(link);
     }
     core.discovery.requestRefresh(this);
     if (link != null && link.isEstablished()) {
@@ -54,17 +54,32 @@ final class DirectRouter implements Router {
     return relay != null || link == null || link.isClosed() ? relay : link;
   }
 
+  /** One more hop is quicker than the round trips of a handshake, in which a new server is slow. */
+  private Link bypassHandshake(Link connecting) {
+    Link relay = findActiveLink();
+    if (relay == null) {
+      return connecting;
+    }
+    connecting.sendPing();
+    return relay;
+  }
+
   @Override
   public @Nullable Link selectEstablishedLink() {
+    Link active = findActiveLink();
+    return active != null ? active : findLink(this::findOpenedLink, Link::isEstablished);
+  }
+
+  private @Nullable Link findOpenedLink(RoutedInstance instance) {
+    return links.get(instance.getAddress());
+  }
+
+  /** A namenode that has just frozen is not suspected yet, and asking it would cost a timeout. */
+  private @Nullable Link findActiveLink() {
     long nowNanos = core.loop.getMonotonicNanos();
-    Function<RoutedInstance, @Nullable Link> lookup = instance -> links.get(instance.getAddress());
-    // A namenode that has just frozen is not suspected yet, and asking it would cost a timeout.
-    Link active =
-        findLink(
-            lookup,
-            link ->
-                link.isEstablished() && link.getSilenceNanos(nowNanos) < MAX_ACTIVE_SILENCE_NANOS);
-    return active != null ? active : findLink(lookup, Link::isEstablished);
+    return findLink(
+        this::findOpenedLink,
+        link -> link.isEstablished() && link.getSilenceNanos(nowNanos) < MAX_ACTIVE_SILENCE_NANOS);
   }
 
   /** Searches the table's instances, starting at a random one. */

@@ -141,6 +141,7 @@ final class Discovery {
     var request =
         RoutingRequest.newBuilder()
             .setKnownVersion(view.getVersion())
+            .setAwaitChange(tableRequired && established != null)
             .setAddressCount(tableRequired ? 0 : SAMPLE_SIZE);
     link.startCall(Envelope.newBuilder().setCallId(callId).setRoutingRequest(request).build());
     if (established == null) {
@@ -173,7 +174,7 @@ final class Discovery {
     refusalCount = 0;
     lastReplyNanos = nowNanos;
     if (partitionCount == 0) {
-      core.loop.execute(core::checkCalls);
+      core.expediteCheck();
     }
     partitionCount = Math.max(partitionCount, reply.getPartitionCount());
 
@@ -187,6 +188,7 @@ final class Discovery {
     }
     if (reply.getTable().getVersion() > view.getVersion()) {
       view = new RoutingView(reply.getTable());
+      core.expediteCheck();
     }
     addresses.clear();
     addresses.addAll(reply.getAddressesList());
@@ -194,7 +196,8 @@ final class Discovery {
     if (!addresses.isEmpty()) {
       unansweredCount = 0;
     }
-    nextQueryNanos = nowNanos + drawIntervalNanos();
+    nextQueryNanos = query.startNanos + drawIntervalNanos();
+    sendQueryIfDue(nowNanos);
   }
 
   void close() {

@@ -123,5 +123,8 @@ final class Link implements Network.Handler {
   @Override
   public void onClose(Connection source) {
     closed = true;
+    if (pendingCallCount > 0) {
+      core.expediteCheck();
+    }
   }
 }

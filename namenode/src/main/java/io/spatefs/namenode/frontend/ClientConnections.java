@@ -4,8 +4,6 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.RoutingReply;
-import io.spatefs.protocol.wire.RoutingRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,18 +115,5 @@ public final class ClientConnections {
     Move move = new Move(address, startNanos + delayNanos);
     pendingMoves.put(connection, move);
     return move;
-  }
-
-  public RoutingReply answer(RoutingRequest request) {
-    return fleet
-        .getRouting()
-        .answerRequest(
-            request,
-            environment.options().partitionCount(),
-            environment.clock().readMicros(),
-            environment.loop().getRandom())
-        .toBuilder()
-        .setLeaseLapsed(!fleet.hasValidLease() || !fleet.isListed(fleet.getInstanceId()))
-        .build();
   }
 }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt is delivered at most once. So a first attempt can have a stored outcome only if a
  * retry overtook it, and it skips the store lookup if it is newer than every retry that its
- * partition has seen. Any attempt skips it if it is newer than every outcome, as are most retries after a takeover. No outcome needs to be cached.
+ * partition has seen. Any attempt skips it if it is newer than every outcome, as are most retries
+ * after a takeover. No outcome needs to be cached.
  */
 final class DeduplicationTable {
   private final HybridClock clock;
@@ -94,11 +95,7 @@ final class DeduplicationTable {
             procedure.getPrincipal().user());
     Registration registration =
         new Registration(
-            id,
-            transaction,
-            procedure,
-            current,
-            !current || mayHaveStoredOutcome(request, header));
+            id, transaction, procedure, current, !current || mayHaveStoredOutcome(request, header));
     Registration running = undecided.putIfAbsent(id, registration);
     if (running == null) {
       return registration;
@@ -111,9 +108,11 @@ final class DeduplicationTable {
   }
 
   /** Release 0.1, whose requests have no time epoch, did not record its newest outcome. */
-  private static boolean mayHaveStoredOutcome(ClientRequest request, PartitionHeader.Builder header) {
+  private static boolean mayHaveStoredOutcome(
+      ClientRequest request, PartitionHeader.Builder header) {
     return request.getTimestampMicros() <= header.getRetryWatermarkMicros()
-        && (!request.hasTimeEpoch() || request.getTimestampMicros() <= header.getNewestOutcomeMicros());
+        && (!request.hasTimeEpoch()
+            || request.getTimestampMicros() <= header.getNewestOutcomeMicros());
   }
 
   void unregister(Registration registration) {
