@@ -24,10 +24,11 @@ import java.util.function.LongPredicate;
 
 /** The elected coordinator's work: it runs the autoscaler, the fleet and the assignment in turn. */
 final class Assigner {
-  /** Limits the rate of routing changes. A failed instance is replaced without this delay. */
-  private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(1);
-
+  /** A partition that is handed on during its takeover needs a second broadcast. */
   private static final Duration TAKEOVER_DURATION = Duration.ofMillis(500);
+
+  /** Frequent failures delay load balancing for no longer than this. */
+  private static final Duration MAX_REBALANCE_INTERVAL = Duration.ofSeconds(2);
 
   /** A fleet that starts together is awaited, or its first instance would claim every partition. */
   private static final Duration FIRST_TABLE_TIMEOUT = Duration.ofSeconds(5);
@@ -93,6 +94,7 @@ final class Assigner {
     }
     outliers.updateDelayScores(partitions::isRelievable);
     if (outliers.ejectOutliers()) {
+      lastFailureNanos = clock.getNanos();
       replaceLostInstances();
     }
     if (!clock.hasElapsed(lastSampleNanos, Autoscaler.SAMPLE_INTERVAL)) {
@@ -114,7 +116,7 @@ final class Assigner {
         ownerIds.isEmpty()
             ? controller.countStartingInstances() == 0
                 || clock.hasElapsed(lastServedNanos, FIRST_TABLE_TIMEOUT)
-            : clock.hasElapsed(lastRebalanceNanos, getRebalanceInterval());
+            : clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION) || clock.hasElapsed(lastRebalanceNanos, MAX_REBALANCE_INTERVAL);
     if (due) {
       lastRebalanceNanos = lastSampleNanos;
       partitions.rebalance();
@@ -131,12 +133,6 @@ final class Assigner {
       outliers.ejectOutliers();
       replaceLostInstances();
     }
-  }
-
-  /** A partition that is handed on during its takeover needs a second broadcast. */
-  private Duration getRebalanceInterval() {
-    return REBALANCE_INTERVAL.multipliedBy(
-        clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION) ? 1 : 2);
   }
 
   private void replaceLostInstances() {

@@ -20,7 +20,10 @@ final class Balancer {
   static final int UNASSIGNED = -1;
 
   /** Nothing moves for load while every instance is within this fraction of its target. */
-  private static final double TOLERANCE = 0.15;
+  static final double TOLERANCE = 0.15;
+
+  /** Above the noise of the load, so that a fleet with time to spare moves nothing. */
+  static final double STEADY_TOLERANCE = 0.4;
 
   /** Less than {@code TOLERANCE}, so that compaction never causes a move for load. */
   private static final double COMPACTION_TOLERANCE = 0.08;
@@ -41,7 +44,7 @@ final class Balancer {
   private static final double DOMINANT_SHARE = 0.25;
 
   /** A partition pauses during its handoff, so few may move in one round. */
-  private static final double MAX_MOVED_FRACTION = 0.125;
+  private static final double MAX_MOVED_FRACTION = 0.25;
 
   private static final double MAX_COMPACTED_FRACTION = 0.004;
 
@@ -70,7 +73,7 @@ final class Balancer {
     double fixedLoad = Arrays.stream(fixedLoads).sum();
     // A partition cannot be split, so what exceeds one instance's share cannot be balanced.
     maxWeight = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
-    weights = Arrays.stream(partitionWeights).map(weight -> Math.min(weight, maxWeight)).toArray();
+    weights = Arrays.stream(partitionWeights).map(this::addHeadroom).toArray();
     double totalLoad = Arrays.stream(weights).sum() + fixedLoad;
     targets =
         Arrays.stream(capacities).map(capacity -> totalLoad * capacity / totalCapacity).toArray();
@@ -87,6 +90,14 @@ final class Balancer {
         }
       }
     }
+  }
+
+  /**
+   * A dominant partition's owner cannot shed a rise of that load, so it gets fewer others. From half
+   * a share, the partition has an instance of its own.
+   */
+  private double addHeadroom(double weight) {
+    return Math.min(maxWeight, weight + 2 * Math.max(0, weight - DOMINANT_SHARE * maxWeight));
   }
 
   /** Returns the median partition of each instance, or {@code UNASSIGNED} if it has none. */
@@ -112,7 +123,7 @@ final class Balancer {
     assignUnowned(_ -> 0);
   }
 
-  /** Prefers the instances with the lowest sum of {@code takeoverCosts} and relative overload. */
+  /** Prefers the instances with low {@code takeoverCosts}, no overload and no hot partition. */
   void assignUnowned(IntToDoubleFunction takeoverCosts) {
     // A cost may depend on the time, and a sort needs keys that do not change.
     double[] costs = IntStream.range(0, targets.length).mapToDouble(takeoverCosts).toArray();
@@ -121,7 +132,7 @@ final class Balancer {
             .sorted(
                 Comparator.comparingDouble(
                     instance ->
-                        costs[instance] + Math.max(0, surpluses[instance] / targets[instance])))
+                        costs[instance] + (Math.max(0, surpluses[instance]) + getHeaviestWeight(instance)) / targets[instance]))
             .iterator();
     int receiver = UNASSIGNED;
     double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
@@ -135,22 +146,29 @@ final class Balancer {
           receiver = receivers.next();
           quota += share * targets[receiver];
         }
-        quota -= weights[partition];
+        quota -= Math.min(weights[partition], share * targets[receiver]);
         movePartition(partition, receiver);
       }
     }
   }
 
-  /** Moves partitions between live instances. Every partition must have an owner. */
-  void rebalance(int deploymentCount) {
+  private double getHeaviestWeight(int instance) {
+    return heaviestPartitions[instance] == UNASSIGNED ? 0 : weights[heaviestPartitions[instance]];
+  }
+
+  /**
+   * Moves partitions between live instances, if one is further than the fraction {@code tolerance}
+   * from its target. Every partition must have an owner.
+   */
+  void rebalance(double tolerance, IntPredicate mayReceive) {
     int maxMoveCount = (int) Math.ceil(owners.length * MAX_MOVED_FRACTION);
     int[] medians = findMedianPartitions(owners, targets.length);
     BitSet aboveTarget = selectPartitions(owner -> surpluses[owner] > 0);
-    BitSet overloaded = selectPartitions(owner -> surpluses[owner] > TOLERANCE * targets[owner]);
+    BitSet overloaded = selectPartitions(owner -> surpluses[owner] > tolerance * targets[owner]);
     for (int receiver : listReceivers()) {
       BitSet candidates =
-          surpluses[receiver] < -TOLERANCE * targets[receiver] ? aboveTarget : overloaded;
-      if (moveCount < maxMoveCount && !candidates.isEmpty()) {
+          surpluses[receiver] < -tolerance * targets[receiver] ? aboveTarget : overloaded;
+      if (moveCount < maxMoveCount && !candidates.isEmpty() && mayReceive.test(receiver)) {
         int origin =
             medians[receiver] == UNASSIGNED ? chooseOrigin(candidates, medians) : medians[receiver];
         takeNearestPartitions(receiver, origin, candidates, maxMoveCount);
@@ -160,9 +178,6 @@ final class Balancer {
       selectPartitions(owner -> targets[owner] == 0).stream()
           .forEach(partition -> owners[partition] = UNASSIGNED);
       assignUnowned();
-    }
-    if (moveCount == 0) {
-      compactDeployments(medians, deploymentCount);
     }
   }
 
@@ -235,9 +250,14 @@ final class Balancer {
 
   /**
    * Returns partitions to instances of their own deployment. Without this, scaling and takeovers
-   * would in time spread every instance over every shard, and shrink its commit batches.
+   * would in time spread every instance over every shard, and shrink its commit batches. Does
+   * nothing in a round that has moved partitions for load.
    */
-  private void compactDeployments(int[] medians, int deploymentCount) {
+  void compactDeployments(int deploymentCount) {
+    if (moveCount > 0) {
+      return;
+    }
+    int[] medians = findMedianPartitions(owners, targets.length);
     NavigableMap<Integer, Integer> receiversByMedian = new TreeMap<>();
     listReceivers().forEach(instance -> receiversByMedian.put(medians[instance], instance));
     for (int partition = 0;

@@ -22,8 +22,17 @@ import java.util.function.Consumer;
 
 /** Derives each routing table from the previous one, the states of the instances and their load. */
 public final class PartitionAssigner {
-  /** The CPU time of a write, in reads. */
-  private static final double WRITE_COST = 3;
+  /** The cost of a typical operation, in reads. */
+  private static final double MEAN_OPERATION_COST = 2;
+
+  /** An instance with a higher outlier score is given no further partitions. */
+  private static final double MAX_RECEIVER_SCORE = 0.5;
+
+  /** This long after the last change of a capacity, only a large imbalance moves partitions. */
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(3);
+
+  /** Compaction is never urgent, so it waits until a burst's changes have ended. */
+  private static final Duration COMPACTION_DELAY = Duration.ofMinutes(1);
 
   /** Below this load a new instance takes its whole share at once. */
   private static final double IDLE_FLEET_RATE = 500;
@@ -64,6 +73,9 @@ public final class PartitionAssigner {
   private final OutlierDetector outliers;
   private RoutingView viewBeforeFailure;
   private long failureNanos;
+  private List<Instance> balancedInstances = List.of();
+  private double[] balancedCapacities = {};
+  private long capacityChangeNanos;
 
   public PartitionAssigner(
       RunningClock clock,
@@ -130,8 +142,31 @@ public final class PartitionAssigner {
               Math.max(
                   rates.getTotalRate() / active.size(), Math.min(targetRate, BUSY_INSTANCE_RATE));
           ReplicaPlanner.updateReplicas(assignment, rates, active, instanceRate);
-          createBalancer(assignment).rebalance(deploymentCount);
+          balanceLoad(assignment);
         });
+  }
+
+  private void balanceLoad(Assignment assignment) {
+    List<Instance> instances = assignment.getInstances();
+    double[] capacities = computeCapacities(assignment);
+    if (!instances.equals(balancedInstances) || !Arrays.equals(capacities, balancedCapacities)) {
+      balancedInstances = instances;
+      balancedCapacities = capacities;
+      capacityChangeNanos = clock.getNanos();
+    }
+    Balancer balancer = createBalancer(assignment);
+    boolean queueing = instances.stream().anyMatch(instance -> instance.getLoad().isSaturated());
+    balancer.rebalance(
+        isSettled() && !queueing ? Balancer.STEADY_TOLERANCE : Balancer.TOLERANCE,
+        index -> outliers.getScore(instances.get(index)) <= MAX_RECEIVER_SCORE);
+    if (clock.hasElapsed(capacityChangeNanos, COMPACTION_DELAY) && !queueing) {
+      balancer.compactDeployments(deploymentCount);
+    }
+  }
+
+  /** Returns whether no instance has recently joined, left or had its share changed. */
+  public boolean isSettled() {
+    return clock.hasElapsed(capacityChangeNanos, SETTLING_DURATION);
   }
 
   /** Returns the placement of each instance of the current table, by instance id. */
@@ -183,16 +218,21 @@ public final class PartitionAssigner {
     double totalRate = rates.getTotalRate();
     double idleRate = instances.size() * Math.min(targetRate, IDLE_INSTANCE_RATE);
     double uniformWeight =
-        WRITE_COST * Math.max(UNIFORM_SHARE * totalRate, idleRate) / 2 / partitionCount;
+        MEAN_OPERATION_COST * Math.max(UNIFORM_SHARE * totalRate, idleRate) / partitionCount;
     double[] weights = new double[partitionCount];
     double[] replicaLoads = new double[instances.size()];
     for (int partition = 0; partition < partitionCount; partition++) {
       List<Long> replicaIds = assignment.getReplicaIds(partition);
       double readRate = rates.getReadRate(partition) / (replicaIds.size() + 1);
       replicaIds.forEach(id -> replicaLoads[assignment.getIndex(id)] += readRate);
-      weights[partition] = uniformWeight + readRate + WRITE_COST * rates.getWriteRate(partition);
+      weights[partition] = uniformWeight + rates.getCostRate(partition) - readRate * replicaIds.size();
     }
-    boolean gradual = totalRate > IDLE_FLEET_RATE;
+    return new Balancer(assignment.getOwners(), weights, computeCapacities(assignment), replicaLoads);
+  }
+
+  private double[] computeCapacities(Assignment assignment) {
+    List<Instance> instances = assignment.getInstances();
+    boolean gradual = rates.getTotalRate() > IDLE_FLEET_RATE;
     boolean awaitPreparation =
         gradual
             && fleet.listInstances(InstanceState.ACTIVE).stream()
@@ -206,7 +246,7 @@ public final class PartitionAssigner {
                         : computeCapacity(instance, gradual))
             .toArray();
     excludeUnconnectedInstances(assignment, capacities);
-    return new Balancer(assignment.getOwners(), weights, capacities, replicaLoads);
+    return capacities;
   }
 
   /**

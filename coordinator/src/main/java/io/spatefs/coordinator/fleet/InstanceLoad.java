@@ -1,6 +1,7 @@
 package io.spatefs.coordinator.fleet;
 
 import io.spatefs.protocol.wire.LoadReport;
+import io.spatefs.protocol.wire.PartitionLoad;
 import io.spatefs.protocol.wire.Renewal;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -26,6 +27,14 @@ public record InstanceLoad(
   static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0, 0);
 
   private static final double SATURATED_UTILIZATION = 0.75;
+
+  /** The CPU time of a write, in reads. */
+  private static final double WRITE_COST = 3;
+
+  /** Returns the CPU time of all the work in {@code load}, in reads. */
+  public static double computeCost(PartitionLoad load) {
+    return load.getReadCount() + WRITE_COST * load.getWriteCount() + load.getExtraCost();
+  }
 
   /** Returns whether one partition takes most of a busy event loop. */
   public boolean hasSaturatingPartition() {
@@ -55,7 +64,7 @@ public record InstanceLoad(
     long commitCount = after.getCommitCount() - before.getCommitCount();
     DoubleSummaryStatistics work =
         after.getPartitionsList().stream()
-            .mapToDouble(load -> load.getReadCount() + load.getWriteCount())
+            .mapToDouble(InstanceLoad::computeCost)
             .summaryStatistics();
     return new InstanceLoad(
         seconds,

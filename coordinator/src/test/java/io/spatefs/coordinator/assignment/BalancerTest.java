@@ -125,7 +125,8 @@ class BalancerTest {
   private void runRound(double[] capacities) {
     Balancer balancer = new Balancer(owners, weights, capacities, new double[capacities.length]);
     balancer.assignUnowned();
-    balancer.rebalance(DEPLOYMENT_COUNT);
+    balancer.rebalance(Balancer.TOLERANCE, _ -> true);
+    balancer.compactDeployments(DEPLOYMENT_COUNT);
   }
 
   private void balanceUntilStable(double[] capacities) {

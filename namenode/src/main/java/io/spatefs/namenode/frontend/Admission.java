@@ -108,6 +108,7 @@ public final class Admission {
                     ClientRequests.isMutation(request),
                     environment.loop().getMonotonicNanos() - startNanos);
           }
+          environment.meter().recordListingPage(request.getPartition(), reply.getPage().size());
           sender.accept(completeReply(reply));
         };
     if (hasTimeLeft(startNanos)) {

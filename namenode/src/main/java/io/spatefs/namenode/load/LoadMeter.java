@@ -18,9 +18,16 @@ public final class LoadMeter {
   private static final int HOT_DIRECTORY_COUNT = 3;
   private static final int MAX_CLIENT_CLOCK_COUNT = 4;
 
+  /** In reads. Most requests of peers lock, register a sharer or commit. */
+  private static final int PEER_REQUEST_COST = 2;
+
+  /** This much of a listing costs as much as a read. */
+  private static final int PAGE_BYTES_PER_READ = 4_096;
+
   private final LoadReport.Builder totals = LoadReport.newBuilder();
   private final int[] readCounts;
   private final int[] writeCounts;
+  private final int[] extraCosts;
   private final Histogram readLatencyMicros = new Histogram(2);
   private final Histogram writeLatencyMicros = new Histogram(2);
   private final Histogram commitLatencyMicros = new Histogram(2);
@@ -31,6 +38,7 @@ public final class LoadMeter {
   public LoadMeter(int partitionCount) {
     readCounts = new int[partitionCount];
     writeCounts = new int[partitionCount];
+    extraCosts = new int[partitionCount];
   }
 
   /** Returns whether to time the next request: all at low load, and a sample at high load. */
@@ -60,9 +68,19 @@ public final class LoadMeter {
     }
   }
 
-  /** Adds a peer's fetch to a partition's load, so that a hot ancestor is not moved as if idle. */
-  public void recordShare(int partition) {
-    readCounts[partition]++;
+  /** Adds a peer's request to a partition's load. Ignores a {@code partition} out of range. */
+  public void recordPeerRequest(int partition) {
+    addExtraCost(partition, PEER_REQUEST_COST);
+  }
+
+  public void recordListingPage(int partition, int byteCount) {
+    addExtraCost(partition, byteCount / PAGE_BYTES_PER_READ);
+  }
+
+  private void addExtraCost(int partition, int cost) {
+    if (cost > 0 && Integer.compareUnsigned(partition, extraCosts.length) < 0) {
+      extraCosts[partition] += cost;
+    }
   }
 
   public void recordAdmissionDelay(long millis) {
@@ -124,12 +142,12 @@ public final class LoadMeter {
     report.setWriteP99Micros((int) writeLatencyMicros.getValueAtPercentile(99));
     report.setCommitP50Micros((int) commitLatencyMicros.getValueAtPercentile(50));
     for (int partition = 0; partition < readCounts.length; partition++) {
-      if (readCounts[partition] != 0 || writeCounts[partition] != 0) {
+      if (readCounts[partition] != 0 || writeCounts[partition] != 0 || extraCosts[partition] != 0) {
         report.addPartitions(
             PartitionLoad.newBuilder()
                 .setPartition(partition)
                 .setReadCount(readCounts[partition])
-                .setWriteCount(writeCounts[partition]));
+                .setWriteCount(writeCounts[partition]).setExtraCost(extraCosts[partition]));
       }
     }
     sampledDirectories.entrySet().stream()
@@ -143,6 +161,7 @@ public final class LoadMeter {
                         .setOperationCount(entry.getValue())));
     Arrays.fill(readCounts, 0);
     Arrays.fill(writeCounts, 0);
+    Arrays.fill(extraCosts, 0);
     readLatencyMicros.reset();
     writeLatencyMicros.reset();
     commitLatencyMicros.reset();

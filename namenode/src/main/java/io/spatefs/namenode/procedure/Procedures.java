@@ -55,7 +55,7 @@ public final class Procedures {
     this.reclaimer = reclaimer;
     this.auditLog = auditLog;
     this.outcomes = new DeduplicationTable(environment);
-    this.sharing = new SharingRequests(instanceId, environment.clock(), environment.meter());
+    this.sharing = new SharingRequests(instanceId, environment.clock());
   }
 
   /** Starts to delete the expired outcomes of idle partitions. */
@@ -107,6 +107,7 @@ public final class Procedures {
               transaction -> reclaimDirectory(transaction, request.getDirectory());
           default -> Operations.createOperation(request)::run;
         };
+    environment.meter().recordPeerRequest(request.getPartition());
     return new PeerProcedure(request, body, responder);
   }
 

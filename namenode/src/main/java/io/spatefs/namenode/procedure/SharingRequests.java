@@ -9,7 +9,6 @@ import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.coherence.SharerTable;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.error.OperationException;
-import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.txn.OwnerTransaction;
@@ -27,12 +26,10 @@ final class SharingRequests {
 
   private final long instanceId;
   private final HybridClock clock;
-  private final LoadMeter meter;
 
-  SharingRequests(long instanceId, HybridClock clock, LoadMeter meter) {
+  SharingRequests(long instanceId, HybridClock clock) {
     this.clock = clock;
     this.instanceId = instanceId;
-    this.meter = meter;
   }
 
   /** Gives a copy of one entry, or of its absence, and records the sharer. */
@@ -133,7 +130,6 @@ final class SharingRequests {
       if (request.getHoldMillis() > 0) {
         sharers.holdCopies(key, Duration.ofMillis(request.getHoldMillis()));
       }
-      meter.recordShare(transaction.getPartitionIndex());
     }
   }
 
