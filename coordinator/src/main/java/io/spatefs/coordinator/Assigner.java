@@ -93,7 +93,7 @@ final class Assigner {
       partitions.reassignFailedPartitions();
     }
     outliers.updateDelayScores(partitions::isRelievable);
-    if (outliers.ejectOutliers()) {
+    if (outliers.ejectOutliers(autoscaler.getDesiredCount())) {
       lastFailureNanos = clock.getNanos();
       replaceLostInstances();
     }
@@ -109,14 +109,15 @@ final class Assigner {
     Set<Long> ownerIds = partitions.computePlacements().keySet();
     if (!ownerIds.isEmpty()) {
       lastServedNanos = clock.getNanos();
-      autoscaler.evaluateLoad(fleet, platform.getCoreCount());
+      autoscaler.evaluateLoad(fleet, platform.getCoreCount(), partitions.isSettled());
     }
     resizeFleet(ownerIds);
     boolean due =
         ownerIds.isEmpty()
             ? controller.countStartingInstances() == 0
                 || clock.hasElapsed(lastServedNanos, FIRST_TABLE_TIMEOUT)
-            : clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION) || clock.hasElapsed(lastRebalanceNanos, MAX_REBALANCE_INTERVAL);
+            : clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION)
+                || clock.hasElapsed(lastRebalanceNanos, MAX_REBALANCE_INTERVAL);
     if (due) {
       lastRebalanceNanos = lastSampleNanos;
       partitions.rebalance();
@@ -130,7 +131,7 @@ final class Assigner {
         && controller.updateLiveness(suspectedByPeers)) {
       lastFailureNanos = clock.getNanos();
       // An instance that returns from a repeated lapse must not regain its partitions.
-      outliers.ejectOutliers();
+      outliers.ejectOutliers(autoscaler.getDesiredCount());
       replaceLostInstances();
     }
   }

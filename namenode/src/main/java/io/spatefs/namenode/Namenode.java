@@ -335,6 +335,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   }
 
   @Override
+  public int takeAdmissionDelayMicros() {
+    return environment.meter().takeAdmissionDelayMicros();
+  }
+
+  @Override
   public LoadReport.Builder collectLoadReport() {
     cache.updateClock();
     return isolation

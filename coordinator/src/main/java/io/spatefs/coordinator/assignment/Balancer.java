@@ -49,6 +49,7 @@ final class Balancer {
   private static final double MAX_COMPACTED_FRACTION = 0.004;
 
   private final int[] owners;
+  private final double meanShare;
   private final double maxWeight;
   private final double[] weights;
   private final double[] targets;
@@ -72,7 +73,8 @@ final class Balancer {
     double totalCapacity = Arrays.stream(capacities).sum();
     double fixedLoad = Arrays.stream(fixedLoads).sum();
     // A partition cannot be split, so what exceeds one instance's share cannot be balanced.
-    maxWeight = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
+    meanShare = (Arrays.stream(partitionWeights).sum() + fixedLoad) / totalCapacity;
+    maxWeight = (1 + TOLERANCE) * meanShare;
     weights = Arrays.stream(partitionWeights).map(this::addHeadroom).toArray();
     double totalLoad = Arrays.stream(weights).sum() + fixedLoad;
     targets =
@@ -93,11 +95,11 @@ final class Balancer {
   }
 
   /**
-   * A dominant partition's owner cannot shed a rise of that load, so it gets fewer others. From half
-   * a share, the partition has an instance of its own.
+   * A dominant partition's owner cannot shed a rise of that load, so it gets fewer others. From
+   * half a share, the partition has an instance of its own.
    */
   private double addHeadroom(double weight) {
-    return Math.min(maxWeight, weight + 2 * Math.max(0, weight - DOMINANT_SHARE * maxWeight));
+    return Math.min(maxWeight, weight + 3 * Math.max(0, weight - DOMINANT_SHARE * meanShare));
   }
 
   /** Returns the median partition of each instance, or {@code UNASSIGNED} if it has none. */
@@ -132,7 +134,9 @@ final class Balancer {
             .sorted(
                 Comparator.comparingDouble(
                     instance ->
-                        costs[instance] + (Math.max(0, surpluses[instance]) + getHeaviestWeight(instance)) / targets[instance]))
+                        costs[instance]
+                            + (Math.max(0, surpluses[instance]) + getHeaviestWeight(instance))
+                                / targets[instance]))
             .iterator();
     int receiver = UNASSIGNED;
     double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();

@@ -28,6 +28,9 @@ public final class PartitionAssigner {
   /** An instance with a higher outlier score is given no further partitions. */
   private static final double MAX_RECEIVER_SCORE = 0.5;
 
+  /** The share of a slow instance that the fleet has no headroom to eject. */
+  private static final double SLOW_CAPACITY = 0.6;
+
   /** This long after the last change of a capacity, only a large imbalance moves partitions. */
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(3);
 
@@ -225,9 +228,11 @@ public final class PartitionAssigner {
       List<Long> replicaIds = assignment.getReplicaIds(partition);
       double readRate = rates.getReadRate(partition) / (replicaIds.size() + 1);
       replicaIds.forEach(id -> replicaLoads[assignment.getIndex(id)] += readRate);
-      weights[partition] = uniformWeight + rates.getCostRate(partition) - readRate * replicaIds.size();
+      weights[partition] =
+          uniformWeight + rates.getCostRate(partition) - readRate * replicaIds.size();
     }
-    return new Balancer(assignment.getOwners(), weights, computeCapacities(assignment), replicaLoads);
+    return new Balancer(
+        assignment.getOwners(), weights, computeCapacities(assignment), replicaLoads);
   }
 
   private double[] computeCapacities(Assignment assignment) {
@@ -255,8 +260,10 @@ public final class PartitionAssigner {
    */
   private double estimateTakeoverCost(Instance instance) {
     double warmFraction =
-        Math.min(1, (double) instance.getUptime().toNanos() / WARM_SUCCESSOR_AGE.toNanos());
-    return instance.getQueueingDelayMicros() / COSTLY_DELAY_MICROS
+        instance.isWarm()
+            ? 1
+            : Math.min(1, (double) instance.getUptime().toNanos() / WARM_SUCCESSOR_AGE.toNanos());
+    return instance.getQueueingDelay().getSmoothedMicros() / COSTLY_DELAY_MICROS
         + 2 * (1 - warmFraction)
         + 2 * outliers.getScore(instance);
   }
@@ -283,6 +290,10 @@ public final class PartitionAssigner {
       return 0;
     }
     boolean active = instance.getState() == InstanceState.ACTIVE;
+    double speed = outliers.isSlow(instance) ? SLOW_CAPACITY : 1;
+    if (active && instance.isWarm() && !instance.hasRejoined()) {
+      return speed;
+    }
     long elapsedNanos =
         active
             ? instance.getWarmUpNanos(clock.getNanos())
@@ -290,6 +301,6 @@ public final class PartitionAssigner {
     long step = elapsedNanos / WARM_UP_STEP.toNanos();
     double progress =
         gradual ? WARM_UP_CAPACITIES[Math.clamp(step, 0, WARM_UP_CAPACITIES.length - 1)] : 1;
-    return active ? progress : 1 - progress;
+    return active ? progress * speed : 1 - progress;
   }
 }

@@ -35,7 +35,7 @@ final class PartitionRates {
         if (Integer.compareUnsigned(load.getPartition(), readRates.length) < 0) {
           readRates[load.getPartition()] += scale * load.getReadCount();
           writeRates[load.getPartition()] += scale * load.getWriteCount();
- costRates[load.getPartition()] += scale * InstanceLoad.computeCost(load);
+          costRates[load.getPartition()] += scale * InstanceLoad.computeCost(load);
         }
       }
     }

@@ -10,13 +10,13 @@ import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +34,12 @@ public final class Autoscaler {
   /** The rate is projected this many windows ahead: about the time a new instance needs. */
   private static final int LOOKAHEAD_WINDOW_COUNT = 7;
 
+  /** A rise is steep if it doubles the rate within the lookahead. It is then projected this far. */
+  private static final int STEEP_LOOKAHEAD_WINDOW_COUNT = 20;
+
+  /** A steep rise gets this multiple of its demand, because its cost per operation is unknown. */
+  private static final int OVERSHOOT_FACTOR = 3;
+
   /** Only more than this many unanswered operations per instance are a queue. */
   private static final int MAX_PENDING_COUNT = 2_000;
 
@@ -46,7 +52,13 @@ public final class Autoscaler {
   /** A longer mean wait for an answer stops scale-in. */
   private static final double MAX_BACKLOG_SECONDS = 0.1;
 
-  private static final double QUEUE_GROWTH_FACTOR = 1.25;
+  private static final double QUEUE_GROWTH_FACTOR = 1.5;
+
+  /** Repeated faults keep a fleet from settling, and delay its next growth for this long. */
+  private static final int MAX_STEP_SAMPLE_COUNT = 20;
+
+  /** Below this utilization, a queueing delay is not caused by the load. */
+  private static final double MIN_LOADED_UTILIZATION = 0.3;
 
   /** Smaller decreases are noise, and not worth their handoffs. */
   private static final double SCALE_IN_THRESHOLD = 0.85;
@@ -61,6 +73,7 @@ public final class Autoscaler {
   private final FleetLimits configuredLimits;
   private final int targetRate;
   private final double targetUtilization;
+  private final long targetDelayMicros;
   private final int targetConnections;
   private final long scaleInSampleCount;
   private final long maxCommitMicros;
@@ -68,6 +81,7 @@ public final class Autoscaler {
   private final Deque<Demand> recentDemands = new ArrayDeque<>();
   private @Nullable FleetLimits overriddenLimits;
   private int desiredCount;
+  private long samplesSinceResize;
   private String reason = "configured minimum";
   private long actionMicros;
 
@@ -82,6 +96,7 @@ public final class Autoscaler {
             .build();
     targetRate = settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE);
     targetUtilization = settings.getInt(Setting.TARGET_CPU_PERCENT, 10, 100) / 100.0;
+    targetDelayMicros = settings.getDuration(Setting.TARGET_DELAY).toNanos() / 1_000;
     targetConnections = settings.getInt(Setting.TARGET_CONNECTIONS, 1, Integer.MAX_VALUE);
     scaleInSampleCount =
         Math.max(1, settings.getDuration(Setting.SCALE_IN_DELAY).dividedBy(SAMPLE_INTERVAL));
@@ -134,24 +149,31 @@ public final class Autoscaler {
     resizeFleet(clampToLimits(Math.max(desiredCount, liveCount)), "adopted the running instances");
   }
 
-  /** Takes a sample of {@code fleet}, which runs on {@code coreCount} cores. */
-  public void evaluateLoad(Fleet fleet, int coreCount) {
-    List<Instance> instances = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
-    addSample(FleetSample.measure(instances), instances.size(), coreCount, fleet.isStarved());
+  /**
+   * Takes a sample of {@code fleet}, which runs on {@code coreCount} cores.
+   *
+   * @param settled whether every instance has had its present share for some seconds
+   */
+  public void evaluateLoad(Fleet fleet, int coreCount, boolean settled) {
+    List<Instance> members = fleet.listMembers();
+    int spareCount = fleet.listInstances(InstanceState.SUSPENDED, InstanceState.RESUMING).size();
+    addSample(
+        FleetSample.measure(members),
+        new FleetResources(members.size(), spareCount, coreCount, fleet.isStarved(), settled));
   }
 
-  void addSample(FleetSample sample, int instanceCount, int coreCount, boolean starved) {
+  void addSample(FleetSample sample, FleetResources resources) {
+    int coreCount = resources.coreCount();
+    samplesSinceResize++;
     samples.addFirst(sample);
     if (samples.size() > 3 * WINDOW_SAMPLE_COUNT) {
       samples.removeLast();
     }
+    Demand demand = computeDemand(sample, resources);
     // On starved machines, new instances only take CPU from the running ones.
-    Demand demand =
-        computeDemand(
-            sample, instanceCount, starved ? Math.min(coreCount, desiredCount) : coreCount);
-    if (starved && demand.instanceCount > coreCount) {
+    if (resources.starved() && demand.instanceCount > coreCount) {
       demand =
-          new Demand(coreCount, demand.cause + ", limited to the core count because leases lapse");
+          new Demand(coreCount, demand.cause + ", limited to the core count because CPU is short");
     }
     if (clampToLimits(demand.instanceCount) > desiredCount
         && samples.stream().anyMatch(this::isStoreBottleneck)) {
@@ -182,45 +204,74 @@ public final class Autoscaler {
             || sample.medianPendingCount() > MAX_PENDING_COUNT);
   }
 
-  private Demand computeDemand(FleetSample sample, int instanceCount, int coreCount) {
+  private Demand computeDemand(FleetSample sample, FleetResources resources) {
+    return Stream.of(
+            computeRateDemand(resources),
+            computeQueueDemand(resources),
+            new Demand(
+                (double) sample.connectionCount() / targetConnections,
+                sample.connectionCount() + " connections"))
+        .max(Comparator.comparingInt(Demand::instanceCount))
+        .orElseThrow();
+  }
+
+  /** Anticipates a queue, because a handoff is slow once its donor has one. */
+  private Demand computeRateDemand(FleetResources resources) {
     double rate = computeWindowMedian(0, FleetSample::operationRate);
-    double projectedRate = rate + LOOKAHEAD_WINDOW_COUNT * computeRateIncrease();
-    double cpuCost = computeWindowMedian(0, FleetSample::cpuSecondsPerOperation);
-    double utilization = computeWindowMedian(0, FleetSample::utilization);
-    // The cost per operation falls as batches grow, so it is not projected far beyond the present.
-    double busyCores = Math.min(projectedRate * cpuCost, 1.5 * utilization * instanceCount);
-    // An underused loop spends much of its time on wake-ups, which fewer instances would not
-    // repeat.
-    double fixedUtilization =
-        busyCores < targetUtilization * instanceCount ? targetUtilization / 3 : 0;
-    String rates = Math.round(rate) + " ops/s, projected " + Math.round(projectedRate);
-    List<Demand> demands = new ArrayList<>();
-    demands.add(
-        new Demand(projectedRate / targetRate, rates + ", at " + targetRate + " per instance"));
-    demands.add(
-        new Demand(
+    double increase = computeRateIncrease();
+    double projectedRate = rate + Math.min(rate, LOOKAHEAD_WINDOW_COUNT * increase);
+    // The last instance is the headroom to lose one.
+    double count = projectedRate / targetRate + (projectedRate > targetRate ? 1 : 0);
+    double lastIncrease = rate - computeWindowMedian(1, FleetSample::operationRate);
+    double overshootCount =
+        Math.min(
+            OVERSHOOT_FACTOR * (rate + STEEP_LOOKAHEAD_WINDOW_COUNT * lastIncrease) / targetRate,
             Math.min(
-                coreCount,
-                (busyCores - fixedUtilization * instanceCount)
-                    / (targetUtilization - fixedUtilization)),
-            rates + ", at " + Math.round(100 * busyCores) + "% CPU"));
-    demands.add(
-        new Demand(
-            (double) sample.connectionCount() / targetConnections,
-            sample.connectionCount() + " connections"));
-    double pendingCount = computeWindowMedian(0, FleetSample::medianPendingCount);
-    if (pendingCount > MAX_PENDING_COUNT) {
-      demands.add(
-          new Demand(
-              Math.min(coreCount, QUEUE_GROWTH_FACTOR * instanceCount),
-              Math.round(pendingCount) + " unanswered operations per instance"));
+                resources.instanceCount() + resources.warmSpareCount(),
+                resources.getUncontendedCount()));
+    if (LOOKAHEAD_WINDOW_COUNT * increase > rate
+        && overshootCount > Math.max(count, desiredCount / SCALE_IN_THRESHOLD)) {
+      return new Demand(overshootCount, Math.round(rate) + " ops/s and rising steeply");
+    }
+    return new Demand(
+        count,
+        "%.0f ops/s, projected %.0f, at %d per instance"
+            .formatted(rate, projectedRate, targetRate));
+  }
+
+  /** Grows a fleet that has a queue, and otherwise keeps enough instances that none arises. */
+  private Demand computeQueueDemand(FleetResources resources) {
+    int instanceCount = resources.instanceCount();
+    double utilization = computeWindowMedian(0, FleetSample::utilization);
+    double delayMicros = computeWindowMedian(0, FleetSample::queueingDelayMicros);
+    if (delayMicros > targetDelayMicros && utilization > MIN_LOADED_UTILIZATION) {
+      // Unless the event loops are the limit, only an instance with cores of its own helps.
+      int usefulCount =
+          utilization > InstanceLoad.SATURATED_UTILIZATION
+              ? resources.coreCount()
+              : resources.getUncontendedCount();
+      boolean lastStepApplied =
+          instanceCount >= desiredCount
+              && samplesSinceResize
+                  > (resources.settled() ? WINDOW_SAMPLE_COUNT : MAX_STEP_SAMPLE_COUNT);
+      double grownCount =
+          lastStepApplied && !resources.starved()
+              ? Math.min(usefulCount, QUEUE_GROWTH_FACTOR * desiredCount)
+              : 0;
+      return new Demand(
+          Math.max(desiredCount, grownCount),
+          "a queueing delay of " + Math.round(delayMicros / 1_000) + " ms");
     }
     if (computeWindowMedian(0, FleetSample::pendingCount)
-        > MAX_BACKLOG_SECONDS * rate + instanceCount) {
+        > MAX_BACKLOG_SECONDS * computeWindowMedian(0, FleetSample::operationRate)
+            + instanceCount) {
       // Workers that wait, even for one instance, send nothing, so the rate understates the load.
-      demands.add(new Demand(desiredCount, "a backlog"));
+      return new Demand(desiredCount, "a backlog");
     }
-    return Collections.max(demands, Comparator.comparingInt(Demand::instanceCount));
+    // Fewer instances batch more, so their utilization will stay below this estimate.
+    return new Demand(
+        Math.min(desiredCount, instanceCount * utilization / targetUtilization),
+        Math.round(100 * utilization) + "% CPU on " + instanceCount + " instances");
   }
 
   /** Returns the smaller of the last two increases, so that a single step is not extrapolated. */
@@ -253,6 +304,7 @@ public final class Autoscaler {
       reason = desiredCount + " -> " + instanceCount + " instances: " + cause;
       actionMicros = clockMicros.getAsLong();
       desiredCount = instanceCount;
+      samplesSinceResize = 0;
       LOGGER.info("Autoscaler: {}", reason);
     }
   }

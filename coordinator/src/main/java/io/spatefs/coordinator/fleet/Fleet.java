@@ -37,13 +37,13 @@ public final class Fleet {
   /** After this time, successors take over what an ejected instance has not handed off. */
   private static final Duration EJECTION_HANDOFF_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration STARVATION_WINDOW = Duration.ofSeconds(10);
-  private static final double STARVED_FRACTION = 0.05;
-  private static final int MIN_STARVED_COUNT = 3;
+  /** Above this, an event loop is delayed by its own work. */
+  private static final double MAX_STARVED_UTILIZATION = 0.5;
 
   private final RunningClock clock;
   private final Duration silenceTimeout;
   private final Duration suspicionDelay;
+  private final Duration starvationDelay;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
 
   /** The instances that were requested as spares, and have not renewed yet. */
@@ -55,6 +55,7 @@ public final class Fleet {
     this.clock = clock;
     silenceTimeout = leaseDuration.minus(leaseDuration.dividedBy(10));
     suspicionDelay = leaseDuration.dividedBy(2);
+    starvationDelay = leaseDuration.dividedBy(5);
   }
 
   public void recordRenewal(Connection source, Renewal renewal) {
@@ -66,9 +67,7 @@ public final class Fleet {
       changeState(instance, InstanceState.SPARE);
     }
     instance.recordRenewal(source, clock.getNanos());
-    if (renewal.getDelayMicros() > 0) {
-      instance.recordRenewalDelay(renewal.getDelayMicros());
-    }
+    instance.getQueueingDelay().addSample(renewal);
     Renewal previous = instance.getReportingRenewal();
     if (renewal.hasReport()
         && (!previous.hasReport() || renewal.getUptimeMicros() > previous.getUptimeMicros())) {
@@ -248,17 +247,13 @@ public final class Fleet {
   }
 
   /**
-   * Returns whether many running instances have lapsed recently, which means that their machines
-   * lack CPU.
+   * Returns whether the median instance waits for a core for a renewal interval. More processes
+   * would then make leases lapse.
    */
   public boolean isStarved() {
-    long lapsedCount =
-        instances.values().stream()
-            .filter(
-                instance -> instance.getConnection() != null && instance.getRecentLapseCount() > 0)
-            .filter(instance -> !clock.hasElapsed(instance.getLastLapseNanos(), STARVATION_WINDOW))
-            .count();
-    return lapsedCount >= Math.max(MIN_STARVED_COUNT, STARVED_FRACTION * instances.size());
+    List<Instance> members = listMembers();
+    return InstanceLoad.computeMedianDelayMicros(members) * 1_000 > starvationDelay.toNanos()
+        && InstanceLoad.computeMedianUtilization(members) < MAX_STARVED_UTILIZATION;
   }
 
   public void changeState(Instance instance, InstanceState state) {

@@ -23,7 +23,7 @@ public final class Instance {
   private static final long WARM_OPERATION_COUNT = 200_000;
 
   private final RoutedInstance route;
-  private final RenewalDelays renewalDelays = new RenewalDelays();
+  private final QueueingDelay queueingDelay = new QueueingDelay();
   private @Nullable Connection connection;
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
   private InstanceLoad load = InstanceLoad.NONE;
@@ -83,9 +83,8 @@ public final class Instance {
     return load;
   }
 
-  /** Returns how long a request waits before this instance executes it. */
-  public double getQueueingDelayMicros() {
-    return renewalDelays.getQueueingMicros() + load.admissionDelayMicros();
+  public QueueingDelay getQueueingDelay() {
+    return queueingDelay;
   }
 
   public String getHost() {
@@ -139,6 +138,11 @@ public final class Instance {
     return rejoinNanos.isPresent()
         ? nowNanos - rejoinNanos.getAsLong()
         : getUptime().toNanos() - preparationNanos / 2 - warmUpDelayNanos;
+  }
+
+  /** Returns whether it has been readmitted after a fault took its partitions. */
+  public boolean hasRejoined() {
+    return rejoinNanos.isPresent();
   }
 
   public void delayWarmUp(Duration delay) {
@@ -197,14 +201,16 @@ public final class Instance {
       lapsedSinceEjection = true;
       revoked = false;
     }
-    if (newState == InstanceState.ACTIVE
-        && (state == InstanceState.SILENT || state == InstanceState.PROBATION)
-        && recentLapseCount > 0
-        && nowNanos - lastLapseNanos > Fleet.BRIEF_SILENCE.toNanos()) {
+    boolean longSilent =
+        state == InstanceState.SILENT
+            && recentLapseCount > 0
+            && nowNanos - lastLapseNanos > Fleet.BRIEF_SILENCE.toNanos();
+    if (newState == InstanceState.ACTIVE && (longSilent || state == InstanceState.PROBATION)) {
       rejoinNanos = OptionalLong.of(nowNanos);
     }
     if (newState == InstanceState.ACTIVE && isSpare()) {
       activationNanos = nowNanos;
+      rejoinNanos = OptionalLong.empty();
     }
     state = newState;
     stateChangeNanos = nowNanos;
@@ -213,10 +219,6 @@ public final class Instance {
   void recordRenewal(Connection source, long nowNanos) {
     connection = source;
     lastRenewalNanos = nowNanos;
-  }
-
-  void recordRenewalDelay(long delayMicros) {
-    renewalDelays.addSample(delayMicros);
   }
 
   void recordReport(Renewal renewal) {

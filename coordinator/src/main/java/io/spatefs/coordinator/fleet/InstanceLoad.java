@@ -12,7 +12,6 @@ import java.util.stream.DoubleStream;
  *
  * @param utilization CPU time of the event loop per unit of time
  * @param commitLatencyMicros the mean, or 0 if no commit completed
- * @param admissionDelayMicros the mean wait of an operation in the admission queue
  * @param hottestPartitionShare the fraction of the instance's work that its busiest partition
  *     causes
  */
@@ -21,15 +20,18 @@ public record InstanceLoad(
     double operationRate,
     double utilization,
     double commitLatencyMicros,
-    double admissionDelayMicros,
     double hottestPartitionShare) {
 
-  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0, 0);
-
-  private static final double SATURATED_UTILIZATION = 0.75;
+  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0);
 
   /** The CPU time of a write, in reads. */
   private static final double WRITE_COST = 3;
+
+  public static final double SATURATED_UTILIZATION = 0.8;
+
+  public boolean isSaturated() {
+    return utilization > SATURATED_UTILIZATION;
+  }
 
   /** Returns the CPU time of all the work in {@code load}, in reads. */
   public static double computeCost(PartitionLoad load) {
@@ -38,7 +40,7 @@ public record InstanceLoad(
 
   /** Returns whether one partition takes most of a busy event loop. */
   public boolean hasSaturatingPartition() {
-    return utilization > SATURATED_UTILIZATION && hottestPartitionShare > 0.5;
+    return isSaturated() && hottestPartitionShare > 0.5;
   }
 
   /** Returns the median of a figure over instances, or 0 if there are none. */
@@ -50,6 +52,12 @@ public record InstanceLoad(
   public static double computeMedianUtilization(List<Instance> instances) {
     return computeMedian(
         instances.stream().mapToDouble(instance -> instance.getLoad().utilization()));
+  }
+
+  static double computeMedianDelayMicros(List<Instance> instances) {
+    return computeMedian(
+        instances.stream()
+            .mapToDouble(instance -> instance.getQueueingDelay().getSmoothedMicros()));
   }
 
   static InstanceLoad computeBetween(Renewal earlier, Renewal later) {
@@ -73,8 +81,6 @@ public record InstanceLoad(
         commitCount == 0
             ? 0
             : (double) (after.getCommitMicros() - before.getCommitMicros()) / commitCount,
-        (double) (after.getAdmissionDelayMicros() - before.getAdmissionDelayMicros())
-            / Math.max(1, operationCount + after.getRelayedCount() - before.getRelayedCount()),
         work.getSum() == 0 ? 0 : work.getMax() / work.getSum());
   }
 }

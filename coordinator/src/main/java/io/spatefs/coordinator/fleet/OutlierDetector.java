@@ -26,13 +26,15 @@ public final class OutlierDetector {
   /** An instance is slow above this multiple of the median queueing delay, plus the margin. */
   private static final double SLOW_DELAY_FACTOR = 3;
 
-  private static final double SLOW_DELAY_MARGIN_MICROS = 8_000;
+  private static final double SLOW_DELAY_MARGIN_MICROS = 10_000;
 
-  /** The score's growth per second is the delay over that threshold, up to this rate. */
-  private static final double MAX_SCORE_PER_SECOND = 2;
+  /** The score's growth at that threshold. It rises with the delay, up to the maximum. */
+  private static final double MIN_SCORE_PER_SECOND = 2;
+
+  private static final double MAX_SCORE_PER_SECOND = 6;
 
   /** Lower than the growth, so that intermittent slowness adds up. */
-  private static final double SCORE_DECAY_PER_SECOND = 0.1;
+  private static final double SCORE_DECAY_PER_SECOND = 0.25;
 
   private static final double SCORE_PER_LAPSE = 0.5;
   private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
@@ -77,16 +79,14 @@ public final class OutlierDetector {
             .toList();
     double thresholdMicros =
         SLOW_DELAY_MARGIN_MICROS
-            + SLOW_DELAY_FACTOR
-                * InstanceLoad.computeMedian(
-                    owners.stream().mapToDouble(Instance::getQueueingDelayMicros));
+            + SLOW_DELAY_FACTOR * InstanceLoad.computeMedianDelayMicros(owners);
     Map<Instance, Double> previousScores = delayScores;
     delayScores = new HashMap<>();
     for (Instance owner : owners) {
-      double ratio = owner.getQueueingDelayMicros() / thresholdMicros;
+      double ratio = owner.getQueueingDelay().getCurrentMicros() / thresholdMicros;
       double scorePerSecond =
           ratio > 1 && relievable.test(owner)
-              ? Math.min(ratio, MAX_SCORE_PER_SECOND)
+              ? Math.min(ratio * MIN_SCORE_PER_SECOND, MAX_SCORE_PER_SECOND)
               : -SCORE_DECAY_PER_SECOND;
       Double previous = previousScores.get(owner);
       delayScores.put(
@@ -99,41 +99,72 @@ public final class OutlierDetector {
     delayScores = Map.of();
   }
 
+  /** Returns whether the queueing delay alone would eject {@code instance}, given headroom. */
+  public boolean isSlow(Instance instance) {
+    return delayScores.getOrDefault(instance, 0.0) >= 1;
+  }
+
   /** Returns 0 for a healthy instance, and 1 or more for one that is due for ejection. */
   public double getScore(Instance instance) {
     return delayScores.getOrDefault(instance, 0.0)
         + SCORE_PER_LAPSE * instance.countLapses(clock.getNanos());
   }
 
-  /** Puts the outliers on probation, the worst first, and returns whether there was one. */
-  public boolean ejectOutliers() {
+  /**
+   * Puts the outliers on probation, the worst first, and returns whether there was one.
+   *
+   * @param desiredCount the number of active instances that the load needs
+   */
+  public boolean ejectOutliers(int desiredCount) {
     List<Instance> isolated = isolation.listIsolatedInstances(fleet);
     ToDoubleFunction<Instance> score =
         instance -> getScore(instance) + (isolated.contains(instance) ? 1 : 0);
-    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
-    // Beyond half of the fleet the cause is a common one, and the rest could not take the load.
-    int maxCount = (members.size() - fleet.listInstances(InstanceState.PROBATION).size()) / 2;
     List<Instance> outliers =
-        members.stream()
+        fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).stream()
             .filter(instance -> score.applyAsDouble(instance) >= 1)
             .sorted(Comparator.comparingDouble(score).reversed())
-            .limit(Math.max(0, maxCount))
             .toList();
-    outliers.forEach(instance -> ejectInstance(instance, isolated.contains(instance)));
-    return !outliers.isEmpty();
+    boolean ejected = false;
+    for (Instance outlier : outliers) {
+      boolean serving =
+          !isolated.contains(outlier)
+              && SCORE_PER_LAPSE * outlier.countLapses(clock.getNanos()) < 1;
+      if (isBelowCap() && (!serving || hasHeadroomWithout(outlier, desiredCount))) {
+        ejectInstance(outlier, serving);
+        ejected = true;
+      }
+    }
+    return ejected;
   }
 
-  private void ejectInstance(Instance instance, boolean isolated) {
-    boolean lapsed = SCORE_PER_LAPSE * instance.countLapses(clock.getNanos()) >= 1;
+  /** Beyond half of the fleet the cause is a common one. */
+  private boolean isBelowCap() {
+    return fleet.listInstances(InstanceState.PROBATION).size() + 1
+        < fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).size();
+  }
+
+  /**
+   * A slow instance still carries load. Without replacements, each ejection would overload the
+   * successors and cause the next one.
+   */
+  private boolean hasHeadroomWithout(Instance outlier, int desiredCount) {
+    long readyCount =
+        fleet.listInstances(InstanceState.ACTIVE).stream()
+            .filter(instance -> !instance.equals(outlier) && !instance.isPreparing())
+            .count();
+    return desiredCount - readyCount <= Math.max(1, desiredCount / 10);
+  }
+
+  private void ejectInstance(Instance instance, boolean serving) {
     Duration probation = advanceBackoff(instance.getHost()).getProbation();
     LOGGER.info(
-        "Ejecting {} for {} s: isolated {}, {} lapses, queueing delay {} ms",
+        "Ejecting {} for {} s: serving {}, {} lapses, queueing delay {} ms",
         instance.getRoute().getAddress(),
         probation.toSeconds(),
-        isolated,
+        serving,
         instance.countLapses(clock.getNanos()),
-        Math.round(instance.getQueueingDelayMicros() / 1_000));
-    instance.startProbation(clock.getNanos() + probation.toNanos(), !isolated && !lapsed);
+        Math.round(instance.getQueueingDelay().getCurrentMicros() / 1_000));
+    instance.startProbation(clock.getNanos() + probation.toNanos(), serving);
     fleet.changeState(instance, InstanceState.PROBATION);
   }
 

@@ -68,6 +68,16 @@ class BalancerTest {
   }
 
   @Test
+  void partitionOfTwoThirdsOfAShareGetsAnInstanceOfItsOwn() {
+    balanceUntilStable(createOnes(10));
+    weights[100] = PARTITION_COUNT / 15.0;
+
+    balanceUntilStable(createOnes(10));
+
+    assertThat(owners).containsOnlyOnce(owners[100]);
+  }
+
+  @Test
   void hotPartitionStaysWithAnOwnerThatItSlowsDownUntilThatDrains() {
     weights[100] = 3 * PARTITION_COUNT;
     balanceUntilStable(createOnes(10));

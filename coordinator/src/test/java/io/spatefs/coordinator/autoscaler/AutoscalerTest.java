@@ -14,6 +14,7 @@ class AutoscalerTest {
   private static final int CORE_COUNT = 100;
 
   private boolean starved;
+  private int warmSpareCount;
   private Autoscaler autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
 
   @Test
@@ -46,15 +47,44 @@ class AutoscalerTest {
     addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0, 0));
     addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
 
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
   @Test
   void saturatedEventLoopsGrowTheFleetUpToTheCoreCount() {
-    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 0, 0, 0));
+    addSamples(60, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
-    assertThat(getReason()).contains("CPU");
+    assertThat(getReason()).contains("a queueing delay of 50 ms");
+  }
+
+  @Test
+  void queueingOutsideTheEventLoopsGrowsTheFleetOnlyOntoFreeCores() {
+    addSamples(100, new FleetSample(100_000, 20_000, 0.5, 0, 0, 0, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 4);
+  }
+
+  @Test
+  void queueingDelayOfAnIdleFleetAddsNoInstance() {
+    addSamples(100, new FleetSample(3_000, 20_000, 0.15, 0, 0, 0, 0));
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
+  }
+
+  @Test
+  void steepRiseResumesTheSparesInOneStepAndKeepsThemUntilTheLoadFalls() {
+    warmSpareCount = 30;
+    FleetSample night = new FleetSample(3_000, 0, 0.1, 0, 0, 0, 0);
+    addSamples(20, night);
+
+    for (int index = 1; index < 200; index++) {
+      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.55, 0, 0, 0, 0));
+      assertThat(autoscaler.getDesiredCount()).isIn(index < 8 ? 10 : 25, 25);
+    }
+    addSamples(50, night);
+
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
   @Test
@@ -63,7 +93,7 @@ class AutoscalerTest {
     addSamples(2, sample);
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 2 + 6);
     addSamples(50, sample);
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(300);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(301);
 
     starved = true;
     addSamples(50, sample);
@@ -75,7 +105,7 @@ class AutoscalerTest {
   void starvedFleetDoesNotGrowForCpuOrQueues() {
     starved = true;
 
-    addSamples(20, new FleetSample(100_000, 1e-3, 1, 0, 50_000, 5_000, 0));
+    addSamples(20, new FleetSample(100_000, 50_000, 1, 0, 50_000, 5_000, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
@@ -89,7 +119,7 @@ class AutoscalerTest {
 
   @Test
   void slowStoreDoesNotGrowTheFleet() {
-    addSamples(20, new FleetSample(900_000, 1e-5, 0.2, 0, 150_000, 15_000, 400_000));
+    addSamples(20, new FleetSample(900_000, 0, 0.2, 0, 150_000, 15_000, 400_000));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
     assertThat(getReason()).contains("the store is the bottleneck");
@@ -100,14 +130,14 @@ class AutoscalerTest {
     addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
     addSamples(200, new FleetSample(0, 0, 0, 0, 5_000, 500, 0));
 
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
   @Test
   void backlogAtOneInstanceDoesNotShrinkTheFleet() {
     addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
     addSamples(200, new FleetSample(150_000, 0, 0, 0, 20_000, 0, 0));
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(20);
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
   @Test
@@ -136,7 +166,10 @@ class AutoscalerTest {
 
   private void addSamples(int sampleCount, FleetSample sample) {
     for (int index = 0; index < sampleCount; index++) {
-      autoscaler.addSample(sample, autoscaler.getDesiredCount(), CORE_COUNT, starved);
+      autoscaler.addSample(
+          sample,
+          new FleetResources(
+              autoscaler.getDesiredCount(), warmSpareCount, CORE_COUNT, starved, true));
     }
   }
 

@@ -112,6 +112,7 @@ public final class Admission {
           sender.accept(completeReply(reply));
         };
     if (hasTimeLeft(startNanos)) {
+      environment.meter().recordAdmissionDelay(0);
       submit(request, principal, responder);
       return;
     }

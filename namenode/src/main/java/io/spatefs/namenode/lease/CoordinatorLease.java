@@ -163,7 +163,10 @@ public final class CoordinatorLease implements Lease {
     links.forEach(link -> link.checkTimeouts(renewalInterval.toNanos()));
     long nowNanos = loop.getMonotonicNanos();
     renewalTimer.recordRenewal(verifier.getNextSequence(), nowNanos, renewalInterval);
-    Renewal.Builder renewal = Renewal.newBuilder().setDelayMicros(renewalTimer.takeSampleMicros());
+    Renewal.Builder renewal =
+        Renewal.newBuilder()
+            .setDelayMicros(renewalTimer.takeSampleMicros())
+            .setAdmissionDelayMicros(getListener().takeAdmissionDelayMicros());
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = loop.getMonotonicNanos() + REPORT_INTERVAL_NANOS;
       ProcessUsage usage = loop.getProcessUsage();

@@ -85,5 +85,8 @@ public interface Lease {
 
     /** Called about twice a second. The lease adds the CPU fields. */
     LoadReport.Builder collectLoadReport();
+
+    /** Returns the mean wait of a request for its admission since the previous call. */
+    int takeAdmissionDelayMicros();
   }
 }

@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionLoad;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 
@@ -32,6 +33,7 @@ public final class LoadMeter {
   private final Histogram writeLatencyMicros = new Histogram(2);
   private final Histogram commitLatencyMicros = new Histogram(2);
   private final Map<SpatePath, Integer> sampledDirectories = new LinkedHashMap<>();
+  private LongSummaryStatistics admissionDelayMillis = new LongSummaryStatistics();
   private int requestCount;
   private int operationCount;
 
@@ -84,7 +86,14 @@ public final class LoadMeter {
   }
 
   public void recordAdmissionDelay(long millis) {
-    totals.setAdmissionDelayMicros(totals.getAdmissionDelayMicros() + millis * 1_000);
+    admissionDelayMillis.accept(millis);
+  }
+
+  /** Returns the mean admission delay since the previous call. */
+  public int takeAdmissionDelayMicros() {
+    int micros = (int) (1_000 * admissionDelayMillis.getAverage());
+    admissionDelayMillis = new LongSummaryStatistics();
+    return micros;
   }
 
   public void recordRelay() {
@@ -147,7 +156,8 @@ public final class LoadMeter {
             PartitionLoad.newBuilder()
                 .setPartition(partition)
                 .setReadCount(readCounts[partition])
-                .setWriteCount(writeCounts[partition]).setExtraCost(extraCosts[partition]));
+                .setWriteCount(writeCounts[partition])
+                .setExtraCost(extraCosts[partition]));
       }
     }
     sampledDirectories.entrySet().stream()

@@ -115,17 +115,19 @@ class FleetTest {
   }
 
   @Test
-  void instanceWithALongQueueLosesItsPartitionsAndIsReadmittedOnAFullPlatform() {
+  void instanceWithALongQueueLosesItsPartitionsAndIsReadmittedGraduallyOnAFullPlatform() {
     LeaseHolder slow = plane.holders.getLast();
     plane.capacity = 5;
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
     plane.runForMillis(2_000);
 
     slow.admissionDelayMillis = 500;
-    plane.assertWithinMillis(1_200, () -> !plane.listOwnerIds().contains(slow.id));
+    plane.assertWithinMillis(400, () -> !plane.listOwnerIds().contains(slow.id));
 
     slow.admissionDelayMillis = 0;
-    plane.runForMillis(10_000);
+    plane.assertWithinMillis(10_000, () -> plane.listOwnerIds().contains(slow.id));
+    assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isLessThan(10);
+    plane.runForMillis(12_000);
     assertThat(Collections.frequency(plane.listOwnerIds(), slow.id)).isGreaterThan(42);
   }
 
@@ -142,6 +144,33 @@ class FleetTest {
       assertThat(plane.listProbationIds()).containsExactly(slow.id);
       plane.assertWithinMillis(3_000, () -> plane.listOwnerIds().contains(slow.id));
     }
+  }
+
+  @Test
+  void slowInstancesOnlyShedLoadWhileAnEjectedOneIsNotReplaced() {
+    plane.capacity = 5;
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    List<LeaseHolder> slow = plane.holders.subList(0, 2);
+    slow.forEach(holder -> holder.admissionDelayMillis = 500);
+
+    plane.runForMillis(4_000);
+
+    assertThat(slow)
+        .map(holder -> Collections.frequency(plane.listOwnerIds(), holder.id))
+        .satisfiesExactlyInAnyOrder(
+            count -> assertThat(count).isZero(), count -> assertThat(count).isBetween(30, 50));
+  }
+
+  @Test
+  void noisyLoadMovesNothingInASteadyFleet() {
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.runForMillis(15_000);
+    long version = plane.holders.getFirst().view.getVersion();
+
+    plane.load = new LeaseHolder.Load(partition -> partition < 50 ? 150 : 100, _ -> 0);
+    plane.runForMillis(15_000);
+
+    assertThat(plane.holders.getFirst().view.getVersion()).isEqualTo(version);
   }
 
   @Test

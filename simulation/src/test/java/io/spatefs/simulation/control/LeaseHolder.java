@@ -43,7 +43,6 @@ final class LeaseHolder implements Lease.Listener {
   private final Supplier<Load> load;
   private final List<Obligation> obligations = new ArrayList<>();
   private long operationCount;
-  private long totalAdmissionDelayMicros;
 
   LeaseHolder(
       long id, SimulatedProcess process, Network network, Lease lease, Supplier<Load> load) {
@@ -144,7 +143,6 @@ final class LeaseHolder implements Lease.Listener {
             (int) (load.get().readRates.applyAsDouble(partition) / 2 / (replicas.size() + 1));
         int writeCount = owned ? (int) (load.get().writeRates.applyAsDouble(partition) / 2) : 0;
         operationCount += readCount + writeCount;
-        totalAdmissionDelayMicros += 1_000L * admissionDelayMillis * (readCount + writeCount);
         report.addPartitions(
             PartitionLoad.newBuilder()
                 .setPartition(partition)
@@ -153,10 +151,12 @@ final class LeaseHolder implements Lease.Listener {
         report.setOwnedPartitionCount(report.getOwnedPartitionCount() + (owned ? 1 : 0));
       }
     }
-    return report
-        .setPreparing(preparing)
-        .setReadCount(operationCount)
-        .setAdmissionDelayMicros(totalAdmissionDelayMicros);
+    return report.setPreparing(preparing).setReadCount(operationCount);
+  }
+
+  @Override
+  public int takeAdmissionDelayMicros() {
+    return 1_000 * admissionDelayMillis;
   }
 
   long getOwnerId(int partition) {
