@@ -6,7 +6,16 @@ import java.util.List;
  * A machine of a {@link FunctionPlatform}.
  *
  * @param address the host:port of its invoker
+ * @param stealPercent the share of its demand for CPU that its hypervisor withholds, below 100
  * @param instanceIds its instances, including suspended and requested ones
  * @param acceptsStart whether it can start another instance now
  */
-public record Host(String address, int coreCount, List<Long> instanceIds, boolean acceptsStart) {}
+public record Host(
+    String address, int coreCount, int stealPercent, List<Long> instanceIds, boolean acceptsStart) {
+  /**
+   * Returns the cores that it can be trusted with. Steal counts twice, because it comes in bursts.
+   */
+  public double estimateReliableCores() {
+    return coreCount * Math.pow(1 - stealPercent / 100.0, 2);
+  }
+}

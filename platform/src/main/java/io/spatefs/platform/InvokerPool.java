@@ -159,6 +159,7 @@ public final class InvokerPool implements FunctionPlatform {
       return new Host(
           address,
           state.getCoreCount(),
+          state.getStealPercent(),
           instanceIds,
           instanceIds.size() < (discovering ? 1 : state.getCapacity()));
     }

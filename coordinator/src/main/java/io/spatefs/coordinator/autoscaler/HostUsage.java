@@ -18,13 +18,14 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
   /** Orders hosts for an instance that will serve, the best first. */
   static final Comparator<HostUsage> SERVICE_ORDER =
       Comparator.comparing(HostUsage::avoided)
-          .thenComparingDouble(usage -> (usage.runningCount + 1.0) / usage.host.coreCount());
+          .thenComparingDouble(
+              usage -> (usage.runningCount + 1.0) / usage.host.estimateReliableCores());
 
   /** Orders hosts for a new spare, the best first. */
   static final Comparator<HostUsage> SPARE_ORDER =
       Comparator.comparing(HostUsage::avoided)
           .thenComparingDouble(
-              usage -> (usage.host.instanceIds().size() + 1.0) / usage.host.coreCount())
+              usage -> (usage.host.instanceIds().size() + 1.0) / usage.host.estimateReliableCores())
           .thenComparing(SERVICE_ORDER);
 
   /** Its event loop, the collector, the compiler and the kernel's work for its packets. */

@@ -52,6 +52,7 @@ public final class Invoker implements AutoCloseable {
           coreCount,
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
           System.nanoTime());
+  private final StealMeter stealMeter = new StealMeter(StealMeter.PROC_STAT);
   private final ExecutorService processExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("spate-processes").daemon().factory());
@@ -85,6 +86,7 @@ public final class Invoker implements AutoCloseable {
             : Math.clamp(memoryBytes / INSTANCE_BYTES, 1, ports.getSize());
     processes = new InstanceProcesses(directory, ports, command);
     processes.adoptRecordedProcesses();
+    stealMeter.takeSample();
     running = processes.listProcesses();
   }
 
@@ -100,6 +102,7 @@ public final class Invoker implements AutoCloseable {
     runProcessTask(
         () -> {
           processes.removeExitedProcesses();
+          stealMeter.takeSample();
           return true;
         },
         _ -> loop.schedule(EXIT_CHECK_INTERVAL, this::checkExits));
@@ -179,6 +182,7 @@ public final class Invoker implements AutoCloseable {
         InvokerState.newBuilder()
             .setCapacity(capacity)
             .setCoreCount(coreCount)
+            .setStealPercent(stealMeter.getStealPercent())
             .addAllInstances(running);
     queuedStarts
         .keySet()

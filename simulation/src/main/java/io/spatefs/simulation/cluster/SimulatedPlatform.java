@@ -130,7 +130,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
 
   @Override
   public List<Host> listHosts() {
-    return List.of(new Host("invoker:1", CAPACITY, List.copyOf(instances.keySet()), true));
+    return List.of(new Host("invoker:1", CAPACITY, 0, List.copyOf(instances.keySet()), true));
   }
 
   /** Takes effect after a random delay, so requests can overtake each other. */
