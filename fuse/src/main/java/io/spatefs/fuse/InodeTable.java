@@ -66,7 +66,7 @@ final class InodeTable {
     Inode inode = inodes.computeIfAbsent(snapshot.attributes().getId(), _ -> new Inode(snapshot));
     inode.lookupCount++;
     if (inode.linkVersion <= startVersion) {
-      moveInode(inode, link);
+      moveInode(inode, link, snapshot.handle().getNamePartition());
       inode.setUnlinked(false);
     }
     return inode;
@@ -98,11 +98,11 @@ final class InodeTable {
     inode.setUnlinked(true);
   }
 
-  synchronized void recordRename(long id, Link destination) {
-    Inode inode = inodes.get(id);
+  synchronized void recordRename(FileSnapshot renamed, Link destination) {
+    Inode inode = inodes.get(renamed.attributes().getId());
     if (inode != null) {
       inode.linkVersion = ++version;
-      moveInode(inode, destination);
+      moveInode(inode, destination, renamed.handle().getNamePartition());
     }
   }
 
@@ -119,7 +119,7 @@ final class InodeTable {
       if (inode.lookupCount > 0 && inode.isDirectory() && !link.equals(inode.link)) {
         movedDirectories.add(inode);
       }
-      moveInode(inode, link);
+      moveInode(inode, link, path.getLocators(index).getPartition());
       parent = inode;
     }
   }
@@ -143,9 +143,10 @@ final class InodeTable {
 
   synchronized EntryPath getEntryPath(Inode inode) {
     EntryPath.Builder path = EntryPath.newBuilder();
-    for (Link link : listLinks(inode)) {
+    for (Inode current : listLineage(inode).reversed()) {
+      Link link = requireNonNull(current.link);
       path.addLocatorsBuilder()
-          .setPartition(link.parent().getChildPartition())
+          .setPartition(current.namePartition)
           .setDirectoryId(link.parent().getId())
           .setName(ByteString.copyFromUtf8(link.name()));
     }
@@ -164,22 +165,21 @@ final class InodeTable {
   /** Stands for the directory of {@code child} in paths only. */
   private static Inode createAncestor(EntryLocator child) {
     Attributes directory =
-        Attributes.newBuilder()
-            .setId(child.getDirectoryId())
-            .setType(EntryType.DIRECTORY)
-            .setChildPartition(child.getPartition())
-            .build();
+        Attributes.newBuilder().setId(child.getDirectoryId()).setType(EntryType.DIRECTORY).build();
+
     return new Inode(new FileSnapshot(directory, ContentReply.getDefaultInstance()));
   }
 
-  private void moveInode(Inode inode, Link link) {
+  private void moveInode(Inode inode, Link link, int namePartition) {
     // A late reply from before another client's renames could close a cycle.
-    if (link.equals(inode.link)
-        || link.parent() == inode
-        || listLinks(link.parent()).stream().anyMatch(ancestor -> ancestor.parent() == inode)) {
+    if (!link.equals(inode.link)
+        && (link.parent() == inode
+            || listLinks(link.parent()).stream()
+                .anyMatch(ancestor -> ancestor.parent() == inode))) {
       return;
     }
     inode.link = link;
+    inode.namePartition = namePartition;
   }
 
   /** Returns the links from the root to {@code inode}. */

@@ -125,13 +125,14 @@ final class NamespaceCallbacks {
                           paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
                       .setExpectedParentId(parentId);
               rename.getRenameBuilder().setExpectedDestinationParentId(newParentId);
+              rename.setWithHandle(true);
               mount.addHandle(rename, source.parent());
               mount.addHandle(rename, destination.parent());
               return mount.executeRequest(caller.addIdentity(rename));
             });
     // A replaced inode learns of its deletion when it is next used, as if another mount had done
     // it.
-    mount.inodes.recordRename(FileSnapshot.decode(reply).attributes().getId(), destination);
+    mount.inodes.recordRename(FileSnapshot.decode(reply), destination);
     request.replySuccess();
   }
 

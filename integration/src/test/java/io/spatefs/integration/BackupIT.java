@@ -19,6 +19,7 @@ import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.platform.local.RoleProcess;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -88,6 +89,7 @@ class BackupIT {
             IntStream.range(0, WORKER_COUNT).map(acknowledgedRounds::get).toArray();
         Cli.runInProcess(source, "token", "issue", "ada", "--output=" + token).requireOutput();
         createFiles(source, client, tree);
+        createSplitDirectory(client);
         backUpWhileFilesAreCollected(source, client, backup);
       } finally {
         stopped = true;
@@ -104,6 +106,8 @@ class BackupIT {
       Cli.runInProcess(target, "restore", backup.toString()).requireOutput();
       Cli.runInProcess(target, "import", "--bulk", "--synthetic=files=500", "/w0/empty/bulk")
           .requireOutput();
+      Cli.runInProcess(target, "import", "--bulk", "--synthetic=files=1", "/split/bulk")
+          .requireOutput();
       options.setStoreOnly(false);
       target.start();
       try (SpateClient client = SpateClient.connect(target.loadSettings())) {
@@ -114,6 +118,8 @@ class BackupIT {
         assertThat(client.stat("/w0/empty/bulk" + namespace.getPath(400)).getSize())
             .isEqualTo(namespace.getAttributes(400).getSize());
         client.create("/w0/empty/next-id");
+        assertThat(listNames(client, "/split")).contains("0", "bulk");
+        assertThat(listNames(client, "/split/bulk")).isNotEmpty();
       }
       verifyFiles(target.loadSettings().with(Setting.TOKEN_FILE, token));
       assertForeignDirectory(target, sourceContents, token);
@@ -123,6 +129,16 @@ class BackupIT {
       Cli.runInProcess(target, "fs", "rm", "/files/patched").requireOutput();
       Cli.runInProcess(target, "collector", "--once", "--set=content.retention=0s").requireOutput();
       assertThat(listPageKeys(target.loadSettings())).isEmpty();
+    }
+  }
+
+  /** Creates files until the id of one shows that it is in another fragment than the base. */
+  private static void createSplitDirectory(SpateClient client) throws SpateException {
+    int basePartition = client.mkdir("/split").getChildPartition();
+    int index = 0;
+    while (client.create("/split/" + index).getId() % Partitioning.MAX_PARTITION_COUNT
+        == basePartition) {
+      index++;
     }
   }
 
@@ -319,7 +335,10 @@ class BackupIT {
   }
 
   private static ClusterOptions createOptions() {
-    return new ClusterOptions().setInstanceCount(2).set(Setting.PARTITION_COUNT, 64);
+    return new ClusterOptions()
+        .setInstanceCount(2)
+        .set(Setting.PARTITION_COUNT, 64)
+        .set(Setting.SPLIT_RATE, 2);
   }
 
   /** Each round moves one directory to another partition, and then adds a file to it. */

@@ -70,6 +70,7 @@ class ModuleBoundaryTest {
             "cache",
             "commit",
             "coherence",
+            "fragment",
             "instance",
             "isolation",
             "partition",

@@ -35,14 +35,16 @@ public final class TestCluster {
   private final List<Process> servers = new ArrayList<>();
   private final Map<Integer, String> gatewayUrls = new HashMap<>();
 
-  private TestCluster() throws IOException {
+  TestCluster(String... clusterOptions) throws IOException {
     // Other local users need to reach the content directory and the mount points.
     directory =
         Files.setPosixFilePermissions(
             Files.createTempDirectory("spate-interop"),
             PosixFilePermissions.fromString("rwxr-xr-x"));
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcesses));
-    runCommand(
+    List<String> command = new ArrayList<>();
+    Collections.addAll(
+        command,
         SPATE,
         "cluster",
         "up",
@@ -52,6 +54,8 @@ public final class TestCluster {
         "--set=instance.jvm.options=-XX:TieredStopAtLevel=1",
         "--set=audit.directory=" + getAuditDirectory(),
         "--set=partition.count=64");
+    Collections.addAll(command, clusterOptions);
+    runCommand(command.toArray(String[]::new));
   }
 
   public static synchronized TestCluster getShared() throws IOException {
@@ -176,7 +180,10 @@ public final class TestCluster {
     return server.inputReader(UTF_8).readLine();
   }
 
-  private void stopProcesses() {
+  void stopProcesses() {
+    if (!Files.exists(directory)) {
+      return;
+    }
     servers.forEach(Process::destroy);
     servers.forEach(server -> server.onExit().join());
     try {

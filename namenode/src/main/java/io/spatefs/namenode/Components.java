@@ -14,6 +14,7 @@ import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.procedure.Procedures;
 import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.removal.SubtreeWatches;
+import io.spatefs.namenode.resolve.BaseFilters;
 import io.spatefs.namenode.resolve.CacheLoader;
 import io.spatefs.namenode.resolve.InodeSnapshots;
 import io.spatefs.namenode.resolve.PathPrefetcher;
@@ -22,6 +23,8 @@ import io.spatefs.namenode.resolve.StoreReader;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 import io.spatefs.namenode.twophase.TransactionParticipant;
+import io.spatefs.namenode.txn.DirectorySplitter;
+import io.spatefs.namenode.txn.FragmentTimes;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -59,6 +62,7 @@ final class Components implements PeerClient, Ownership.Listener {
             ownership,
             new CacheLoader(environment, fleet, ownership, storeReader, this, prefetcher),
             new InodeSnapshots(environment, fleet, ownership, cache, this),
+            new BaseFilters(loop, this),
             environment.loop());
     TransactionServices services =
         new TransactionServices(
@@ -71,6 +75,8 @@ final class Components implements PeerClient, Ownership.Listener {
                 environment.options().maxPendingOperations(),
                 () -> fleet.getRouting().getTable().getInstancesCount()),
             new SubtreeWatches(loop, this),
+            new DirectorySplitter(environment, storeReader, this),
+            new FragmentTimes(loop, this),
             TransactionServices.createRowCache());
     procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
     executor = new OperationExecutor(services, fleet, ownership);

@@ -10,6 +10,7 @@ import java.time.Duration;
  *
  * @param cacheBytes bound of the cache and the sharer tables together
  * @param nameScanSize the names that one scan reads for a directory's filter
+ * @param splitRate the new names per second at which a directory is split, or 0 for never
  */
 public record NamenodeOptions(
     int partitionCount,
@@ -18,6 +19,7 @@ public record NamenodeOptions(
     int maxClientConnections,
     int nameScanSize,
     int maxDirectInvalidations,
+    int splitRate,
     Duration outcomeRetention,
     boolean strictLease) {
 
@@ -32,6 +34,7 @@ public record NamenodeOptions(
         settings.getInt(Setting.MAX_CLIENT_CONNECTIONS, 1, 10_000_000),
         NAME_SCAN_SIZE,
         settings.getInt(Setting.MAX_DIRECT_INVALIDATIONS, 0, Integer.MAX_VALUE),
+        settings.getInt(Setting.SPLIT_RATE, 0, 10_000_000),
         settings.getDuration(Setting.OUTCOME_RETENTION),
         settings.getBoolean(Setting.LEASE_STRICT));
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.Reclamation;
 import io.spatefs.protocol.wire.TransactionId;
 import java.nio.ByteBuffer;
 
@@ -13,12 +14,13 @@ import java.nio.ByteBuffer;
  * <pre>
  * NAMESPACE  'c' directory id             last child change: 8 bytes, microseconds
  *            'e' directory id, name       EntryRow
+ *            'f' directory id             BaseFilter
  *            'g' index                    Garbage
  *            'i' top directory id         ImportPlan
  *            'j' top directory id         the import has loaded this partition: 8 bytes, its row count
  *            'p' 'd' transaction id            PendingRecord.decision
  *            'p' 'i' transaction id            PendingRecord.intent
- *            'p' 'r' directory id         PendingRecord.reclamation
+ *            'p' 'r' directory id         PendingRecord.reclamation; a fragment's key ends with its partition
  *            'v' token                    PinSet
  *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
  *            'x' page key                 ExtentPage
@@ -45,6 +47,7 @@ public final class RecordKeys {
 
   public static final byte CHILD_CHANGE_TAG = 'c';
   public static final byte ENTRY_TAG = 'e';
+  public static final byte BASE_FILTER_TAG = 'f';
   public static final byte GARBAGE_TAG = 'g';
   public static final byte IMPORT_PLAN_TAG = 'i';
   public static final byte IMPORT_MARKER_TAG = 'j';
@@ -85,6 +88,10 @@ public final class RecordKeys {
     return wrap(ByteBuffer.allocate(NAME_OFFSET).put(CHILD_CHANGE_TAG).putLong(directoryId));
   }
 
+  public static ByteString encodeBaseFilterKey(long directoryId) {
+    return wrap(ByteBuffer.allocate(NAME_OFFSET).put(BASE_FILTER_TAG).putLong(directoryId));
+  }
+
   public static ByteString encodeGarbageKey(long index) {
     return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
   }
@@ -112,10 +119,7 @@ public final class RecordKeys {
     return switch (record.getRecordCase()) {
       case DECISION -> encodeTransactionKey('d', record.getDecision().getTransactionId());
       case INTENT -> encodeTransactionKey('i', record.getIntent().getTransactionId());
-      case RECLAMATION ->
-          wrap(
-              allocatePendingKey('r', Long.BYTES)
-                  .putLong(record.getReclamation().getDirectoryId()));
+      case RECLAMATION -> encodeReclamationKey(record.getReclamation());
       case RECORD_NOT_SET -> throw new IllegalArgumentException("record is empty");
     };
   }
@@ -149,5 +153,12 @@ public final class RecordKeys {
 
   private static ByteString wrap(ByteBuffer buffer) {
     return ByteString.copyFrom(buffer.flip());
+  }
+
+  private static ByteString encodeReclamationKey(Reclamation reclamation) {
+    ByteBuffer key =
+        allocatePendingKey('r', Long.BYTES + (reclamation.getFragment() ? Integer.BYTES : 0))
+            .putLong(reclamation.getDirectoryId());
+    return wrap(reclamation.getFragment() ? key.putInt(reclamation.getChildPartition()) : key);
   }
 }

@@ -35,6 +35,10 @@ class EntryRowsTest {
             "placement",
             "inode_partition",
             "lock_row",
+            "fragment_partitions",
+            "filter_partition",
+            "base_filter",
+            "fragment",
             "xattrs");
   }
 
@@ -48,6 +52,12 @@ class EntryRowsTest {
     assertReducesTo(file, row -> row.setContent(FileContent.newBuilder().setVersion(1)));
     assertReducesTo(directory, row -> row.setOwnerRemovable(true).setWatchId(9));
     assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
+    assertReducesTo(
+        directory,
+        row ->
+            row.addFragmentPartitions(1)
+                .setFilterPartition(2)
+                .setBaseFilter(BaseFilter.encode(new long[1])));
     assertReducesTo(
         labeled, row -> row.addXattrs(ExtendedAttribute.newBuilder().setName("user.a")));
   }

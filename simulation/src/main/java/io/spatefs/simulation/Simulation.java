@@ -28,6 +28,7 @@ public final class Simulation {
       long operationCount,
       long mutationCount,
       long resumptionCount,
+      long splitCount,
       long eventCount,
       long simulatedNanos) {
     Totals addTotals(Totals other) {
@@ -35,6 +36,7 @@ public final class Simulation {
           operationCount + other.operationCount,
           mutationCount + other.mutationCount,
           resumptionCount + other.resumptionCount,
+          splitCount + other.splitCount,
           eventCount + other.eventCount,
           simulatedNanos + other.simulatedNanos);
     }
@@ -91,6 +93,7 @@ public final class Simulation {
         cluster.getHistory().size(),
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),
         cluster.getPlatform().getResumptionCount(),
+        stored.getSplitDirectoryCount(),
         scheduler.getEventCount(),
         scheduler.getNanos());
   }

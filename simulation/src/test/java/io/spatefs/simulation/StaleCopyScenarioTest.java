@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
@@ -30,7 +31,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * no clock revealed. No entry is lost (L8).
  */
 class StaleCopyScenarioTest {
-  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 16));
+  private static final int SPLIT_RATE = 20;
+
+  private final Scenario scenario =
+      new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, SPLIT_RATE));
   private final Set<SimulatedProcess> usedOwners =
       new HashSet<>(Set.of(scenario.getOwner(SpatePath.ROOT)));
   private final SpatePath target = makeDirectoryWithUnusedOwner();
@@ -94,6 +98,24 @@ class StaleCopyScenarioTest {
     runSuccessfully(scenario.second, Requests.rename(inner, outer.resolve("inner"), false));
 
     assertNotFound(Requests.rename(outer, inner.resolve("outer"), false));
+  }
+
+  @ParameterizedTest(name = "renamed={0}")
+  @ValueSource(booleans = {false, true})
+  void addsNoHiddenNameToTheBaseOfSplitDirectory(boolean renamed) {
+    SpatePath file = shareWithSourceOwner(target);
+    withholdInvalidations();
+    scenario.runConcurrently(
+        IntStream.range(0, SPLIT_RATE)
+            .mapToObj(index -> createFile(target.resolve("old" + index)))
+            .toList());
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    assertThat(
+            runOnStaleCopies(
+                renamed
+                    ? Requests.rename(file, target.resolve("f"), false)
+                    : createFile(target.resolve("f"))))
+        .isEqualTo(Status.OK);
   }
 
   private SpatePath makeDirectoryWithUnusedOwner() {

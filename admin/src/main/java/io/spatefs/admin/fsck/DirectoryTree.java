@@ -7,6 +7,7 @@ import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.wire.DirectoryGraph;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.ProblemKind;
@@ -24,6 +25,7 @@ final class DirectoryTree {
   private static final int VISITING = Integer.MIN_VALUE;
 
   private final IdSet directoryIds;
+  private final SplitDirectories splitDirectories;
   private final IntFunction<PartitionHeader> headers;
   private final List<ImportPlan> unpublishedImports;
   private final Problems problems;
@@ -42,10 +44,12 @@ final class DirectoryTree {
 
   DirectoryTree(
       IdSet directoryIds,
+      SplitDirectories splitDirectories,
       IntFunction<PartitionHeader> headers,
       List<ImportPlan> unpublishedImports,
       Problems problems) {
     this.directoryIds = directoryIds;
+    this.splitDirectories = splitDirectories;
     this.headers = headers;
     this.unpublishedImports = unpublishedImports;
     this.problems = problems;
@@ -89,7 +93,8 @@ final class DirectoryTree {
       int rank = directoryIds.findRank(directory);
       int parentRank = directoryIds.findRank(parent);
       int childPartition = graph.getChildPartitions(index);
-      parents[rank] = parentRank >= 0 ? parentRank : getAnchorOfMissing(parent).getCode();
+      parents[rank] =
+          parentRank >= 0 ? parentRank : getAnchorOfMissing(parent, graph.getPartition()).getCode();
       childPartitions[rank] = (char) childPartition;
       removableOwners[rank] = (char) graph.getRemovableOwners(index);
       assumedEmpty[rank] =
@@ -161,23 +166,31 @@ final class DirectoryTree {
                         .formatted(partition, childCount, IdSet.toId(directory), cause));
     int rank = directoryIds.findRank(directory);
     if (rank < 0) {
-      Anchor anchor = getAnchorOfMissing(directory);
+      Anchor anchor = getAnchorOfMissing(directory, partition);
       if (anchor == Anchor.LOST) {
         reporter.accept(ProblemKind.ORPHAN, "which does not exist");
       }
       return anchor;
     }
-    if (childPartitions[rank] != partition) {
+    EntryRow split = splitDirectories.findDirectory(IdSet.toId(directory));
+    if (split == null
+        ? childPartitions[rank] != partition
+        : !split.getFragmentPartitionsList().contains(partition)) {
       reporter.accept(
           ProblemKind.WRONG_PARTITION, "whose child partition is " + (int) childPartitions[rank]);
-    } else if (assumedEmpty[rank]) {
+    } else if (split == null
+        ? assumedEmpty[rank]
+        : split.getCreationTimeMicros() > headers.apply(partition).getCreationWatermarkMicros()) {
       reporter.accept(
           ProblemKind.HEADER_MISMATCH, "which was created after creation_watermark_micros");
     }
     return Anchor.fromCode(parents[rank]);
   }
 
-  private Anchor getAnchorOfMissing(long directory) {
+  private Anchor getAnchorOfMissing(long directory, int partition) {
+    if (splitDirectories.isBeingReclaimed(IdSet.toId(directory), partition)) {
+      return Anchor.GARBAGE;
+    }
     // An import loads a directory's children and its entry in any order.
     for (ImportPlan plan : unpublishedImports) {
       if (ImportedIds.contains(plan, IdSet.toId(directory))) {

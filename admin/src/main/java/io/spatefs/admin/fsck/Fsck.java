@@ -51,7 +51,7 @@ public final class Fsck {
               unreadable::addFiles);
       scanShare(rows, WorkShare.WHOLE, threadCount, files, merger::addSummary);
       return LeftoverIntents.checkIntents(
-              merger.createReport(threadCount), new LiveRows(store), DEFAULT_INTENT_TIMEOUT)
+              merger.createReport(rows, threadCount), new LiveRows(store), DEFAULT_INTENT_TIMEOUT)
           .withProblems(nameFiles(unreadable, rows, threadCount, Problems.DEFAULT_MAX_EXAMPLES));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -62,7 +62,7 @@ public final class Fsck {
   public static FsckReport checkRows(NamespaceRows rows, int threadCount) {
     SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
     scanShare(rows, WorkShare.WHOLE, threadCount, null, merger::addSummary);
-    return merger.createReport(threadCount);
+    return merger.createReport(rows, threadCount);
   }
 
   static void scanShare(

@@ -157,7 +157,9 @@ public final class FsckCommand implements Callable<Integer> {
       scanShare(cut, share, contents, unreadable::addFiles, receiver);
       awaitShares(merger, partitionCount, share.count());
       return LeftoverIntents.checkIntents(
-              merger.createReport(threadCount), new LiveRows(store), intentTimeout)
+              merger.createReport(new CutRows(cut), threadCount),
+              new LiveRows(store),
+              intentTimeout)
           .withProblems(
               Fsck.nameFiles(unreadable, new CutRows(cut), threadCount, examples.getMaxExamples()));
     }

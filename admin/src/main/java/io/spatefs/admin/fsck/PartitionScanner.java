@@ -14,6 +14,7 @@ import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
 import io.spatefs.protocol.FileLocks;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -34,6 +35,7 @@ import io.spatefs.protocol.wire.ScanSummary.PendingName;
 import io.spatefs.store.RestoreMarker;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,8 @@ final class PartitionScanner {
             RecordKeys.MAINTENANCE_TAG ->
             checkArgument(
                 value.size() == Long.BYTES, "the value has %s bytes; expected 8", value.size());
+        case RecordKeys.BASE_FILTER_TAG ->
+            writer.addBaseFilter(RecordKeys.decodeDirectoryId(key), value);
         case RecordKeys.GARBAGE_TAG -> requireParsable(Garbage.parser(), value);
         case RecordKeys.PAGE_TAG -> requireParsable(ExtentPage.parser(), value);
         case RecordKeys.PIN_SET_TAG -> requireParsable(PinSet.parser(), value);
@@ -180,6 +184,8 @@ final class PartitionScanner {
         }
         pendingNames.computeIfAbsent(entryKey, _ -> PendingName.newBuilder()).addIntents(intent);
       }
+    } else if (record.getReclamation().getFragment()) {
+      writer.getSummary().addFragmentReclamations(record.getReclamation());
     } else {
       writer.addEntry(
           Anchor.GARBAGE.getParentId(),
@@ -214,6 +220,16 @@ final class PartitionScanner {
         Integer.compareUnsigned(attributes.getChildPartition(), rows.getPartitionCount()) < 0,
         "child partition %s does not exist",
         attributes.getChildPartition());
+    List<Integer> fragmentPartitions = attributes.getFragmentPartitionsList();
+    checkArgument(
+        fragmentPartitions.isEmpty()
+            || fragmentPartitions.equals(
+                Fragments.placeFragments(
+                    attributes.getChildPartition(),
+                    fragmentPartitions.size(),
+                    rows.getPartitionCount())),
+        "fragment_partitions %s are not evenly spaced from the child partition",
+        fragmentPartitions);
     checkArgument(
         attributes.getDevice() == 0 || EntryTypes.isDevice(attributes.getType()),
         "the entry has a device number, but is not a device");

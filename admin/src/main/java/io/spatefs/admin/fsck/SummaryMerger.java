@@ -1,6 +1,7 @@
 package io.spatefs.admin.fsck;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -42,6 +43,7 @@ final class SummaryMerger {
 
   private final Map<Integer, List<PendingName>> pendingNames = new TreeMap<>();
   private final LinkCounts linkCounts = new LinkCounts();
+  private final SplitDirectories splitDirectories = new SplitDirectories();
   private final Set<Decision> decisions = new HashSet<>();
   private final List<ImportPlan> unpublishedImports = new ArrayList<>();
   private long sizeOnlyCount;
@@ -89,11 +91,15 @@ final class SummaryMerger {
   }
 
   /** Must be called once, after the last summary. */
-  synchronized FsckReport createReport(int threadCount) {
+  synchronized FsckReport createReport(NamespaceRows rows, int threadCount) {
     List<FsckReport.OpenIntent> openIntents = resolvePendingNames();
     checkIdCounters();
     linkCounts.reportMismatches(unpublishedImports, problems);
-    var tree = new DirectoryTree(directoryIds, this::getHeader, unpublishedImports, problems);
+    splitDirectories.checkFilters(problems);
+    splitDirectories.checkNames(rows, threadCount, problems);
+    var tree =
+        new DirectoryTree(
+            directoryIds, splitDirectories, this::getHeader, unpublishedImports, problems);
     tree.checkGraphs(graphs, threadCount);
     return new FsckReport(
         tree.getReachableDirectoryCount(),
@@ -119,6 +125,7 @@ final class SummaryMerger {
       }
     }
     linkCounts.addBalances(summary.getLinkBalancesList());
+    splitDirectories.addSummary(summary);
     DirectoryGraph graph = summary.getGraph();
     long directory = 0;
     for (int index = 0; index < graph.getDirectoryDeltasCount(); index++) {

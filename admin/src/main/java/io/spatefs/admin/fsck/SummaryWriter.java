@@ -1,5 +1,7 @@
 package io.spatefs.admin.fsck;
 
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.DirectoryGraph;
 import io.spatefs.protocol.wire.EntryRow;
@@ -48,6 +50,12 @@ final class SummaryWriter {
     }
   }
 
+  void addBaseFilter(long directoryId, ByteString filter) {
+    summary.putBaseFilters(directoryId, filter);
+    // A filter can have a megabyte.
+    flush();
+  }
+
   private void addLinkBalance(EntryRow file, int inodePartition, int difference) {
     summary
         .addLinkBalancesBuilder()
@@ -73,6 +81,9 @@ final class SummaryWriter {
           .addChildPartitions(attributes.getChildPartition())
           .addRemovableOwners(attributes.getOwnerRemovable() ? hashOwner(attributes) : 0)
           .addCreationTimeDeltas(attributes.getCreationTimeMicros() - previousCreationTimeMicros);
+      if (Fragments.isSplit(attributes)) {
+        summary.addSplitDirectories(attributes.toBuilder().clearXattrs());
+      }
       previousDirectory = position;
       previousParent = parent;
       previousCreationTimeMicros = attributes.getCreationTimeMicros();

@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
@@ -15,6 +16,8 @@ import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PendingRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored state of the name under which a bulk import publishes its top directory. */
@@ -28,11 +31,19 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
     if (parent == null || parent.getType() != EntryType.DIRECTORY) {
       throw new IllegalArgumentException(path.getParent() + " is not an existing directory");
     }
+    if (Fragments.isSplit(parent)) {
+      ByteString filter =
+          rows.readRow(parent.getFilterPartition(), RecordKeys.encodeBaseFilterKey(parent.getId()));
+      parent =
+          parent.toBuilder()
+              .setBaseFilter(Objects.requireNonNull(filter, "a split directory lacks its filter"))
+              .build();
+    }
     return new ImportDestination(rows, path, parent);
   }
 
   int getPartition() {
-    return parent.getChildPartition();
+    return Fragments.selectPartition(parent, path.getNameBytes(path.getDepth() - 1));
   }
 
   ByteString getEntryKey() {
@@ -47,7 +58,8 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
    */
   @Nullable ImportPlan findPlan(String source) {
     EntryRow entry = findEntry();
-    for (ImportPlan plan : readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser())) {
+    for (ImportPlan plan :
+        readMessages(getPartition(), RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser())) {
       if (plan.getSource().equals(source)
           && !plan.getAbandoned()
           && plan.getParentId() == parent.getId()
@@ -64,9 +76,18 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
 
   /** Returns the unfinished plans for this name that an import of {@code source} cannot resume. */
   List<ImportPlan> listSupersededPlans(String source) {
-    return readMessages(RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser()).stream()
+    // A split of the parent leaves a plan in the base, where the name no longer belongs.
+    return Stream.of(getPartition(), parent.getChildPartition())
+        .distinct()
+        .flatMap(
+            partition ->
+                readMessages(partition, RecordKeys.IMPORT_PLAN_TAG, ImportPlan.parser()).stream())
         .filter(plan -> !plan.getPublished() && plan.getDestination().equals(path.toString()))
-        .filter(plan -> plan.getAbandoned() || !plan.getSource().equals(source))
+        .filter(
+            plan ->
+                plan.getAbandoned()
+                    || !plan.getSource().equals(source)
+                    || UnfinishedImports.getPlanPartition(plan) != getPartition())
         .toList();
   }
 
@@ -77,7 +98,8 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
   }
 
   @Nullable EntryRow findEntry() {
-    for (PendingRecord record : readMessages(RecordKeys.PENDING_TAG, PendingRecord.parser())) {
+    for (PendingRecord record :
+        readMessages(getPartition(), RecordKeys.PENDING_TAG, PendingRecord.parser())) {
       if (Intents.splitByEntry(record.getIntent()).stream()
           .anyMatch(
               intent ->
@@ -91,12 +113,10 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
     return value == null ? null : Messages.parse(EntryRow.parser(), value);
   }
 
-  private <T> List<T> readMessages(byte tag, Parser<T> parser) {
+  private <T> List<T> readMessages(int partition, byte tag, Parser<T> parser) {
     List<T> messages = new ArrayList<>();
     rows.scanRows(
-        getPartition(),
-        KeyRange.ofTag(tag),
-        (_, value) -> messages.add(Messages.parse(parser, value)));
+        partition, KeyRange.ofTag(tag), (_, value) -> messages.add(Messages.parse(parser, value)));
     return messages;
   }
 }

@@ -41,10 +41,14 @@ record UnfinishedImports(OfflineStore store, ContentDirectory contents, int thre
     return plans.stream().filter(plan -> !plan.getPublished()).toList();
   }
 
+  static int getPlanPartition(ImportPlan plan) {
+    return Math.floorMod(plan.getTop().getId(), Partitioning.MAX_PARTITION_COUNT);
+  }
+
   /** Deletes the plan last, so that an interrupted removal can be repeated. */
   void removeImport(ImportPlan plan) {
     long topId = plan.getTop().getId();
-    int planPartition = Math.floorMod(topId, Partitioning.MAX_PARTITION_COUNT);
+    int planPartition = getPlanPartition(plan);
     BulkCopy copy = plan.getKeySeed().isEmpty() ? null : new BulkCopy(contents, plan, threadCount);
     commitChanges(
         planPartition,

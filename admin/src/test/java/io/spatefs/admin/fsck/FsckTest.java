@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.protocol.BaseFilter;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Decision;
@@ -88,6 +90,35 @@ class FsckTest {
   void detectsEntryInWrongPartition() {
     putEntry(inner.toBuilder().setChildPartition(3).build(), "misplaced", createFile(4));
     assertProblems(ProblemKind.WRONG_PARTITION);
+  }
+
+  @Test
+  void checksNamesAndFilterOfSplitDirectory() {
+    EntryRow split = splitInnerDirectory();
+    assertCleanCounts(runFsck(), 3, 21);
+    int otherPartition = (Fragments.selectPartition(split, new byte[] {'x'}) + 1) % PARTITION_COUNT;
+    putEntry(Fragments.getFragment(split, otherPartition), "x", createFile(4));
+    assertProblems(ProblemKind.WRONG_PARTITION);
+    rows.getRows(split.getFilterPartition()).remove(RecordKeys.encodeBaseFilterKey(split.getId()));
+    assertProblems(ProblemKind.MALFORMED_ROW);
+  }
+
+  @Test
+  void requiresReclamationOfEachFragment() {
+    EntryRow split = splitInnerDirectory();
+    removeEntry(outer, "inner");
+    for (int partition : split.getFragmentPartitionsList()) {
+      assertProblems(ProblemKind.ORPHAN);
+      putRecord(
+          0,
+          PendingRecord.newBuilder()
+              .setReclamation(
+                  Reclamation.newBuilder()
+                      .setDirectoryId(split.getId())
+                      .setChildPartition(partition)
+                      .setFragment(true)));
+    }
+    assertCleanCounts(runFsck(), 2, 0);
   }
 
   @Test
@@ -270,6 +301,28 @@ class FsckTest {
 
   private void putEntry(EntryRow parent, String name, EntryRow entry) {
     rows.getRows(parent.getChildPartition()).put(encodeKey(parent, name), entry.toByteString());
+  }
+
+  /** Splits {@link #inner}, adds 20 files to it, and returns it with its filter. */
+  private EntryRow splitInnerDirectory() {
+    EntryRow.Builder split =
+        inner.toBuilder()
+            .addAllFragmentPartitions(
+                Fragments.placeFragments(inner.getChildPartition(), 16, PARTITION_COUNT))
+            .setFilterPartition(1);
+    putEntry(outer, "inner", split.build());
+    split.setBaseFilter(
+        BaseFilter.encode(
+            new long[] {Fragments.hashName("file".getBytes(StandardCharsets.UTF_8))}));
+    rows.getRows(1).put(RecordKeys.encodeBaseFilterKey(inner.getId()), split.getBaseFilter());
+    for (int index = 10; index < 30; index++) {
+      String name = "f" + index;
+      putEntry(
+          Fragments.selectFragment(split.build(), name.getBytes(StandardCharsets.UTF_8)),
+          name,
+          createFile(index));
+    }
+    return split.build();
   }
 
   private void removeEntry(EntryRow parent, String name) {

@@ -1,9 +1,11 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.RouteHint;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class PartitionHints {
   private final Map<SpatePath, Hint> hints = new LinkedHashMap<>(4, 0.75f, true);
   private int byteCount;
   private boolean hasChecksums;
+  private boolean hasFragments;
 
   private static final class Hint {
     int partition = UNKNOWN;
@@ -28,6 +31,60 @@ final class PartitionHints {
 
     /** Set if the directory was renamed. */
     @Nullable Integer pathChecksum;
+
+    /** Empty unless the directory is split. */
+    List<Integer> fragmentPartitions = List.of();
+
+    /** The entry is in the base of its split parent, and not where the hash of its name points. */
+    boolean inBase;
+  }
+
+  /**
+   * Returns the partition of the name that follows {@code directory} in {@code path}. If none does,
+   * {@code defaultHash} selects a fragment.
+   */
+  int getNamePartition(SpatePath directory, SpatePath path, long defaultHash, int partitionCount) {
+    List<Integer> fragmentPartitions = findFragmentPartitions(directory);
+    if (fragmentPartitions.isEmpty()) {
+      return getPartition(directory, partitionCount);
+    }
+
+    return path.getDepth() == directory.getDepth()
+        ? Fragments.selectByHash(fragmentPartitions, defaultHash)
+        : selectFragment(fragmentPartitions, path.getPrefix(directory.getDepth() + 1));
+  }
+
+  private int selectFragment(List<Integer> fragmentPartitions, SpatePath entry) {
+    Hint hint = hints.get(entry);
+    return hint != null && hint.inBase
+        ? fragmentPartitions.get(0)
+        : hashName(fragmentPartitions, entry);
+  }
+
+  private static int hashName(List<Integer> fragmentPartitions, SpatePath entry) {
+    return Fragments.selectByHash(
+        fragmentPartitions, Fragments.hashName(entry.getNameBytes(entry.getDepth() - 1)));
+  }
+
+  private List<Integer> findFragmentPartitions(SpatePath directory) {
+    Hint hint = hasFragments ? hints.get(directory) : null;
+    return hint == null ? List.of() : hint.fragmentPartitions;
+  }
+
+  private void applyFragments(SpatePath path, RouteHint route, int redirectPartition) {
+    List<Integer> fragmentPartitions = route.getFragmentPartitionsList();
+    hasFragments |= !fragmentPartitions.isEmpty() || route.getParentFragmentPartitionsCount() > 0;
+    openHint(path.getPrefix(route.getDepth())).fragmentPartitions = fragmentPartitions;
+    if (route.getGroupDepth() > 0) {
+      openHint(path.getPrefix(route.getGroupDepth() - 1)).fragmentPartitions =
+          route.getParentFragmentPartitionsList();
+    }
+    if (!fragmentPartitions.isEmpty() && route.getDepth() < path.getDepth()) {
+      SpatePath entry = path.getPrefix(route.getDepth() + 1);
+      if (redirectPartition != selectFragment(fragmentPartitions, entry)) {
+        openHint(entry).inBase = redirectPartition == fragmentPartitions.get(0);
+      }
+    }
   }
 
   int getPartition(SpatePath directory, int partitionCount) {
@@ -67,7 +124,9 @@ final class PartitionHints {
   }
 
   /** Applies the redirect of a request for {@code path} to {@code partition}. */
-  void applyRedirect(SpatePath path, RouteHint route, int partition) {
+  void applyRedirect(SpatePath path, RouteHint route, int redirectPartition) {
+    int partition =
+        route.getFragmentPartitionsCount() > 0 ? route.getFragmentPartitions(0) : redirectPartition;
     SpatePath directory = path.getPrefix(route.getDepth());
     // The rule that failed changes too, or every cousin of the directory would need a redirect.
     Hint failedRule = findGroupRule(directory);
@@ -76,6 +135,7 @@ final class PartitionHints {
     }
     putGroup(path.getPrefix(route.getGroupDepth()), partition);
     putPartition(directory, partition);
+    applyFragments(path, route, redirectPartition);
     if (hasChecksums) {
       removeChecksums(directory, route.getRenamedDepth());
     }
@@ -117,6 +177,11 @@ final class PartitionHints {
   }
 
   private int hashDirectory(SpatePath directory, int partitionCount) {
+    List<Integer> parentFragments =
+        hasFragments ? findFragmentPartitions(directory.getParent()) : List.of();
+    if (!parentFragments.isEmpty()) {
+      return selectFragment(parentFragments, directory);
+    }
     for (int depth = directory.getDepth(); depth > 0 && hasChecksums; depth--) {
       Hint hint = hints.get(directory.getPrefix(depth));
       if (hint != null && hint.pathChecksum != null) {

@@ -2,6 +2,7 @@ package io.spatefs.client.core;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
@@ -43,7 +44,12 @@ final class PartitionSelector {
               ? directory.getPrefix(Math.max(0, directory.getDepth() - missingAncestorCount))
               : hints.findKnownPrefix(directory);
     }
-    return hints.getPartition(directory, partitionCount);
+    ByteString temporaryName = request.getCreate().getTemporaryName();
+    if (!temporaryName.isEmpty()) {
+      return hints.getNamePartition(
+          directory, directory, Fragments.hashName(temporaryName.toByteArray()), partitionCount);
+    }
+    return hints.getNamePartition(directory, path, request.getSessionId(), partitionCount);
   }
 
   void recordRedirect(ClientRequestOrBuilder request, SpatePath path, ClientReply reply) {

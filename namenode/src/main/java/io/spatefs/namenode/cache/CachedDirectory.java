@@ -55,6 +55,7 @@ public final class CachedDirectory {
   private int addedSubdirectoryCount;
   private boolean referenced;
   private boolean confirmed;
+  private boolean confirmedSplit;
   private long confirmationSequence;
 
   CachedDirectory(PartitionCache partition, long id, boolean empty) {
@@ -98,12 +99,16 @@ public final class CachedDirectory {
     }
   }
 
-  /** Returns whether the owner knows that no removal of this directory is under way (L8). */
-  public boolean isConfirmed() {
-    return confirmed;
+  /**
+   * Returns whether the owner knows that no removal of this directory is under way (L8), and that
+   * it is {@code split} or not (F2).
+   */
+  public boolean isConfirmed(boolean split) {
+    return confirmed && confirmedSplit == split;
   }
 
-  public void markConfirmed() {
+  public void markConfirmed(boolean split) {
+    confirmedSplit = split;
     confirmed = true;
   }
 
@@ -435,7 +440,8 @@ public final class CachedDirectory {
             .setEntries(page)
             .setCreationTimeMicros(creationTimeMicros)
             .setPathHash(pathHash)
-            .setConfirmed(confirmed);
+            .setConfirmed(confirmed)
+            .setConfirmedSplit(confirmedSplit);
     if (filter != null) {
       filter.exportSegments(snapshot, maxFilterBytes);
     }

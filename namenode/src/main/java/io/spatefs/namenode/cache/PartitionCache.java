@@ -198,7 +198,7 @@ public final class PartitionCache {
           openDirectory(page.getDirectoryId(), snapshot.getCreationTimeMicros(), false);
       directory.setPathHash(snapshot.getPathHash());
       if (snapshot.getConfirmed()) {
-        directory.markConfirmed();
+        directory.markConfirmed(snapshot.getConfirmedSplit());
       }
       directory.fill(page, Name.MIN, page.getHasMore() ? Name.MIN : Name.MAX);
       if (snapshot.getFiltersCount() > 0) {

@@ -8,6 +8,7 @@ import io.spatefs.namenode.wait.Waiter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -152,5 +153,11 @@ public final class LockTable {
   public @Nullable WaitList findIntentQueue(long directoryId) {
     DirectoryLocks directory = directories.get(directoryId);
     return directory == null || directory.listers.isEmpty() ? null : directory.laterIntents;
+  }
+
+  /** Returns the locked names of a directory. */
+  public List<Name> listNames(long directoryId) {
+    DirectoryLocks directory = directories.get(directoryId);
+    return directory == null ? List.of() : List.copyOf(directory.locks.keySet());
   }
 }

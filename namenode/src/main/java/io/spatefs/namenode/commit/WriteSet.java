@@ -102,6 +102,12 @@ public final class WriteSet {
     return null;
   }
 
+  /** Returns whether an entry of the directory {@code directoryId} is removed. */
+  public boolean removesChildOf(long directoryId) {
+    return entries.stream()
+        .anyMatch(write -> write.directory.getId() == directoryId && write.value.isEmpty());
+  }
+
   public List<EntryWrite> getEntries() {
     return entries;
   }

@@ -15,11 +15,10 @@ record ClearRemovableFlag(SpatePath path) implements Operation<PartitionReply.Bu
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
-    if (parent.getChildPartition() != transaction.getPartitionIndex()
-        || parent.getOwnerRemovable()) {
+    EntryLocation location = new EntryLocation(parent, Name.ofEntry(path));
+    if (!location.isLocal(transaction) || parent.getOwnerRemovable()) {
       throw new OperationException(Status.UNAVAILABLE);
     }
-    EntryLocation location = new EntryLocation(parent, Name.ofEntry(path));
     EntryRow entry = location.getEntry(transaction);
     if (entry.getOwnerRemovable()) {
       location.putEntry(transaction.getWrites(), entry.toBuilder().clearOwnerRemovable().build());

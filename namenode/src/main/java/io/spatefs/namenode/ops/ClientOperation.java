@@ -7,6 +7,7 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
@@ -48,7 +49,15 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
    */
   final EntryLocation resolveLocation(Transaction transaction) {
     EntryLocation location = resolveLocation(transaction, path, request.getExpectedParentId());
-    requirePartition(transaction, location.directory(), Math.max(0, path.getDepth() - 1));
+    requirePartition(
+        transaction,
+        locateWrittenName(transaction, location).directory(),
+        Math.max(0, path.getDepth() - 1));
+    return location;
+  }
+
+  /** Returns the name in whose partition the operation on {@code location} runs. */
+  EntryLocation locateWrittenName(Transaction transaction, EntryLocation location) {
     return location;
   }
 
@@ -189,7 +198,12 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
         findHandle(request.getExpectedId()) == null
             ? transaction.resolveDirectory(principal, path)
             : resolveHeldDirectory(transaction, path, request.getExpectedId());
-    requirePartition(transaction, directory, path.getDepth());
+    // Any fragment can read a split directory.
+    int partition =
+        directory.getFragmentPartitionsList().contains(transaction.getPartitionIndex())
+            ? transaction.getPartitionIndex()
+            : directory.getChildPartition();
+    requirePartition(transaction, Fragments.getFragment(directory, partition), path.getDepth());
     requireExpectedId(directory);
     return directory;
   }
@@ -221,8 +235,12 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     if (directory.getChildPartition() != transaction.getPartitionIndex()) {
       ClientReply.Builder redirect = OperationException.createRedirect(directory).toReply();
       if (!redirect.getRedirectToInode()) {
-        redirect.setRouteHint(
-            PlacementPolicy.createHint(transaction, path.getPrefix(depth), directory));
+        SpatePath directoryPath = path.getPrefix(depth);
+        EntryRow whole =
+            directory.getFragment()
+                ? transaction.resolveDirectory(Principal.SERVER, directoryPath)
+                : directory;
+        redirect.setRouteHint(PlacementPolicy.createHint(transaction, directoryPath, whole));
       }
       throw new OperationException(redirect);
     }

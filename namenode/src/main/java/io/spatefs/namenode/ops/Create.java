@@ -98,15 +98,16 @@ final class Create extends UnlinkingOperation {
   }
 
   @Override
-  ClientReply.Builder runAtName(Transaction transaction, EntryLocation location) {
+  ClientReply.Builder runAtName(Transaction transaction, EntryLocation requested) {
+    EntryRow replaced = requested.findEntry(transaction);
+    EntryLocation location = locateWrittenName(transaction, requested);
     EntryRow parent = location.directory();
-    EntryRow replaced = location.findEntry(transaction);
     boolean temporary = hasTemporaryName();
     boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
     requireCreatable(
         parent, replaced == null || unlinks ? null : Inodes.readFile(transaction, replaced));
     if (temporary) {
-      location = new EntryLocation(parent, Arguments.decodeName(file.getTemporaryName()));
+
       if (location.findEntry(transaction) != null) {
         throw new OperationException(Status.ALREADY_EXISTS, "content.temporary_name exists");
       }
@@ -147,6 +148,16 @@ final class Create extends UnlinkingOperation {
     unlinkReplaced(transaction, location.directory(), replaced);
     ClientReply.Builder reply = createReply(entry.build().toByteString());
     return content == null ? reply : reply.setContent(content);
+  }
+
+  /** A temporary name may be in another fragment than the name at {@link #path}. */
+  @Override
+  EntryLocation locateWrittenName(Transaction transaction, EntryLocation location) {
+    return hasTemporaryName()
+        ? new EntryLocation(
+            transaction.resolveParent(Principal.SERVER, path),
+            Arguments.decodeName(file.getTemporaryName()))
+        : location;
   }
 
   private boolean hasTemporaryName() {

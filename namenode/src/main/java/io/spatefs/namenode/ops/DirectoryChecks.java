@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
@@ -61,7 +62,9 @@ final class DirectoryChecks {
   static PartitionReply.Builder answerConfirmation(
       Transaction transaction, PartitionRequest request) {
     EntryRow entry = transaction.getEntry(request.getDirectory(), Name.decode(request.getName()));
-    if (entry.getId() != request.getConfirmDirectory().getId()) {
+    if (entry.getId() != request.getConfirmDirectory().getId()
+        || (request.getConfirmDirectory().hasExpectedSplit()
+            && request.getConfirmDirectory().getExpectedSplit() != Fragments.isSplit(entry))) {
       throw new OperationException(Status.ID_MISMATCH);
     }
     transaction.requireLatestEpoch();
@@ -69,7 +72,8 @@ final class DirectoryChecks {
   }
 
   static void requireEmpty(Transaction transaction, EntryLocation location, EntryRow directory) {
-    if (inspect(transaction, location, directory, 1).getEntryCount() > 0) {
+    if (inspect(transaction, location, directory, 1).stream()
+        .anyMatch(summary -> summary.getEntryCount() > 0)) {
       throw new OperationException(Status.NOT_EMPTY);
     }
   }
@@ -77,8 +81,11 @@ final class DirectoryChecks {
   /** Returns whether one page proves that {@code directory} may have {@code owner_removable}. */
   static boolean hasOnlyRemovableChildren(
       Transaction transaction, EntryLocation location, EntryRow directory) {
-    ListingPage subdirectories =
-        inspect(transaction, location, directory, Page.MAX_ENTRY_COUNT).getPage();
+    return inspect(transaction, location, directory, Page.MAX_ENTRY_COUNT).stream()
+        .allMatch(summary -> areRemovable(directory, summary.getPage()));
+  }
+
+  private static boolean areRemovable(EntryRow directory, ListingPage subdirectories) {
     return !subdirectories.getHasMore()
         && subdirectories.getAttributesList().stream()
             .allMatch(
@@ -87,13 +94,18 @@ final class DirectoryChecks {
                         directory.getOwner(), Messages.parse(EntryRow.parser(), child)));
   }
 
-  private static PartitionReply inspect(
+  /** Returns a summary for each fragment of {@code directory}. */
+  private static List<PartitionReply> inspect(
       Transaction transaction, EntryLocation location, EntryRow directory, int limit) {
     transaction.lockSubtree(location.directory(), location.name());
-    return transaction.call(
-        PeerClient.createRequest(directory, Name.MIN)
-            .setInspectDirectory(true)
-            .setLimit(limit)
-            .build());
+    return transaction.callAll(
+        Fragments.listFragments(directory).stream()
+            .map(
+                fragment ->
+                    PeerClient.createRequest(fragment, Name.MIN)
+                        .setInspectDirectory(true)
+                        .setLimit(limit)
+                        .build())
+            .toList());
   }
 }

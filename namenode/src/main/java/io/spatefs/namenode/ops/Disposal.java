@@ -3,10 +3,13 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Reclamation;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** What follows when an entry is unlinked for good. */
 final class Disposal {
@@ -25,14 +28,27 @@ final class Disposal {
     if (unlinked.hasContent()) {
       Contents.addGarbage(writes, ContentChange.collectAll(unlinked));
     } else if (unlinked.getType() == EntryType.DIRECTORY) {
-      writes.addPendingRecord(
-          PendingRecord.newBuilder()
-              .setReclamation(
-                  Reclamation.newBuilder()
-                      .setDirectoryId(unlinked.getId())
-                      .setChildPartition(unlinked.getChildPartition())
-                      .setCreationTimeMicros(unlinked.getCreationTimeMicros()))
-              .build());
+      for (int partition : listPartitions(unlinked)) {
+        writes.addPendingRecord(
+            PendingRecord.newBuilder()
+                .setReclamation(
+                    Reclamation.newBuilder()
+                        .setDirectoryId(unlinked.getId())
+                        .setChildPartition(partition)
+                        .setFragment(Fragments.isSplit(unlinked))
+                        .setCreationTimeMicros(unlinked.getCreationTimeMicros()))
+                .build());
+      }
     }
+  }
+
+  /** Returns the partitions in which {@code directory} may have rows besides its entry. */
+  private static Set<Integer> listPartitions(EntryRow directory) {
+    if (!Fragments.isSplit(directory)) {
+      return Set.of(directory.getChildPartition());
+    }
+    Set<Integer> partitions = new LinkedHashSet<>(directory.getFragmentPartitionsList());
+    partitions.add(directory.getFilterPartition());
+    return partitions;
   }
 }

@@ -20,7 +20,7 @@ final class GetChildChangeTime extends ClientOperation {
         directory.getCreationTimeMicros() != 0
             ? directory.getCreationTimeMicros()
             : directory.getMtimeMicros();
-    return createReply(directory.toByteString())
+    return createReply(directory.toBuilder().clearBaseFilter().build().toByteString())
         .setChildChangeMicros(micros != 0 ? micros : creationMicros);
   }
 }

@@ -23,7 +23,8 @@ public final class Operations {
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public static Operation<ClientReply.Builder> createOperation(
       ClientRequest request, Principal principal) {
-    Operation<ClientReply.Builder> operation = createUnguardedOperation(request, principal);
+    Operation<ClientReply.Builder> operation =
+        NamePartitionTracker.wrapOperation(createUnguardedOperation(request, principal), request);
     if (!request.hasCommitContent() && !ClientRequests.getWriter(request).getToken().isEmpty()) {
       operation = IdentifyCluster.addIdentity(operation);
     }
@@ -75,6 +76,7 @@ public final class Operations {
       case INSPECT_DIRECTORY -> new InspectDirectory(request);
       case CONFIRM_DIRECTORY ->
           transaction -> DirectoryChecks.answerConfirmation(transaction, request);
+      case SPLIT_DIRECTORY -> new SplitDirectory(request);
       case PROVE_OBSTACLE -> new ProveObstacle(request);
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -73,11 +74,19 @@ final class PlacementPolicy {
     List<EntryRow> ancestors = transaction.resolveAncestors(path);
     int groupDepth = path.getDepth();
     while (groupDepth > 1
+        && !Fragments.isSplit(ancestors.get(groupDepth - 1))
         && ancestors.get(groupDepth - 1).getChildPartition() == directory.getChildPartition()) {
       groupDepth--;
     }
     RouteHint.Builder hint =
-        RouteHint.newBuilder().setDepth(path.getDepth()).setGroupDepth(groupDepth);
+        RouteHint.newBuilder()
+            .addAllFragmentPartitions(directory.getFragmentPartitionsList())
+            .setDepth(path.getDepth())
+            .setGroupDepth(groupDepth);
+    if (groupDepth > 0) {
+      hint.addAllParentFragmentPartitions(
+          ancestors.get(groupDepth - 1).getFragmentPartitionsList());
+    }
     for (int depth = path.getDepth(); depth > 0; depth--) {
       Placement placement =
           (depth == path.getDepth() ? directory : ancestors.get(depth)).getPlacement();

@@ -6,6 +6,7 @@ import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.EntryRow;
@@ -34,7 +35,10 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
       throw new OperationException(Status.NOT_FOUND);
     }
     Page page =
-        transaction.readPage(directory, Name.decode(request.getName()), Page.MAX_ENTRY_COUNT);
+        transaction.readPage(
+            Fragments.getFragment(directory, transaction.getPartitionIndex()),
+            Name.decode(request.getName()),
+            Page.MAX_ENTRY_COUNT);
     return InspectDirectory.summarizePage(page, request.getRequiredOwner())
         .clearPage()
         .setAttributes(directory.toByteString());

@@ -1,5 +1,6 @@
 package io.spatefs.namenode.ops;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
@@ -7,6 +8,7 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -44,6 +46,9 @@ public record ReclaimDirectory(EntryRow directory, int limit)
     boolean hasMore = page.hasMore() || remoteLinks.getNamesCount() > 0;
     if (!hasMore) {
       writes.dropDirectory(directory.getId());
+      if (directory.getFragment()) {
+        writes.writeRow(RecordKeys.encodeBaseFilterKey(directory.getId()), ByteString.EMPTY);
+      }
     }
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -82,7 +83,8 @@ final class SubtreeGuard {
     }
     PartitionRequest request =
         PartitionRequest.newBuilder()
-            .setPartition(entries.get(depth - 1).getChildPartition())
+            .setPartition(
+                Fragments.selectPartition(entries.get(depth - 1), path.getNameBytes(depth - 1)))
             .setClearRemovableFlag(path.getPrefix(depth).encode())
             .build();
     transaction.callWithoutLocks(request);
@@ -109,7 +111,9 @@ final class SubtreeGuard {
     }
     PartitionRequest request =
         PeerClient.createRequest(
-                entries.get(topDepth - 1), new Name(path.getNameBytes(topDepth - 1)))
+                new EntryLocation(
+                        entries.get(topDepth - 1), new Name(path.getNameBytes(topDepth - 1)))
+                    .toLocator())
             .setAnnounceChange(change)
             .build();
     if (transaction.callWithoutLocks(request).getWatchId() != entries.get(topDepth).getWatchId()) {
@@ -125,6 +129,7 @@ final class SubtreeGuard {
         .setOwner(entry.getOwner())
         .setGroup(entry.getGroup())
         .setChildPartition(entry.getChildPartition())
+        .addAllFragmentPartitions(entry.getFragmentPartitionsList())
         .setCreationTimeMicros(entry.getCreationTimeMicros())
         .setOwnerRemovable(entry.getOwnerRemovable());
   }

@@ -11,11 +11,16 @@ import io.spatefs.namenode.coherence.LockTable;
 import io.spatefs.namenode.coherence.SharerTable;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.fragment.NameCollector;
+import io.spatefs.namenode.fragment.RangeReads;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
 /** The state of one partition while this instance owns one epoch of it. */
 public final class OwnedPartition {
@@ -27,6 +32,8 @@ public final class OwnedPartition {
   private final DirectoryRemovals removals;
   private final OwnedPartitions owner;
   private final RecordListener listener;
+  private final RangeReads rangeReads = new RangeReads();
+  private final Long2ObjectMap<NameCollector> nameCollectors = new Long2ObjectArrayMap<>();
 
   /** Does the background work that pending records stand for, whichever owner wrote them. */
   public interface RecordListener {
@@ -67,6 +74,15 @@ public final class OwnedPartition {
     return locks;
   }
 
+  public RangeReads getRangeReads() {
+    return rangeReads;
+  }
+
+  /** Returns, by directory id, the collectors that get each name that is written. */
+  public Long2ObjectMap<NameCollector> getNameCollectors() {
+    return nameCollectors;
+  }
+
   public PartitionCache getCache() {
     return cache;
   }
@@ -78,6 +94,7 @@ public final class OwnedPartition {
 
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
   public CachedDirectory openDirectory(EntryRow directory) {
+    checkState(!Fragments.isSplit(directory), "a partition has one fragment of a split directory");
     long creationTimeMicros = directory.getCreationTimeMicros();
     CachedDirectory cached = cache.findDirectory(directory.getId(), creationTimeMicros);
     if (cached != null) {
@@ -160,6 +177,11 @@ public final class OwnedPartition {
     }
     CachedDirectory cached = openDirectory(write.directory());
     markWritten(write.directory());
+    rangeReads.recordWrite(cached.getId(), name);
+    NameCollector collector = nameCollectors.get(cached.getId());
+    if (collector != null && !write.value().isEmpty()) {
+      collector.addName(name);
+    }
     long sequence =
         log.append(RecordKeys.encodeEntryKey(cached.getId(), name.bytes()), write.value());
     cached.write(

@@ -1,6 +1,9 @@
 package io.spatefs.namenode.peer;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.spatefs.namenode.cache.Name;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.wire.DirectoryConfirmation;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
@@ -28,20 +31,27 @@ public interface PeerClient {
         .setDirectory(identifyDirectory(directory));
   }
 
-  /** Asks whether the directory {@code id} is still at {@code locator} (L8). */
-  static PartitionRequest.Builder createConfirmation(EntryLocator locator, long id, long sequence) {
+  /** Starts a request about the entry at {@code locator}. */
+  static PartitionRequest.Builder createRequest(EntryLocator locator) {
     EntryRow parent =
         EntryRow.newBuilder()
             .setId(locator.getDirectoryId())
             .setChildPartition(locator.getPartition())
             .build();
-    return createRequest(parent, Name.decode(locator.getName()))
+    return createRequest(parent, Name.decode(locator.getName()));
+  }
+
+  /** Asks whether the directory {@code id} is still at {@code locator} (L8). */
+  static PartitionRequest.Builder createConfirmation(EntryLocator locator, long id, long sequence) {
+    return createRequest(locator)
         .setConfirmDirectory(DirectoryConfirmation.newBuilder().setId(id).setSequence(sequence));
   }
 
   /** Returns the fields of {@code directory} that the owner of its children needs. */
   static EntryRow.Builder identifyDirectory(EntryRow directory) {
+    checkState(!Fragments.isSplit(directory), "a request names one fragment of a split directory");
     return EntryRow.newBuilder()
+        .setFragment(directory.getFragment())
         .setId(directory.getId())
         .setChildPartition(directory.getChildPartition())
         .setCreationTimeMicros(directory.getCreationTimeMicros());

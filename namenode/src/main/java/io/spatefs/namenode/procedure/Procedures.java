@@ -95,6 +95,14 @@ public final class Procedures {
           case SHARE_PAGE_WITH -> transaction -> sharing.sharePage(transaction, request);
           case READ_INODE -> transaction -> sharing.readInode(transaction, request);
           case WOUND -> transaction -> SharingRequests.contestLock(transaction, request);
+          case SEAL_DIRECTORY ->
+              transaction -> FragmentRequests.sealDirectory(transaction, request.getDirectory());
+          case READ_FRAGMENT -> new ReadFragment(environment.loop(), request);
+          case VALIDATE_FRAGMENT ->
+              transaction -> FragmentRequests.validateFragment(transaction, request);
+          case READ_CHILD_CHANGE_TIME ->
+              transaction ->
+                  FragmentRequests.readChildChangeTime(transaction, request.getDirectory());
           case PREPARE -> new PrepareStep(participant, request);
           case RESOLVE -> transaction -> resolveIntent(transaction, request);
           case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getTransactionId());

@@ -87,6 +87,7 @@ public final class Reclaimer {
             EntryRow.newBuilder()
                 .setId(reclamation.getDirectoryId())
                 .setChildPartition(reclamation.getChildPartition())
+                .setFragment(reclamation.getFragment())
                 .setCreationTimeMicros(reclamation.getCreationTimeMicros())
                 .build();
         callCount++;

@@ -66,7 +66,7 @@ public final class RemovalCheck {
   public PartitionRequest.Builder createProofRequest(Obstacle obstacle) {
     ObstacleProof.Builder proof = ObstacleProof.newBuilder();
     traceAncestors(obstacle.node).reversed().forEach(node -> proof.addNames(node.name));
-    return PeerClient.createRequest(obstacle.node.directory, obstacle.start)
+    return PeerClient.createRequest(obstacle.fragment, obstacle.start)
         .setRequiredOwner(rules.remover().user())
         .setProveObstacle(proof);
   }

@@ -3,6 +3,7 @@ package io.spatefs.namenode.removal;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
@@ -45,7 +46,7 @@ final class SubtreeVisit {
   private int pendingWeight;
   private boolean cancelled;
 
-  private record Range(SubtreeNode node, Name start) {
+  private record Range(SubtreeNode node, EntryRow fragment, Name start) {
     int getWeight() {
       return start.equals(Name.MIN) ? 1 : SCAN_WEIGHT;
     }
@@ -62,7 +63,7 @@ final class SubtreeVisit {
   /** Visits {@code nodes} too, and sees every write to them that was decided before this call. */
   void addAll(Collection<SubtreeNode> nodes) {
     fencedEpochs = new Int2LongOpenHashMap();
-    nodes.forEach(node -> unvisited.push(new Range(node, Name.MIN)));
+    nodes.forEach(this::pushDirectory);
     sendCalls();
   }
 
@@ -84,6 +85,12 @@ final class SubtreeVisit {
     cancelled = true;
   }
 
+  private void pushDirectory(SubtreeNode node) {
+    for (EntryRow fragment : Fragments.listFragments(node.directory)) {
+      unvisited.push(new Range(node, fragment, Name.MIN));
+    }
+  }
+
   private void sendCalls() {
     while (obstacles.isEmpty() && pendingWeight < MAX_WEIGHT && !unvisited.isEmpty()) {
       pendingWeight += unvisited.element().getWeight();
@@ -92,7 +99,7 @@ final class SubtreeVisit {
   }
 
   private void sendCall(Range range) {
-    EntryRow directory = range.node.directory;
+    EntryRow directory = range.fragment;
     Int2LongMap epochs = fencedEpochs;
     peers.call(
         PeerClient.createRequest(directory, range.start)
@@ -116,17 +123,16 @@ final class SubtreeVisit {
   private void onSummary(Range range, PartitionReply.Builder summary) {
     pendingWeight -= range.getWeight();
     if (rules.isObstacle(range.node.directory, summary)) {
-      obstacles.add(new Obstacle(range.node, range.start));
+      obstacles.add(new Obstacle(range.node, range.fragment, range.start));
     } else {
       ListingPage page = summary.getPage();
       if (page.getHasMore()) {
-        unvisited.push(new Range(range.node, Name.decode(summary.getEndName())));
+        unvisited.push(new Range(range.node, range.fragment, Name.decode(summary.getEndName())));
       }
       for (int index = 0; index < page.getNamesCount(); index++) {
         EntryRow child = Messages.parse(EntryRow.parser(), page.getAttributes(index));
         if (!rules.isProvenRemovable(child)) {
-          unvisited.push(
-              new Range(new SubtreeNode(child, page.getNames(index), range.node), Name.MIN));
+          pushDirectory(new SubtreeNode(child, page.getNames(index), range.node));
         }
       }
       sendCalls();

@@ -1,5 +1,7 @@
 package io.spatefs.namenode.resolve;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
@@ -18,6 +20,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
@@ -51,6 +54,7 @@ public final class Resolver {
   private final CacheLoader loader;
   private final PathMemo memo;
   private final InodeSnapshots snapshots;
+  private final BaseFilters filters;
   private final EventLoop loop;
 
   public Resolver(
@@ -59,7 +63,9 @@ public final class Resolver {
       OwnedPartitions partitions,
       CacheLoader loader,
       InodeSnapshots snapshots,
+      BaseFilters filters,
       EventLoop loop) {
+    this.filters = filters;
     this.snapshots = snapshots;
     this.loop = loop;
     this.cache = cache;
@@ -81,7 +87,7 @@ public final class Resolver {
   public EntryRow resolveDirectory(Reader reader, Principal principal, SpatePath path) {
     CachedEntry[] entries = findMemoizedEntries(reader, path);
     if (entries == null) {
-      return walk(reader, principal, path);
+      return filters.attachFilter(reader, walk(reader, principal, path));
     }
     int depth = entries.length - 1;
     for (int index = 0; index < depth; index++) {
@@ -94,7 +100,7 @@ public final class Resolver {
     } else {
       reader.getReadSet().getEntries().addAll(Arrays.asList(entries));
     }
-    return entries[depth].getAttributes();
+    return filters.attachFilter(reader, entries[depth].getAttributes());
   }
 
   /** Returns the directories from the root to the parent of {@code path}, in a mutable list. */
@@ -109,7 +115,9 @@ public final class Resolver {
       entries.addAll(Arrays.asList(memoized));
     }
     return new ArrayList<>(
-        Lists.transform(entries.subList(firstIndex, entries.size()), CachedEntry::getAttributes));
+        Lists.transform(
+            entries.subList(firstIndex, entries.size()),
+            entry -> filters.attachFilter(reader, entry.getAttributes())));
   }
 
   private CachedEntry @Nullable [] findMemoizedEntries(Reader reader, SpatePath path) {
@@ -123,7 +131,9 @@ public final class Resolver {
     EntryRow directory = lookUp(reader, ROOT_PARENT, Name.MIN).getAttributes();
     for (int index = 0; index < path.getDepth(); index++) {
       requireSearchable(principal, directory);
-      CachedEntry entry = findCached(reader, directory, new Name(path.getNameBytes(index)));
+      Name name = new Name(path.getNameBytes(index));
+      directory = selectFragment(reader, directory, name);
+      CachedEntry entry = findCached(reader, directory, name);
       if (entry == null) {
         throw loader.loadAncestor(reader, directory, reads.getLastDirectory(), path, index);
       }
@@ -167,6 +177,11 @@ public final class Resolver {
     if (!principal.hasAccess(directory, SEARCH_ACCESS)) {
       throw new OperationException(Status.PERMISSION_DENIED);
     }
+  }
+
+  /** Like {@link Fragments#selectFragment}, for a {@code directory} that may lack its filter. */
+  public EntryRow selectFragment(Reader reader, EntryRow directory, Name name) {
+    return Fragments.selectFragment(filters.attachFilter(reader, directory), name.bytes());
   }
 
   /** Returns the entry, which may be an absent one. */
@@ -338,6 +353,7 @@ public final class Resolver {
   }
 
   private CachedDirectory open(Reader reader, EntryRow directory, @Nullable OwnedPartition owner) {
+    checkState(!Fragments.isSplit(directory), "a split directory is read by its fragments");
     CachedDirectory cached =
         owner != null
             ? owner.openDirectory(directory)

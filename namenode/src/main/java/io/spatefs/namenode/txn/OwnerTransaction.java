@@ -18,7 +18,9 @@ import io.spatefs.namenode.resolve.Reader;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -60,6 +62,8 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable PreparedSteps steps;
   private PrepareLimiter.@Nullable Permit preparePermit;
   private @Nullable SubtreePermission subtreePermission;
+  private @Nullable FragmentListing fragmentListing;
+  private FragmentTimes.@Nullable Query timeQuery;
   private @Nullable Runnable commitAction;
   private @Nullable Waiter waiter;
   private long[] ids = LongArrays.EMPTY_ARRAY;
@@ -67,6 +71,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private long timeMicros;
   private int woundCount;
   private boolean loadRecorded;
+  private boolean additionRecorded;
   private boolean progressed;
 
   /** {@code resume} schedules the next run of {@code procedure}. */
@@ -92,6 +97,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     partition = next;
     locks = null;
     results = null;
+    fragmentListing = null;
     ids = LongArrays.EMPTY_ARRAY;
   }
 
@@ -133,8 +139,32 @@ public final class OwnerTransaction implements Transaction, Reader {
   /** Returns only if the buffered writes may be applied in this run (C1). */
   public void prepareWrites() {
     if (writes != null && !writes.getEntries().isEmpty()) {
+      awaitRangeLocks(writes);
       getLocks().prepareWrites(writes, null);
     }
+  }
+
+  /**
+   * Suspends while a listing has locked one of {@code buffered}. The listing may wait for entry
+   * locks.
+   */
+  private void awaitRangeLocks(WriteSet buffered) {
+    for (WriteSet.EntryWrite write : buffered.getEntries()) {
+      WaitList queue =
+          getPartition().getRangeReads().findWriterQueue(write.directory().getId(), write.name());
+      if (queue != null) {
+        releaseLocks();
+        throw suspendOn(queue);
+      }
+    }
+  }
+
+  FragmentTimes.@Nullable Query getTimeQuery() {
+    return timeQuery;
+  }
+
+  void setTimeQuery(FragmentTimes.Query query) {
+    timeQuery = query;
   }
 
   /** Runs {@code action} right after the writes of this run are applied, if they are. */
@@ -358,7 +388,8 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public CachedEntry lookUp(EntryRow directory, Name name) {
+  public CachedEntry lookUp(EntryRow parent, Name name) {
+    EntryRow directory = services.resolver().selectFragment(this, parent, name);
     WriteSet.EntryWrite buffered =
         writes == null || directory.getChildPartition() != getPartitionIndex()
             ? null
@@ -392,11 +423,20 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
+    if (Fragments.isSplit(directory)) {
+      if (fragmentListing == null || fragmentListing.getDirectoryId() != directory.getId()) {
+        fragmentListing = new FragmentListing(this, directory.getId());
+      }
+      return fragmentListing.readEncodedPage(directory, start, limit, encoder);
+    }
     return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
   }
 
   @Override
   public long readChildChangeMicros(EntryRow directory) {
+    if (Fragments.isSplit(directory)) {
+      return services.fragmentTimes().readChildChangeMicros(this, directory);
+    }
     return services.resolver().readChildChangeMicros(this, directory);
   }
 
@@ -471,6 +511,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     checkState(
         otherPartition != getPartitionIndex(), "a step in the own partition needs no intent");
     awaitStepCapacity(otherPartition);
+    awaitRangeLocks(getWrites());
     getLocks().prepareWrites(getWrites(), Lock.Mode.WRITE);
     if (steps == null) {
       steps = new PreparedSteps(services.coordinator(), this);
@@ -495,16 +536,22 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {
     CachedDirectory cached = getPartition().openDirectory(directory);
-    if (!cached.isConfirmed() && getPartition().mayBeRemoved(directory)) {
+    if (!cached.isConfirmed(directory.getFragment()) && getPartition().mayBeRemoved(directory)) {
       PartitionRequest.Builder request =
           PeerClient.createConfirmation(
               locator.get(), directory.getId(), cached.getConfirmationSequence());
+      request.getConfirmDirectoryBuilder().setExpectedSplit(directory.getFragment());
       if (call(request.setPriority(getWaitPriority()).build()).getStatus() != Status.OK) {
         throw new OperationException(
             Status.UNAVAILABLE, "directory " + directory.getId() + " was just moved or removed");
       }
     }
-    cached.markConfirmed();
+    cached.markConfirmed(directory.getFragment());
+    if (!additionRecorded) {
+      additionRecorded = true;
+      boolean internalRename = writes != null && writes.removesChildOf(directory.getId());
+      services.splitter().recordAddition(getPartition(), directory, internalRename, locator);
+    }
   }
 
   @Override

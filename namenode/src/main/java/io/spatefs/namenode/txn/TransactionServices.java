@@ -20,6 +20,8 @@ public record TransactionServices(
     TransactionCoordinator coordinator,
     PrepareLimiter prepareLimiter,
     SubtreeWatches watches,
+    DirectorySplitter splitter,
+    FragmentTimes fragmentTimes,
     Cache<ByteString, ByteString> immutableRows) {
   private static final long MAX_IMMUTABLE_ROW_BYTES = 4 << 20;
 

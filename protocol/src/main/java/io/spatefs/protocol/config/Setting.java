@@ -99,6 +99,10 @@ public enum Setting {
   CACHE_MEBIBYTES("namenode.cache.mib", "256", "Bound of the cache and the sharer table."),
   MAX_DIRECT_INVALIDATIONS(
       "namenode.invalidations.direct.max", "48", "An invalidation for more sharers is relayed."),
+  SPLIT_RATE(
+      "namenode.split.rate",
+      "2000",
+      "New names per second at which a directory is split; 0 for never."),
   MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
   MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
   STORE_READ_BUDGET(

@@ -3,6 +3,7 @@ package io.spatefs.simulation.check;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.FileLocks;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
@@ -20,10 +21,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The namespace as the store has it at one instant. */
 public final class StoredNamespace {
@@ -31,6 +34,8 @@ public final class StoredNamespace {
 
   private final Map<DirectoryKey, ListingPage.Builder> directories = new LinkedHashMap<>();
   private final List<String> pendingRecords = new ArrayList<>();
+  private final Map<DirectoryKey, ByteString> filters = new LinkedHashMap<>();
+  private final Map<Long, EntryRow> splitDirectories = new HashMap<>();
 
   public StoredNamespace(InMemoryStore store, int partitionCount) {
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -38,10 +43,10 @@ public final class StoredNamespace {
       for (var row : store.copyRows(partition, Table.NAMESPACE).entrySet()) {
         ByteString key = row.getKey();
         switch (key.byteAt(0)) {
-          case RecordKeys.ENTRY_TAG ->
-              getPage(partition, RecordKeys.decodeDirectoryId(key))
-                  .addNames(ByteString.copyFrom(RecordKeys.decodeName(key)))
-                  .addAttributes(EntryRows.toAttributes(row.getValue()));
+          case RecordKeys.ENTRY_TAG -> addEntry(partition, key, row.getValue());
+          case RecordKeys.BASE_FILTER_TAG ->
+              filters.put(
+                  new DirectoryKey(partition, RecordKeys.decodeDirectoryId(key)), row.getValue());
           case RecordKeys.CHILD_CHANGE_TAG -> getPage(partition, RecordKeys.decodeDirectoryId(key));
           case RecordKeys.PENDING_TAG -> {
             recordCount++;
@@ -80,14 +85,14 @@ public final class StoredNamespace {
     EntryRow entry = RecordKeys.DEFAULT_ROOT;
     for (int depth = 0; depth < path.getDepth(); depth++) {
       ByteString name = ByteString.copyFrom(path.getNameBytes(depth));
-      ListingPage.Builder page =
-          directories.get(new DirectoryKey(entry.getChildPartition(), entry.getId()));
+      int partition = Fragments.selectPartition(attachFragments(entry), name.toByteArray());
+      ListingPage.Builder page = directories.get(new DirectoryKey(partition, entry.getId()));
       if (page == null || !page.getNamesList().contains(name)) {
         return Optional.empty();
       }
       locators
           .addLocatorsBuilder()
-          .setPartition(entry.getChildPartition())
+          .setPartition(partition)
           .setDirectoryId(entry.getId())
           .setName(name);
       entry =
@@ -101,7 +106,13 @@ public final class StoredNamespace {
     Set<DirectoryKey> visited = new HashSet<>();
     visited.add(new DirectoryKey(Partitioning.ROOT_PARTITION, RecordKeys.ROOT_PARENT_ID));
     visitDirectory(SpatePath.ROOT, RecordKeys.DEFAULT_ROOT, new HashMap<>(), visited);
-    return directories.keySet().stream()
+    Set<DirectoryKey> storedKeys = new LinkedHashSet<>(directories.keySet());
+    for (DirectoryKey filter : filters.keySet()) {
+      if (visited.stream().noneMatch(key -> key.id == filter.id)) {
+        storedKeys.add(filter);
+      }
+    }
+    return storedKeys.stream()
         .filter(
             key ->
                 !visited.contains(key)
@@ -116,11 +127,7 @@ public final class StoredNamespace {
       EntryRow directory,
       Map<SpatePath, ListingPage> listings,
       Set<DirectoryKey> visited) {
-    if (!visited.add(new DirectoryKey(directory.getChildPartition(), directory.getId()))) {
-      throw new AssertionError(
-          "two entries: directory " + directory.getId() + " is also at " + path);
-    }
-    ListingPage page = getPage(directory.getChildPartition(), directory.getId()).build();
+    ListingPage page = mergeFragments(path, attachFragments(directory), visited);
     listings.put(path, replaceLinks(page));
     for (int index = 0; index < page.getNamesCount(); index++) {
       EntryRow child = Messages.parse(EntryRow.parser(), page.getAttributes(index));
@@ -154,5 +161,59 @@ public final class StoredNamespace {
     return directories.computeIfAbsent(
         new DirectoryKey(partition, directoryId),
         _ -> ListingPage.newBuilder().setDirectoryId(directoryId));
+  }
+
+  public int getSplitDirectoryCount() {
+    return splitDirectories.size();
+  }
+
+  private void addEntry(int partition, ByteString key, ByteString value) {
+    getPage(partition, RecordKeys.decodeDirectoryId(key))
+        .addNames(ByteString.copyFrom(RecordKeys.decodeName(key)))
+        .addAttributes(EntryRows.toAttributes(value));
+    EntryRow entry = Messages.parse(EntryRow.parser(), value);
+    if (Fragments.isSplit(entry)) {
+      splitDirectories.put(entry.getId(), entry);
+    }
+  }
+
+  /** Returns {@code directory} with its fragments and filter, which its attributes lack. */
+  private EntryRow attachFragments(EntryRow directory) {
+    EntryRow split = splitDirectories.get(directory.getId());
+    return split == null
+        ? directory
+        : split.toBuilder()
+            .setBaseFilter(
+                filters.getOrDefault(
+                    new DirectoryKey(split.getFilterPartition(), split.getId()), ByteString.EMPTY))
+            .build();
+  }
+
+  private ListingPage mergeFragments(
+      SpatePath path, EntryRow directory, Set<DirectoryKey> visited) {
+    Map<ByteString, ByteString> entries =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    for (EntryRow fragment : Fragments.listFragments(directory)) {
+      int partition = fragment.getChildPartition();
+      if (!visited.add(new DirectoryKey(partition, directory.getId()))) {
+        throw new AssertionError(
+            "two entries: directory " + directory.getId() + " is also at " + path);
+      }
+      ListingPage.Builder page = getPage(partition, directory.getId());
+      for (int index = 0; index < page.getNamesCount(); index++) {
+        ByteString name = page.getNames(index);
+        if (Fragments.selectPartition(directory, name.toByteArray()) != partition) {
+          throw new AssertionError(
+              "wrong fragment: %s of %s is in partition %d"
+                  .formatted(name.toStringUtf8(), path, partition));
+        }
+        entries.put(name, page.getAttributes(index));
+      }
+    }
+    return ListingPage.newBuilder()
+        .setDirectoryId(directory.getId())
+        .addAllNames(entries.keySet())
+        .addAllAttributes(entries.values())
+        .build();
   }
 }

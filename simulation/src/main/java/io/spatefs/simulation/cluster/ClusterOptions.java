@@ -59,6 +59,7 @@ public record ClusterOptions(
             .with(Setting.TARGET_RATE, scheduler.drawElement(List.of(10, 20_000)))
             .with(Setting.SCALE_IN_DELAY, "1s")
             .with(Setting.SPARE_COUNT, scheduler.drawElement(List.of(0, 1, 3)))
+            .with(Setting.SPLIT_RATE, scheduler.drawElement(List.of(0, 0, 1, 1, 2, 4)))
             .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
@@ -98,6 +99,7 @@ public record ClusterOptions(
         configured.maxClientConnections(),
         nameScanSize,
         configured.maxDirectInvalidations(),
+        configured.splitRate(),
         configured.outcomeRetention(),
         configured.strictLease());
   }

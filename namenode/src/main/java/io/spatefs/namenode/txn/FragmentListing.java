@@ -1,0 +1,134 @@
+package io.spatefs.namenode.txn;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedEntry;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a split directory (F3). It reads all fragments, merges and encodes their pages in one
+ * run, and then has each fragment validate its page. That run is the listing's linearization point.
+ */
+final class FragmentListing {
+  private static final int MIN_LOCK_MILLIS = 32;
+  private static final int MAX_LOCK_DOUBLING_COUNT = 4;
+
+  private final OwnerTransaction transaction;
+  private final long directoryId;
+  private int failureCount;
+  private @Nullable Candidate candidate;
+
+  private record Candidate(
+      ByteString encoded, long requiredSequence, List<PartitionRequest> validations) {}
+
+  FragmentListing(OwnerTransaction transaction, long directoryId) {
+    this.transaction = transaction;
+    this.directoryId = directoryId;
+  }
+
+  long getDirectoryId() {
+    return directoryId;
+  }
+
+  ByteString readEncodedPage(
+      EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
+    List<PartitionRequest> reads = createReads(directory, start, limit);
+    if (candidate == null) {
+      List<PartitionReply> replies = transaction.callAll(reads);
+      Page page = mergePages(replies, limit);
+      candidate =
+          new Candidate(
+              encodePage(page, encoder),
+              transaction.getReadSet().getRequiredSequence(),
+              IntStream.range(0, reads.size())
+                  .mapToObj(
+                      index ->
+                          reads.get(index).toBuilder()
+                              .setName(page.end().encode())
+                              .setValidateFragment(replies.get(index).getRangeReadId())
+                              .build())
+                  .toList());
+    }
+    if (transaction.callAll(candidate.validations).stream()
+            .allMatch(reply -> reply.getStatus() == Status.OK)
+        && !candidate.encoded.isEmpty()) {
+      transaction.getReadSet().requireDurable(candidate.requiredSequence);
+      return candidate.encoded;
+    }
+    reads.forEach(transaction.getResults()::discardCall);
+    candidate.validations.forEach(transaction.getResults()::discardCall);
+    candidate = null;
+    failureCount++;
+    throw transaction.backOff();
+  }
+
+  /** Returns no bytes if the inode of a link is gone, which means that {@code page} is stale. */
+  private static ByteString encodePage(Page page, Function<Page, ByteString> encoder) {
+    try {
+      return encoder.apply(page);
+    } catch (OperationException e) {
+      if (e.getStatus() != Status.NOT_FOUND) {
+        throw e;
+      }
+      return ByteString.EMPTY;
+    }
+  }
+
+  private List<PartitionRequest> createReads(EntryRow directory, Name start, int limit) {
+    // The margin makes a short page unlikely. The base may have all names of the range.
+    int fragmentLimit =
+        Math.min(limit, 3 * limit / (2 * directory.getFragmentPartitionsCount()) + 20);
+    return Fragments.listFragments(directory).stream()
+        .map(
+            fragment ->
+                PeerClient.createRequest(fragment, start)
+                    .setLimit(
+                        fragment.getChildPartition() == directory.getChildPartition()
+                            ? limit
+                            : fragmentLimit)
+                    .setPriority(transaction.getPriority())
+                    .setHoldMillis(
+                        MIN_LOCK_MILLIS << Math.min(failureCount, MAX_LOCK_DOUBLING_COUNT))
+                    .setReadFragment(true)
+                    .build())
+        .toList();
+  }
+
+  /** Returns up to {@code limit} entries of the range that all of {@code replies} cover. */
+  private Page mergePages(List<PartitionReply> replies, int limit) {
+    Name end = Collections.min(Lists.transform(replies, reply -> Name.decode(reply.getEndName())));
+    List<Map.Entry<Name, ByteString>> rows = new ArrayList<>();
+    for (PartitionReply reply : replies) {
+      for (int index = 0; index < reply.getPage().getNamesCount(); index++) {
+        Name name = Name.decode(reply.getPage().getNames(index));
+        if (!name.isBefore(end)) {
+          break;
+        }
+        rows.add(Map.entry(name, reply.getPage().getAttributes(index)));
+      }
+    }
+    rows.sort(Map.Entry.comparingByKey());
+    return new Page(
+        directoryId,
+        rows.stream()
+            .limit(limit)
+            .map(row -> CachedEntry.createDurable(row.getKey(), row.getValue()))
+            .toList(),
+        rows.size() > limit ? rows.get(limit - 1).getKey().getSuccessor() : end);
+  }
+}

@@ -1,0 +1,106 @@
+package io.spatefs.namenode.txn;
+
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.wait.WaitList;
+import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Reads the child change time of split directories (F4). It is {@link #LEAD_MICROS} after the last
+ * change, or the present if that is earlier, so a fragment with a recent change need not ask the
+ * others.
+ */
+public final class FragmentTimes {
+  private static final long LEAD_MICROS = 250_000;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+
+  private final EventLoop loop;
+  private final PeerClient peers;
+
+  /** For each directory with a query in flight, the query that later readers share. */
+  private final Map<Long, Query> nextQueries = new HashMap<>();
+
+  /** A request to all fragments, which is sent after the arrival of every reader that uses it. */
+  static final class Query {
+    private final long directoryId;
+    private final WaitList waiters = new WaitList();
+    private long lastChangeMicros;
+    private int missingReplyCount;
+
+    private Query(EntryRow directory) {
+      directoryId = directory.getId();
+      missingReplyCount = directory.getFragmentPartitionsCount();
+    }
+  }
+
+  public FragmentTimes(EventLoop loop, PeerClient peers) {
+    this.loop = loop;
+    this.peers = peers;
+  }
+
+  long readChildChangeMicros(OwnerTransaction transaction, EntryRow directory) {
+    long nowMicros = transaction.getTimeMicros();
+    Query query = transaction.getTimeQuery();
+    if (query != null && query.directoryId == directory.getId() && query.missingReplyCount == 0) {
+      // An mtime that was set explicitly after the last change must not be overtaken.
+      return query.lastChangeMicros <= directory.getMtimeSetMicros()
+          ? query.lastChangeMicros
+          : Math.clamp(nowMicros, query.lastChangeMicros, query.lastChangeMicros + LEAD_MICROS);
+    }
+    long localMicros =
+        transaction.readChildChangeMicros(
+            Fragments.getFragment(directory, transaction.getPartitionIndex()));
+    if (localMicros > directory.getMtimeSetMicros() && nowMicros <= localMicros + LEAD_MICROS) {
+      return Math.max(nowMicros, localMicros);
+    }
+    query = nextQueries.get(directory.getId());
+    if (query == null) {
+      query = new Query(directory);
+      sendQuery(directory, query);
+    }
+    transaction.setTimeQuery(query);
+    throw transaction.suspendOn(query.waiters);
+  }
+
+  private void sendQuery(EntryRow directory, Query query) {
+    nextQueries.put(directory.getId(), new Query(directory));
+    Runnable countDown =
+        Waiter.createCountDown(
+            query.missingReplyCount,
+            () -> {
+              if (query.missingReplyCount == 0) {
+                endQuery(directory, query);
+              } else {
+                loop.schedule(RETRY_DELAY, () -> endQuery(directory, query));
+              }
+            });
+    for (EntryRow fragment : Fragments.listFragments(directory)) {
+      peers.call(
+          PeerClient.createRequest(fragment, Name.MIN).setReadChildChangeTime(true),
+          reply -> {
+            if (reply.getStatus() == Status.OK) {
+              query.missingReplyCount--;
+              query.lastChangeMicros =
+                  Math.max(query.lastChangeMicros, reply.getChildChangeMicros());
+            }
+            countDown.run();
+          });
+    }
+  }
+
+  private void endQuery(EntryRow directory, Query query) {
+    Query next = Objects.requireNonNull(nextQueries.remove(directory.getId()));
+    query.waiters.wakeAll();
+    if (!next.waiters.isEmpty()) {
+      sendQuery(directory, next);
+    }
+  }
+}
