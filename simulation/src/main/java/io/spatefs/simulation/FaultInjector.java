@@ -74,6 +74,7 @@ final class FaultInjector {
     enableFault(() -> selectNamenode(this::replaceDuringCoordinatorRestart));
     enableFault(() -> selectNamenode(this::delayGrants));
     enableFault(this::partitionNetwork);
+    enableFault(() -> selectNamenode(process -> process.throttle(0.2, drawDurationNanos())));
     if (scheduler.drawBoolean(0.3)) {
       // A zombie shows only to a reader, and only if the other faults leave time for writes.
       faults.addAll(
