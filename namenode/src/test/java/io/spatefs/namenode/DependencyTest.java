@@ -11,7 +11,7 @@ class DependencyTest {
       strings = {
         "io.spatefs.store.StoreNode",
         "org.rocksdb.RocksDB",
-        "com.alipay.sofa.jraft.Node",
+        "io.spatefs.store.raft.RaftNode",
         "org.postgresql.Driver"
       })
   void namenodeDoesNotDependOnStorageEngines(String className) {

@@ -10,9 +10,13 @@ import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
 import io.spatefs.store.postgres.PostgresStoreNode;
+import io.spatefs.store.raft.HeartbeatSender;
 import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.NodeLatencies;
 import io.spatefs.store.raft.RaftTransport;
+import io.spatefs.store.raft.SnapshotClient;
 import io.spatefs.store.replica.NodeSupervisor;
+import io.spatefs.store.replica.RaftDispatcher;
 import io.spatefs.store.replica.ReplicaSet;
 import io.spatefs.store.replica.ReplicatedBackend;
 import io.spatefs.store.server.ReadPool;
@@ -24,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -79,13 +82,12 @@ public final class StoreNode implements AutoCloseable {
     Settings unpaced = settings.with(Setting.SEND_INTERVAL, "0ms");
     NettyRuntime listenerRuntime = NettyRuntime.createServer(unpaced);
     resources.register(listenerRuntime::close);
-    // Responses to Raft requests can make JRaft read its log, so they have their own loop.
+    replicationLoop = listenerRuntime;
+    // For status polls and snapshot downloads.
     NettyRuntime peerRuntime = NettyRuntime.createServer(unpaced);
     resources.register(peerRuntime::close);
-    replicationLoop = peerRuntime;
     NettyRuntime heartbeatRuntime = NettyRuntime.createServer(unpaced);
     resources.register(heartbeatRuntime::close);
-    // JRaft refuses to install a snapshot below a path that is not canonical.
     Path root = dataDirectory.toFile().getCanonicalFile().toPath();
     DataDirectory directory = DataDirectory.open(root, layout, address);
     resources.register(directory::close);
@@ -113,24 +115,30 @@ public final class StoreNode implements AutoCloseable {
             directory,
             rocksOptions,
             listenerRuntime,
-            new RaftTransport(peerRuntime, peerRuntime),
-            new RaftTransport(heartbeatRuntime, heartbeatRuntime),
+            new RaftTransport(listenerRuntime, listenerRuntime),
+            new SnapshotClient(peerRuntime, peerRuntime),
+            new NodeLatencies(listenerRuntime, directory.getIdentity().getMember()),
             new ReadPool(
                 listenerRuntime,
                 createReadPool("store-read-", READ_THREAD_COUNT),
                 Math.clamp(coreCount / 2, 2, READ_THREAD_COUNT),
                 READ_THREAD_COUNT),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
-            blockingExecutor,
-            ConcurrentHashMap.newKeySet());
+            blockingExecutor);
     ReplicaSet replicas = new ReplicaSet(context);
     resources.register(replicas::close);
     var supervisor =
         new NodeSupervisor(
             context, replicas, new StatusPoller(peerRuntime, peerRuntime, POLL_TIMEOUT), addresses);
     resources.register(supervisor::close);
+    var dispatcher =
+        new RaftDispatcher(
+            context,
+            replicas,
+            new HeartbeatSender(heartbeatRuntime, heartbeatRuntime, tuning.getTiming()));
     var server =
-        new StoreServer(listenerRuntime, new ReplicatedBackend(context, replicas, supervisor));
+        new StoreServer(
+            listenerRuntime, new ReplicatedBackend(context, replicas, supervisor, dispatcher));
     supervisor.start(() -> listenerRuntime.listen(address, server));
   }
 

@@ -3,6 +3,7 @@ package io.spatefs.store;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.store.raft.Timing;
 import java.time.Duration;
 
 /** The validated settings of a store node that may change between restarts. */
@@ -14,6 +15,10 @@ public record StoreTuning(
         (long) settings.getInt(Setting.STORE_SNAPSHOT_MEBIBYTES, 1, 1 << 16) << 20,
         readDuration(settings, Setting.STORE_ELECTION_TIMEOUT, 300, 60_000),
         readDuration(settings, Setting.STORE_BATCH_INTERVAL, 0, 100));
+  }
+
+  public Timing getTiming() {
+    return new Timing(electionTimeout);
   }
 
   private static Duration readDuration(

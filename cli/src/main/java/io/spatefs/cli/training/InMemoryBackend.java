@@ -1,6 +1,5 @@
 package io.spatefs.cli.training;
 
-import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreNodeStatus;
@@ -61,10 +60,5 @@ final class InMemoryBackend implements StoreBackend {
   public void handleAdminRequest(
       StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder) {
     responder.accept(StoreNodeStatus.newBuilder());
-  }
-
-  @Override
-  public void handleRaftRequest(RaftMessage request, Consumer<RaftMessage> responder) {
-    throw new UnsupportedOperationException("an in-memory store has no replicas");
   }
 }

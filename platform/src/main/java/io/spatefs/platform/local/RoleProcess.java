@@ -128,7 +128,7 @@ public final class RoleProcess {
       command.add(SETSID.toString());
     }
     if (Role.SERVERS.contains(role)) {
-      // RocksDB, JRaft and the JVM's crash reports create files by the umask, which Java cannot
+      // RocksDB and the JVM's crash reports create files by the umask, which Java cannot
       // set.
       Collections.addAll(command, "/bin/sh", "-c", "umask 077 && exec \"$@\"", "sh");
     }

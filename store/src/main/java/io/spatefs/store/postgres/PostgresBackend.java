@@ -1,6 +1,5 @@
 package io.spatefs.store.postgres;
 
-import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.protocol.wire.StoreAdminRequest;
@@ -101,9 +100,6 @@ final class PostgresBackend implements StoreBackend {
   }
 
   /** Only a misconfigured node sends one, and its request times out. */
-  @Override
-  public void handleRaftRequest(RaftMessage request, Consumer<RaftMessage> responder) {}
-
   private String findLeader(int shard) {
     StoreStatus status = peerStatus;
     return layout.selectInitialReplicas(shard, addresses).stream()

@@ -1,126 +1,99 @@
 package io.spatefs.store.raft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.google.protobuf.Message;
-import io.spatefs.protocol.wire.Envelope;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.primitives.Ints;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.RaftMessage;
-import java.time.Duration;
+import io.spatefs.protocol.wire.StoreMember;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.Set;
 
 /**
- * Prevents elections, and a leader's resignation, while replication is busy.
- *
- * <p>JRaft's own heartbeats wait for the replicator's lock, for a read of the log, and behind the
- * entries on their connection. These name log index 0, which matches every log, so they need no
- * lock and no disk. They have their own loop and connections.
+ * Tells a node's peers which shards it leads, and measures the round trip to each. It has its own
+ * loop and connections, so that busy replication causes no election.
  */
-final class HeartbeatSender implements AutoCloseable {
-  /** The fields of the last request that JRaft sent to a follower, without its entries. */
-  private record Follower(
-      String groupId, String leaderId, String peerId, long term, long requestNanos) {}
+public final class HeartbeatSender {
+  /** With the default election timeout, these cover about a second. */
+  private static final int SAMPLE_COUNT = 12;
 
-  private record Reply(long term, long sentNanos, Envelope envelope) {}
+  private record Announcement(RaftMessage heartbeat, Set<StoreMember> peers, long timeNanos) {}
 
+  private final EventLoop loop;
   private final RaftTransport transport;
-  private final Duration interval;
-  private final Duration timeout;
   private final long leaseNanos;
-  private final BooleanSupplier leading;
-  private final Function<Message, RaftMessage> encoder;
-  private final Map<String, Follower> followersByAddress = new ConcurrentHashMap<>();
-  private final Map<String, Reply> repliesByAddress = new ConcurrentHashMap<>();
-  private volatile boolean closed;
+  private final Map<StoreMember, RoundTrips> roundTripsByPeer = new HashMap<>();
+  private volatile Announcement announcement =
+      new Announcement(RaftMessage.getDefaultInstance(), Set.of(), 0);
 
-  /** A follower that JRaft has sent nothing for {@code lease} gets no further heartbeat. */
-  HeartbeatSender(
-      RaftTransport transport,
-      Duration interval,
-      Duration lease,
-      BooleanSupplier leading,
-      Function<Message, RaftMessage> encoder) {
-    this.transport = transport;
-    this.interval = interval;
-    this.timeout = interval.multipliedBy(2);
-    this.leaseNanos = lease.toNanos();
-    this.leading = leading;
-    this.encoder = encoder;
-  }
+  /** The latest round trips to a peer. They do not overlap, so one pause yields one sample. */
+  private static final class RoundTrips {
+    private final Queue<Long> samplesNanos = EvictingQueue.create(SAMPLE_COUNT);
+    private long lastSampleEndNanos;
 
-  /** Runs until {@link #close}. */
-  void scheduleHeartbeats() {
-    if (!closed) {
-      transport.getLoop().schedule(interval, this::sendHeartbeats);
+    void addSample(long sentNanos, long nowNanos) {
+      if (samplesNanos.isEmpty() || sentNanos - lastSampleEndNanos >= 0) {
+        samplesNanos.add(nowNanos - sentNanos);
+        lastSampleEndNanos = nowNanos;
+      }
+    }
+
+    int computeMedianMicros() {
+      return samplesNanos.size() < SAMPLE_COUNT
+          ? 0
+          : Ints.saturatedCast(
+              samplesNanos.stream().sorted().toList().get(SAMPLE_COUNT / 2) / 1000);
     }
   }
 
-  /** Thread-safe. */
-  void recordRequest(String address, AppendEntriesRequest request) {
-    followersByAddress.put(
-        address,
-        new Follower(
-            request.getGroupId(),
-            request.getServerId(),
-            request.getPeerId(),
-            request.getTerm(),
-            transport.getLoop().getMonotonicNanos()));
+  public HeartbeatSender(EventLoop loop, Network network, Timing timing) {
+    this.loop = loop;
+    transport = new RaftTransport(loop, network);
+    transport.setResponseHandler(this::handleResponse);
+    leaseNanos = timing.getLease().toNanos();
+    loop.scheduleRepeating(timing.getHeartbeatInterval(), this::sendHeartbeats);
   }
 
   /**
-   * Returns a substitute for the reply to {@code request}, which timed out, if that is one of
-   * JRaft's heartbeats and the follower has answered one of these since {@code sentNanos}.
-   * Thread-safe.
+   * Sets what to send, and to whom, for one lease. So a node whose replication loop hangs loses its
+   * leaderships. Thread-safe.
    */
-  @Nullable Envelope findReply(String address, Message request, long sentNanos) {
-    Reply reply = repliesByAddress.get(address);
-    // JRaft's probes have no entries either, but have empty data.
-    return reply != null
-            && request instanceof AppendEntriesRequest append
-            && append.getEntriesCount() == 0
-            && !append.hasData()
-            && append.getTerm() == reply.term
-            && reply.sentNanos - sentNanos >= 0
-        ? reply.envelope
-        : null;
+  public void renewHeartbeat(RaftMessage heartbeat, Set<StoreMember> peers) {
+    announcement = new Announcement(heartbeat, peers, loop.getMonotonicNanos());
   }
 
   private void sendHeartbeats() {
-    scheduleHeartbeats();
-    long nowNanos = transport.getLoop().getMonotonicNanos();
-    followersByAddress.values().removeIf(follower -> nowNanos - follower.requestNanos > leaseNanos);
-    if (leading.getAsBoolean()) {
-      followersByAddress.forEach(this::sendHeartbeat);
+    Announcement latest = announcement;
+    long nowNanos = loop.getMonotonicNanos();
+    roundTripsByPeer.keySet().retainAll(latest.peers);
+    if (nowNanos - latest.timeNanos > leaseNanos) {
+      return;
+    }
+    for (StoreMember peer : latest.peers) {
+      RaftMessage.Builder request = latest.heartbeat.toBuilder().setReceiver(peer);
+      request
+          .getHeartbeatBuilder()
+          .setSentNanos(nowNanos)
+          .setRoundTripMicros(
+              roundTripsByPeer.computeIfAbsent(peer, _ -> new RoundTrips()).computeMedianMicros());
+      transport.sendRequest(request);
     }
   }
 
-  private void sendHeartbeat(String address, Follower follower) {
-    var heartbeat =
-        AppendEntriesRequest.newBuilder()
-            .setGroupId(follower.groupId)
-            .setServerId(follower.leaderId)
-            .setPeerId(follower.peerId)
-            .setTerm(follower.term)
-            .setPrevLogIndex(0)
-            .setPrevLogTerm(0)
-            .setCommittedIndex(0)
-            .build();
-    long sentNanos = transport.getLoop().getMonotonicNanos();
-    transport.sendRequest(
-        address,
-        encoder.apply(heartbeat),
-        timeout,
-        reply -> {
-          if (reply != null) {
-            repliesByAddress.put(address, new Reply(follower.term, sentNanos, reply));
-          }
-        });
+  public static RaftMessage createResponse(RaftMessage request) {
+    return RaftMessage.newBuilder()
+        .setSender(request.getReceiver())
+        .setHeartbeat(
+            RaftMessage.Heartbeat.newBuilder().setSentNanos(request.getHeartbeat().getSentNanos()))
+        .build();
   }
 
-  @Override
-  public void close() {
-    closed = true;
+  private void handleResponse(RaftMessage response) {
+    RoundTrips roundTrips = roundTripsByPeer.get(response.getSender());
+    if (roundTrips != null && response.hasHeartbeat()) {
+      roundTrips.addSample(response.getHeartbeat().getSentNanos(), loop.getMonotonicNanos());
+    }
   }
 }

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +44,10 @@ final class LogSegment implements AutoCloseable {
   private int recordCount;
   private long fileBytes;
 
+  interface PayloadVisitor {
+    void visitPayload(ByteBuffer payload) throws IOException;
+  }
+
   private LogSegment(Path file) throws IOException {
     String[] nameParts = MoreFiles.getNameWithoutExtension(file).split("-");
     this.file = file;
@@ -70,7 +73,7 @@ final class LogSegment implements AutoCloseable {
   }
 
   /** Opens {@code file} and passes each payload before its first invalid record to the visitor. */
-  static LogSegment load(Path file, Consumer<ByteBuffer> payloadVisitor) throws IOException {
+  static LogSegment load(Path file, PayloadVisitor payloadVisitor) throws IOException {
     LogSegment segment = new LogSegment(file);
     try {
       segment.indexRecords(payloadVisitor);
@@ -82,7 +85,7 @@ final class LogSegment implements AutoCloseable {
   }
 
   /** Reuses one buffer, because touching new memory is slower than reading the file. */
-  private void indexRecords(Consumer<ByteBuffer> payloadVisitor) throws IOException {
+  private void indexRecords(PayloadVisitor payloadVisitor) throws IOException {
     ByteBuffer chunk = ByteBuffer.allocate(LOAD_CHUNK_BYTES);
     for (int previousCount = -1;
         recordCount > previousCount && fileBytes - getUsedBytes() > HEADER_BYTES; ) {
@@ -99,7 +102,7 @@ final class LogSegment implements AutoCloseable {
       chunk.clear().limit(chunkBytes);
       for (ByteBuffer payload; (payload = decodeRecord(chunk)) != null; ) {
         addOffset(payload.remaining());
-        payloadVisitor.accept(payload);
+        payloadVisitor.visitPayload(payload);
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.spatefs.store.raft;
 
-import com.alipay.sofa.jraft.entity.LogId;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;

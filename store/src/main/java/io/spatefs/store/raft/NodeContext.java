@@ -1,6 +1,6 @@
 package io.spatefs.store.raft;
 
-import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardLayout;
@@ -8,30 +8,27 @@ import io.spatefs.store.StoreTuning;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.RocksOptions;
 import io.spatefs.store.server.ReadPool;
-import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
  * What the replicas of one store node share.
  *
- * @param loop the loop of the node's listener
- * @param heartbeatTransport has its own loop and connections, which never carry a log entry
+ * @param loop the loop of the node's listener, its Raft nodes and {@code transport}
  * @param readPool runs namenodes' reads
  * @param scanExecutor a bounded pool for reads of a cut, which must not delay namenodes
- * @param blockingExecutor an unbounded pool for elections, snapshots and status requests
- * @param ledShards the shards that this node leads; thread-safe
+ * @param blockingExecutor an unbounded pool for snapshot reads and status requests
  */
 public record NodeContext(
     StoreTuning tuning,
     DataDirectory directory,
     RocksOptions rocksOptions,
-    EventLoop loop,
+    NettyRuntime loop,
     RaftTransport transport,
-    RaftTransport heartbeatTransport,
+    SnapshotClient snapshotClient,
+    NodeLatencies latencies,
     ReadPool readPool,
     Executor scanExecutor,
-    Executor blockingExecutor,
-    Set<Integer> ledShards) {
+    Executor blockingExecutor) {
   public StoreMember getMember() {
     return directory.getIdentity().getMember();
   }

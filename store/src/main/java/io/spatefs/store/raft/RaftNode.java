@@ -1,310 +1,337 @@
 package io.spatefs.store.raft;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.StateMachine;
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.State;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.error.InvokeTimeoutException;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.storage.FileService;
-import com.google.protobuf.Message;
-import io.spatefs.protocol.wire.Envelope;
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
-import io.spatefs.store.ShardView;
-import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One member of a shard's Raft group: a JRaft node behind its {@link RecoveryGate}. */
-public final class RaftNode implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
-  private static final int SEGMENT_BYTES = 16 << 20;
+/**
+ * One member of a shard's Raft group, behind its {@link RecoveryGate}. It is deterministic and
+ * confined to one loop, except where a method says otherwise. All I/O goes through {@link Workers}.
+ */
+public final class RaftNode {
+  /**
+   * What a replica knows of its term's leader.
+   *
+   * @param address of the leader or of the likely winner of an election; empty if unknown
+   * @param elected this replica leads
+   * @param serving this replica leads, and has applied the entries of all earlier terms
+   */
+  public record Leadership(long term, String address, boolean elected, boolean serving) {}
 
-  static {
-    // JRaft grows a snapshot chunk's buffer by this much at a time, by default 1 KiB.
-    System.setProperty("jraft.byte_buf.size", String.valueOf(GroupOptions.SNAPSHOT_CHUNK_BYTES));
-    // Its buffer pools are per thread, and each would retain thousands of such buffers.
-    System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
-    // Protobuf warns that JRaft's generated code is slow on crafted input. It only ever parses
-    // this node's files and messages from holders of the cluster secret.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+  /** What a replica keeps on its disk. {@code initialVoters} apply to an empty log. */
+  record Storage(
+      LogStorage log,
+      VoteStorage vote,
+      SnapshotStorage snapshots,
+      List<StoreMember> initialVoters) {}
+
+  /** The node that a replica runs in. */
+  interface Host {
+    Executor getExecutor(Workers.Kind kind);
+
+    /** The response, if any, goes to {@link #handleResponse} of the same replica. */
+    void sendRequest(RaftMessage.Builder request);
+
+    /** The replica has stopped after an error of its storage or state machine. */
+    void onFailure(Throwable cause);
   }
 
-  private final NodeContext context;
-  private final int shard;
+  private final StoreMember self;
   private final RecoveryGate gate;
-  private final LostVoterTracker lostVoterTracker;
-  private final StopMarker stopMarker;
-  private final AtomicLong refusedPreVoteCount = new AtomicLong();
-  private final PreVoteArbiter arbiter = new PreVoteArbiter();
-  private final SegmentLogStorage logStorage;
-  private final NodeImpl node;
-  private final NodeInternals internals;
-  private final HeartbeatSender heartbeats;
+  private final Workers workers;
+  private final RaftLog log;
+  private final LogApplier applier;
+  private final ReplicaContext context;
+  private final Election election;
+  private @Nullable Leader leader;
+  private volatile Leadership leadership = new Leadership(0, "", false, false);
+  private Runnable leadershipListener = () -> {};
 
-  /** Loads the shard's last snapshot into {@code stateMachine} and starts recovering. */
-  public RaftNode(
-      NodeContext context, int shard, StateMachine stateMachine, Consumer<String> failureListener)
+  /** Loads the stored snapshot into {@code stateMachine}. Blocks, and may run on any thread. */
+  RaftNode(
+      StoreMember self,
+      EventLoop loop,
+      Timing timing,
+      Storage storage,
+      StateMachine stateMachine,
+      RecoveryGate gate,
+      Host host)
       throws IOException {
-    Path directory = context.directory().getShardDirectory(shard);
-    PeerId self = RaftCodec.toPeer(context.getMember());
-    this.context = context;
-    this.shard = shard;
-    this.gate = new RecoveryGate(context.getMember());
-    this.lostVoterTracker = new LostVoterTracker(context.getMember());
-    this.stopMarker = new StopMarker(directory);
-    long stoppedStartId = stopMarker.consumeMarker();
-    if (stoppedStartId != 0) {
-      gate.expectStart(
-          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
-    }
-    this.logStorage =
-        new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES, failureListener);
-    NodeOptions options =
-        new GroupOptions(context, shard, logStorage, stateMachine, this::sendRequest);
-    this.node = new NodeImpl("shard-" + shard, self);
-    Duration electionTimeout = context.tuning().electionTimeout();
-    this.heartbeats =
-        new HeartbeatSender(
-            context.heartbeatTransport(),
-            electionTimeout.dividedBy(GroupOptions.HEARTBEATS_PER_TIMEOUT),
-            electionTimeout.multipliedBy(GroupOptions.TIMEOUTS_PER_LEASE),
-            this::isElected,
-            this::encodeRequest);
-    GroupExecutor.registerGroup(node.getGroupId());
-    NodeManager.getInstance().addAddress(self.getEndpoint());
-    if (!node.init(options)) {
-      close();
-      throw new IOException("cannot load the Raft state in " + directory);
-    }
-    DurableFiles.syncPath(directory);
-    this.internals = new NodeInternals(node);
-    internals.setVoteTimeout(node.getOptions().getElectionTimeoutMs() / 2);
-    internals.startElectionTimer(GroupOptions.ELECTION_CHECK_MILLIS);
-    heartbeats.scheduleHeartbeats();
-  }
-
-  private boolean admitRequest(Message request) {
-    if (!gate.allowsRequest(request)) {
-      return false;
-    }
-    return !(request instanceof RequestVoteRequest vote && vote.getPreVote())
-        || (!isElected() && arbiter.admitPreVote(vote));
-  }
-
-  private void sendRequest(
-      String address, Message request, InvokeCallback callback, Duration timeout) {
-    if (!admitRequest(request)) {
-      context
-          .blockingExecutor()
-          .execute(
-              () ->
-                  callback.complete(
-                      RaftCodec.createRefusal("this replica may not campaign yet"), null));
-      return;
-    }
-    if (request instanceof AppendEntriesRequest append) {
-      heartbeats.recordRequest(address, append);
-    }
-    RaftMessage message = encodeRequest(request);
-    long sentNanos = context.loop().getMonotonicNanos();
-    Executor executor = selectExecutor(request);
-    context
-        .transport()
-        .sendRequest(
-            address,
-            message,
-            timeout,
-            directReply -> {
-              Envelope reply =
-                  directReply != null
-                      ? directReply
-                      : heartbeats.findReply(address, request, sentNanos);
-              executor.execute(() -> completeRequest(address, request, callback, reply));
+    this.self = self;
+    this.gate = gate;
+    workers =
+        new Workers(
+            loop,
+            host::getExecutor,
+            cause -> {
+              host.onFailure(cause);
+              stop();
             });
+    SnapshotManifest.Position position = storage.snapshots.getPosition();
+    log =
+        new RaftLog(
+            storage.log,
+            storage.vote,
+            workers,
+            LogId.fromPosition(position),
+            position.getIndex() == 0
+                ? new Configuration(0, storage.initialVoters, List.of())
+                : Configuration.fromPosition(position));
+    applier = new LogApplier(log, stateMachine, storage.snapshots, workers);
+    context =
+        new ReplicaContext(
+            self,
+            timing,
+            log,
+            applier,
+            workers,
+            (member, request) -> host.sendRequest(request.setSender(self).setReceiver(member)));
+    election = new Election(context, gate, loop.getRandom(), new RoleChanges());
   }
 
-  private void completeRequest(
-      String address, Message request, InvokeCallback callback, @Nullable Envelope reply) {
-    if (reply == null) {
-      callback.complete(null, new InvokeTimeoutException("no reply from " + address));
-      return;
+  private final class RoleChanges implements Election.Listener {
+    @Override
+    public void onTermChanged(@Nullable StoreMember candidate) {
+      becomeFollower(candidate == null ? "" : candidate.getAddress());
     }
-    Message response = RaftCodec.decodeMessage(reply.getStore().getRaft());
-    if (request instanceof RequestVoteRequest vote
-        && vote.getPreVote()
-        && !(response instanceof RequestVoteResponse answer && answer.getGranted())) {
-      refusedPreVoteCount.incrementAndGet();
+
+    @Override
+    public void onElected() {
+      Leader elected = new Leader(context);
+      leader = elected;
+      publishLeadership(self.getAddress(), false);
+      elected.start(
+          () -> {
+            if (leader == elected) {
+              publishLeadership(self.getAddress(), true);
+            }
+          });
     }
-    callback.complete(response, null);
   }
 
-  private RaftMessage encodeRequest(Message request) {
-    return RaftCodec.encodeMessage(request)
-        .setClusterId(context.getClusterId())
-        .setShard(shard)
-        .build();
-  }
-
-  /** Appends must stay in order and only enqueue work. Every other message waits for the disk. */
-  private Executor selectExecutor(Message request) {
-    return request instanceof AppendEntriesRequest ? Runnable::run : context.blockingExecutor();
-  }
-
-  /** Handles a request from another replica. {@code responder} is called on any thread. */
-  public void handleRequest(RaftMessage message, Consumer<RaftMessage> responder) {
-    Message request = RaftCodec.decodeMessage(message);
-    RpcRequestClosure done =
-        new RpcRequestClosure(null) {
-          @Override
-          public void sendResponse(Message response) {
-            responder.accept(RaftCodec.encodeMessage(response).build());
-          }
-        };
-    selectExecutor(request)
-        .execute(
-            () -> {
-              Message response;
-              try {
-                response =
-                    admitRequest(request)
-                        ? dispatchRequest(request, done)
-                        : RaftCodec.createRefusal(
-                            "the replica is recovering or prefers another candidate");
-              } catch (RuntimeException e) {
-                LOG.warn("Shard {}: cannot handle a Raft request", shard, e);
-                response = RaftCodec.createRefusal(e.toString());
-              }
-              if (response != null) {
-                done.sendResponse(response);
-              }
-            });
-  }
-
-  private @Nullable Message dispatchRequest(Message request, RpcRequestClosure done) {
-    String self = node.getServerId().toString();
-    return switch (request) {
-      case AppendEntriesRequest append when append.getPeerId().equals(self) ->
-          node.handleAppendEntriesRequest(append, done);
-      case RequestVoteRequest vote when vote.getPeerId().equals(self) ->
-          vote.getPreVote() ? handlePreVote(vote) : node.handleRequestVoteRequest(vote);
-      case TimeoutNowRequest transfer when transfer.getPeerId().equals(self) ->
-          node.handleTimeoutNowRequest(transfer, done);
-      case InstallSnapshotRequest install when install.getPeerId().equals(self) ->
-          node.handleInstallSnapshot(install, done);
-      case GetFileRequest download -> readSnapshotChunk(download, done);
-      default -> RaftCodec.createRefusal("the request is not for peer " + self);
-    };
-  }
-
-  /** JRaft grants a pre-vote for the term in which it is a candidate, which splits the vote. */
-  private Message handlePreVote(RequestVoteRequest request) {
-    if (internals.getConfiguration().isEmpty() && node.getLeaderId() == null) {
-      // JRaft refuses unknown candidates, and the new replicas of a salvaged shard know none.
-      return RequestVoteResponse.newBuilder().setTerm(internals.getTerm()).setGranted(true).build();
+  private void becomeFollower(String leaderAddress) {
+    Leader deposed = leader;
+    leader = null;
+    publishLeadership(leaderAddress, false);
+    if (deposed != null) {
+      deposed.close();
     }
-    Message response = node.handlePreVoteRequest(request);
-    return node.getNodeState() == State.STATE_CANDIDATE && request.getTerm() == internals.getTerm()
-        ? RaftCodec.createRefusal("this replica is a candidate in term " + request.getTerm())
-        : response;
   }
 
-  /** Cancels the download of a released snapshot, which JRaft would retry for 2 s per file. */
-  private static Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure done) {
-    Message response = FileService.getInstance().handleGetFile(request, done);
-    return response instanceof ErrorResponse error
-            && error.getErrorCode() == RaftError.ENOENT.getNumber()
-        ? error.toBuilder().setErrorCode(RaftError.ECANCELED.getNumber()).build()
-        : response;
-  }
-
-  /** Learns from statuses that were requested after this replica started. */
-  public void observeShard(ShardView view) {
-    if (!gate.hasFloor()) {
-      // After a restart of all replicas the preferred leader campaigns first, which spreads the
-      // leaders' replay over the nodes.
-      boolean preferred =
-          internals.getConfiguration().getConf().getPeers().indexOf(node.getServerId()) == 0;
-      internals.expireElectionTimeout(preferred ? 0 : 5 * GroupOptions.ELECTION_CHECK_MILLIS);
+  private void publishLeadership(String address, boolean serving) {
+    var changed = new Leadership(context.getTerm(), address, leader != null, serving);
+    if (!changed.equals(leadership)) {
+      leadership = changed;
+      leadershipListener.run();
     }
-    gate.observeShard(view);
   }
 
-  /** {@code view} must have been requested after the previous one had returned. */
-  public void trackLostVoter(ShardView view) {
-    lostVoterTracker.observeShard(view);
+  public void setLeadershipListener(Runnable listener) {
+    leadershipListener = listener;
   }
 
-  /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
-  public void forceVoters(List<StoreMember> voters) {
-    gate.forceRecovery();
-    Configuration configuration = new Configuration(RaftCodec.toPeers(voters));
-    LOG.warn(
-        "Shard {}: forced the voters to {}: {}",
-        shard,
-        configuration,
-        node.resetPeers(configuration));
+  /** Thread-safe. */
+  public Leadership getLeadership() {
+    return leadership;
   }
 
-  public void forceRecovery() {
-    gate.forceRecovery();
-  }
-
-  /** Is true from the election on, so before the log has been applied. Takes no lock. */
-  public boolean isElected() {
-    return node.isLeader(false);
-  }
-
-  /** Returns whether the state machine is in a batch of committed entries. */
+  /** Returns whether committed entries wait for the state machine. Thread-safe. */
   public boolean isApplying() {
-    return internals.isApplying();
+    return applier.getAppliedIndex() < applier.getCommitIndex();
   }
 
+  /** Thread-safe. */
   public boolean isRecovered() {
-    if (!gate.isRecovered()) {
-      gate.observeProgress(internals.getLastLogId(), internals.getAppliedIndex());
-    }
     return gate.isRecovered();
   }
 
-  /**
-   * Appends on the transport's loop, which also sends the entry. {@code done} runs on any thread.
-   */
-  public void proposeEntry(byte[] payload, Closure done) {
-    context
-        .transport()
-        .getLoop()
-        .execute(() -> GroupExecutor.runWithTasks(() -> internals.appendEntry(payload, done)));
+  /** Must be called every {@link Timing#TICK}. */
+  public void handleTick() {
+    if (workers.isStopped()) {
+      return;
+    }
+    if (leader == null) {
+      election.handleTick();
+      if (election.isPreVoting()) {
+        becomeFollower("");
+      }
+    } else if (!leader.handleTick()) {
+      resign();
+    }
+    // A follower applies only here, so that many entries share one wake-up of the applying thread.
+    applier.startWork();
+    log.startWrites();
+    log.releaseEntries(
+        Math.min(
+            applier.getAppliedIndex(),
+            leader == null ? Long.MAX_VALUE : leader.getReleasableIndex()));
+    if (!gate.isRecovered()) {
+      long syncedIndex = log.getSyncedIndex();
+      gate.observeProgress(
+          new LogId(syncedIndex, log.getTerm(syncedIndex)), applier.getAppliedIndex());
+    }
+  }
+
+  private void resign() {
+    if (leader != null) {
+      leader.nominateSuccessor();
+    }
+    becomeFollower("");
+  }
+
+  /** Returns a response that promises nothing. */
+  public static RaftMessage createRefusal(RaftMessage request) {
+    RaftMessage.Builder response = createResponse(request);
+    return (request.hasVote() ? response.setVoteResult(createVoteResult(request)) : response)
+        .build();
+  }
+
+  private static RaftMessage.Builder createResponse(RaftMessage request) {
+    return RaftMessage.newBuilder()
+        .setShard(request.getShard())
+        .setOpenId(request.getOpenId())
+        .setSender(request.getReceiver());
+  }
+
+  private static RaftMessage.VoteResult.Builder createVoteResult(RaftMessage request) {
+    return RaftMessage.VoteResult.newBuilder()
+        .setPreVote(request.getVote().getPreVote())
+        .setRequestedTerm(request.getTerm());
+  }
+
+  void handleRequest(RaftMessage request, Consumer<RaftMessage> responder) {
+    if (workers.isStopped()
+        || !request.getReceiver().equals(self)
+        || !gate.allowsRequest(request)) {
+      responder.accept(createRefusal(request));
+    } else if (request.hasAppend()) {
+      handleAppend(request, responder);
+    } else if (request.hasVote()) {
+      var result = createVoteResult(request).setGranted(election.handleRequest(request));
+      RaftMessage response =
+          createResponse(request).setTerm(context.getTerm()).setVoteResult(result).build();
+      log.runAfterSync(() -> responder.accept(response));
+    } else {
+      if (request.hasTransfer() && request.getTerm() == context.getTerm()) {
+        election.startCampaign();
+      }
+      responder.accept(createResponse(request).build());
+    }
+  }
+
+  /** The node at {@code address} has said that it leads {@code term}. */
+  public void observeLeader(String address, long term) {
+    if (term == context.getTerm() && leader == null && !workers.isStopped()) {
+      election.observeLeader();
+      becomeFollower(address);
+    }
+  }
+
+  /** The node at {@code address} has closed its connection, as an exiting process does. */
+  public void suspectNode(String address) {
+    if (leader == null && leadership.address.equals(address) && !workers.isStopped()) {
+      becomeFollower("");
+      election.suspectLeader();
+    }
+  }
+
+  private void handleAppend(RaftMessage request, Consumer<RaftMessage> responder) {
+    RaftMessage.Append append = request.getAppend();
+    election.observeTerm(request.getTerm());
+    observeLeader(request.getSender().getAddress(), request.getTerm());
+    RaftMessage.Builder response = createResponse(request).setTerm(context.getTerm());
+    if (request.getTerm() < context.getTerm() || leader != null || log.isBacklogged()) {
+      responder.accept(response.build());
+      return;
+    }
+    long previousIndex = append.getPreviousIndex();
+    var result = response.getAppendResultBuilder().setPreviousIndex(previousIndex);
+    if (!log.contains(new LogId(previousIndex, append.getPreviousTerm()))) {
+      if (append.getCompacted() && previousIndex > applier.getCommitIndex()) {
+        applier.downloadSnapshot(request.getSender(), this::prepareLogReset);
+      }
+      result.setIndex(Math.clamp(previousIndex - 1, applier.getCommitIndex(), log.getLastIndex()));
+      responder.accept(response.build());
+    } else if (!mergeEntries(append.getEntriesList())) {
+      responder.accept(createRefusal(request));
+    } else {
+      long matchIndex = previousIndex + append.getEntriesCount();
+      applier.advanceCommitIndex(Math.min(append.getCommitIndex(), matchIndex));
+      if (append.getEntriesCount() == 0) {
+        result.setAccepted(true).setIndex(Math.min(matchIndex, log.getSyncedIndex()));
+        responder.accept(response.build());
+      } else {
+        result.setAccepted(true).setIndex(matchIndex);
+        log.runAfterSync(() -> responder.accept(response.build()));
+      }
+    }
+  }
+
+  /** A replica that has campaigned or won during a download did so with an obsolete log. */
+  private void prepareLogReset() {
+    election.endCampaign();
+    if (leader != null) {
+      becomeFollower("");
+    }
+  }
+
+  /** Returns false if a deposed leader contradicts entries that a snapshot has proven committed. */
+  private boolean mergeEntries(List<RaftEntry> entries) {
+    for (RaftEntry entry : entries) {
+      if (log.getTerm(entry.getIndex()) != entry.getTerm()) {
+        if (entry.getIndex() <= applier.getCommitIndex()) {
+          return false;
+        }
+        if (entry.getIndex() <= log.getLastIndex()) {
+          log.truncateSuffix(entry.getIndex() - 1);
+        }
+        log.appendEntry(entry);
+      }
+    }
+    return true;
+  }
+
+  void handleResponse(RaftMessage response) {
+    if (workers.isStopped()) {
+      return;
+    }
+    election.observeTerm(response.getTerm());
+    if (response.hasVoteResult()) {
+      election.handleResult(response.getSender(), response.getVoteResult());
+    } else if (response.hasAppendResult()
+        && leader != null
+        && response.getTerm() == context.getTerm()) {
+      leader.handleResult(response.getSender(), response.getAppendResult());
+    }
+  }
+
+  public boolean acceptsProposals() {
+    return leadership.serving && leader != null && leader.acceptsProposals();
+  }
+
+  /** Requires {@link #acceptsProposals}. */
+  public void proposeEntry(ByteString data, Proposal proposal) {
+    Objects.requireNonNull(leader).proposeEntry(data, proposal);
+  }
+
+  /** Runs {@code callback} once the entries committed so far are applied, or the replica stops. */
+  public void runAfterApply(Runnable callback) {
+    applier.runAfterApply(callback);
   }
 
   /** Starts a snapshot, unless one is running. The log is truncated up to the previous one. */
   public void requestSnapshot() {
-    node.snapshot(null);
+    applier.requestSnapshot();
   }
 
   /**
@@ -312,59 +339,54 @@ public final class RaftNode implements AutoCloseable {
    * caller observes the status and repeats.
    */
   public void requestVoters(List<StoreMember> voters) {
-    Configuration configuration = new Configuration(RaftCodec.toPeers(voters));
-    node.changePeers(
-        configuration,
-        status -> {
-          if (status.getRaftError() != RaftError.EBUSY) {
-            LOG.info("Shard {}: change of voters to {}: {}", shard, configuration, status);
-          }
-        });
+    if (leader != null) {
+      leader.requestVoters(voters);
+    }
   }
 
+  /** Does nothing unless this replica leads and {@code successor} is a voter that keeps up. */
   public void transferLeadership(StoreMember successor) {
-    node.transferLeadershipTo(RaftCodec.toPeer(successor));
+    if (leader != null) {
+      leader.transferLeadership(successor);
+    }
   }
 
-  public ReplicaStatus.Builder getStatus() {
-    LogId lastLogId = internals.getLastLogId();
-    ConfigurationEntry configuration = internals.getConfiguration();
+  /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
+  public void forceVoters(List<StoreMember> voters) {
+    gate.forceRecovery();
+    election.observeTerm(context.getTerm() + 1);
+    log.overrideVoters(voters);
+  }
+
+  /** Returns the new and the old voters, the preferred leader first. */
+  public List<StoreMember> listVoters() {
+    return log.getConfiguration().listMembers();
+  }
+
+  /** The log includes entries that are not synced, because followers may have acknowledged them. */
+  ReplicaStatus.Builder getStatus() {
+    LogId lastId = log.getLastId();
+    Configuration configuration = log.getConfiguration();
     ReplicaStatus.Builder status =
         ReplicaStatus.newBuilder()
-            .setShard(shard)
-            .setTerm(internals.getTerm())
-            .setLastLogTerm(lastLogId.getTerm())
-            .setLastLogIndex(lastLogId.getIndex())
-            .setAppliedIndex(internals.getAppliedIndex())
-            .setConfigurationIndex(configuration.getId().getIndex())
-            .addAllVoters(RaftCodec.toMembers(configuration.getConf().getPeers()))
-            .addAllOldVoters(RaftCodec.toMembers(configuration.getOldConf().getPeers()))
-            .setRefusedPreVoteCount(refusedPreVoteCount.get())
-            .setLogBytes(logStorage.getUsedBytes());
-    lostVoterTracker.updateStatus(status);
-    if (!isRecovered()) {
+            .setTerm(context.getTerm())
+            .setLastLogTerm(lastId.term())
+            .setLastLogIndex(lastId.index())
+            .setAppliedIndex(applier.getAppliedIndex())
+            .setConfigurationIndex(configuration.index())
+            .addAllVoters(configuration.voters())
+            .addAllOldVoters(configuration.oldVoters())
+            .setRefusedPreVoteCount(election.getRefusedPreVoteCount());
+    if (!gate.isRecovered()) {
       return status.setRole(ReplicaStatus.Role.RECOVERING).setDetail(gate.getWaitReason());
     }
-    return status.setRole(
-        node.isLeader() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER);
+    return status.setRole(leader != null ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER);
   }
 
-  /** Leaves a {@link StopMarker}. The replica must be closed for the rest of the node's start. */
-  public void recordCleanStop() throws IOException {
-    if (gate.isRecovered()) {
-      stopMarker.writeMarker(context.directory().getStart().getStartId());
-    }
-  }
-
-  @Override
-  public void close() {
-    heartbeats.close();
-    node.shutdown();
-    try {
-      node.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    logStorage.shutdown();
+  /** Hands over the leadership, if any. Blocking work that has started still runs to its end. */
+  public void stop() {
+    resign();
+    workers.stop();
+    applier.stop();
   }
 }

@@ -1,61 +1,89 @@
 package io.spatefs.store.raft;
 
+import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
-import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.StoreMessage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** Sends the Raft requests of a node's replicas, over one connection per peer. Thread-safe. */
+/**
+ * Sends a node's Raft requests over one connection per peer, and delivers the responses. Every
+ * request gets a response unless its connection fails. Confined to its loop.
+ */
 public final class RaftTransport {
   private static final long RECONNECT_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final EventLoop loop;
-  private final RpcClient client;
+  /** A sender that was itself paused has made only a few requests during the silence. */
+  private static final int MIN_UNANSWERED_COUNT = 5;
 
-  /** The time of the first failed call since the last reply, by address. */
-  private final Map<String, Long> failingSinceNanos = new HashMap<>();
+  private final EventLoop loop;
+  private final Network network;
+  private final Map<String, Link> links = new HashMap<>();
+  private Consumer<RaftMessage> responseHandler = _ -> {};
 
   public RaftTransport(EventLoop loop, Network network) {
     this.loop = loop;
-    this.client = new RpcClient(loop, network);
+    this.network = network;
   }
 
-  EventLoop getLoop() {
-    return loop;
+  public void setResponseHandler(Consumer<RaftMessage> handler) {
+    responseHandler = handler;
   }
 
-  void sendRequest(
-      String address, RaftMessage request, Duration timeout, RpcClient.Callback callback) {
-    Envelope.Builder envelope =
-        Envelope.newBuilder().setStore(StoreMessage.newBuilder().setRaft(request));
-    loop.execute(
-        () ->
-            client.call(
-                address,
-                envelope,
-                timeout,
-                reply -> {
-                  if (reply == null) {
-                    recordFailure(address);
-                  } else {
-                    failingSinceNanos.remove(address);
-                  }
-                  callback.onReply(reply);
-                }));
+  static Envelope.Builder wrapMessage(RaftMessage.Builder message) {
+    return Envelope.newBuilder().setStore(StoreMessage.newBuilder().setRaft(message));
   }
 
-  /** Replaces a silent connection, which TCP would keep retrying with a growing backoff. */
-  private void recordFailure(String address) {
-    long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos - failingSinceNanos.computeIfAbsent(address, _ -> nowNanos)
-        > RECONNECT_AFTER_NANOS) {
-      failingSinceNanos.remove(address);
-      client.disconnect(address);
+  void sendRequest(RaftMessage.Builder request) {
+    String address = request.getReceiver().getAddress();
+    Link link = links.get(address);
+    // TCP would keep retrying a silent connection with a growing backoff.
+    if (link != null && link.isSilent()) {
+      links.remove(address);
+      link.connection.close();
+    }
+    links.computeIfAbsent(address, Link::new).sendRequest(request);
+  }
+
+  private final class Link implements Network.Handler {
+    private final String address;
+    private final Connection connection;
+    private int unansweredCount;
+    private long silentSinceNanos;
+    private long lastRequestNanos;
+
+    Link(String address) {
+      this.address = address;
+      this.connection = network.connect(address, this);
+    }
+
+    boolean isSilent() {
+      return unansweredCount >= MIN_UNANSWERED_COUNT
+          && lastRequestNanos - silentSinceNanos > RECONNECT_AFTER_NANOS;
+    }
+
+    void sendRequest(RaftMessage.Builder request) {
+      lastRequestNanos = loop.getMonotonicNanos();
+      if (unansweredCount++ == 0) {
+        silentSinceNanos = lastRequestNanos;
+      }
+      connection.send(wrapMessage(request).build());
+    }
+
+    @Override
+    public void onMessage(Connection source, Envelope envelope) {
+      unansweredCount = 0;
+      responseHandler.accept(envelope.getStore().getRaft());
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      links.remove(address, this);
     }
   }
 }

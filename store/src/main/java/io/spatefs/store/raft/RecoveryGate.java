@@ -1,11 +1,8 @@
 package io.spatefs.store.raft;
 
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.google.protobuf.Message;
 import io.spatefs.protocol.wire.NodeStart;
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.RaftMessageOrBuilder;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
@@ -118,7 +115,7 @@ public final class RecoveryGate {
     Floor current = floor;
     if (current == null || observed.logId.compareTo(current.logId) < 0) {
       floor = observed;
-      waitReason = "catching up to log index " + observed.logId.getIndex();
+      waitReason = "catching up to log index " + observed.logId.index();
     }
   }
 
@@ -137,6 +134,11 @@ public final class RecoveryGate {
     return floor != null;
   }
 
+  long getFloorTerm() {
+    Floor current = floor;
+    return current == null ? 0 : current.term;
+  }
+
   boolean isRecovered() {
     return recovered;
   }
@@ -146,15 +148,15 @@ public final class RecoveryGate {
   }
 
   /** Applies to requests in both directions, because a candidate votes for itself. */
-  boolean allowsRequest(Message request) {
+  boolean allowsRequest(RaftMessageOrBuilder request) {
     Floor current = floor;
+    RaftMessage.Vote vote = request.getVote();
     return current != null
-        && switch (request) {
-          case AppendEntriesRequest append -> append.getTerm() >= current.term;
-          case InstallSnapshotRequest install -> install.getTerm() >= current.term;
+        && switch (request.getBodyCase()) {
+          case APPEND -> request.getTerm() >= current.term;
           // A pre-vote promises nothing, and its response teaches the candidate the current term.
-          case RequestVoteRequest vote ->
-              (vote.getPreVote() || vote.getTerm() > current.term)
+          case VOTE ->
+              (vote.getPreVote() || request.getTerm() > current.term)
                   && new LogId(vote.getLastLogIndex(), vote.getLastLogTerm())
                           .compareTo(current.logId)
                       >= 0;

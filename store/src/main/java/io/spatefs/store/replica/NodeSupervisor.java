@@ -245,12 +245,10 @@ public final class NodeSupervisor implements AutoCloseable {
   private void salvageShard(ShardView view) {
     ShardReplica replica = replicas.findReplica(view.shard());
     if (replica != null && view.isLastCopy(context.getMember())) {
-      replica
-          .getRaftNode()
-          .forceVoters(
-              view.listCommittedVoters(context.getMember()).stream()
-                  .map(voter -> view.findSuccessor(voter).orElse(voter))
-                  .toList());
+      replica.forceVoters(
+          view.listCommittedVoters(context.getMember()).stream()
+              .map(voter -> view.findSuccessor(voter).orElse(voter))
+              .toList());
     }
   }
 

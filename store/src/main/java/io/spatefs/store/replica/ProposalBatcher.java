@@ -1,33 +1,36 @@
 package io.spatefs.store.replica;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Status;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreLogEntry;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreOperation.CutStep;
 import io.spatefs.protocol.wire.StoreResult;
-import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.PartitionRules;
+import io.spatefs.store.raft.Proposal;
 import io.spatefs.store.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a leader's concurrent writes into log entries. Confined to the listener's loop.
  *
- * <p>An entry costs three fsyncs and a dozen thread wake-ups whatever its size, so a busy node
- * proposes one per batch interval, over all its shards. The wait shrinks with the number of
- * concurrent writers, and a lone writer has none.
+ * <p>An entry costs three fsyncs and four packets whatever its size, so a busy shard proposes one
+ * per batch interval. The wait shrinks with the number of concurrent writers, and a lone writer has
+ * none.
  */
 final class ProposalBatcher {
   private static final int MAX_ENTRY_BYTES = 512 << 10;
-  private static final int MAX_INFLIGHT_ENTRIES = 6;
+  private static final int MAX_INFLIGHT_ENTRIES = 8;
   private static final int MAX_INFLIGHT_BYTES = 3 << 20;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final Duration MAX_HOLD = Duration.ofMillis(500);
@@ -43,22 +46,30 @@ final class ProposalBatcher {
   private final EventLoop loop;
   private final RaftNode raft;
   private final long intervalNanos;
-  private final Set<Integer> ledShards;
+  private final IntFunction<PartitionState> appliedStates;
+
+  /** The partition of each claim that is proposed and not applied. */
+  private final Multiset<Integer> claimedPartitions = HashMultiset.create();
+
   private final Deque<Write> queuedWrites = new ArrayDeque<>();
   private final List<Write> heldWrites = new ArrayList<>();
   private EventLoop.@Nullable Timer holdTimer;
   private long queuedBytes;
+
+  /** Entries count until they are committed, and their bytes until they are applied. */
   private int inflightCount;
+
   private long inflightBytes;
   private long lastProposalNanos;
   private int lastWriteCount = 1;
   private boolean flushScheduled;
 
-  ProposalBatcher(NodeContext context, RaftNode raft) {
-    this.loop = context.loop();
+  ProposalBatcher(
+      EventLoop loop, RaftNode raft, Duration interval, IntFunction<PartitionState> appliedStates) {
+    this.loop = loop;
     this.raft = raft;
-    this.intervalNanos = context.tuning().batchInterval().toNanos();
-    this.ledShards = context.ledShards();
+    this.intervalNanos = interval.toNanos();
+    this.appliedStates = appliedStates;
     this.lastProposalNanos = loop.getMonotonicNanos();
   }
 
@@ -92,9 +103,19 @@ final class ProposalBatcher {
     }
   }
 
-  private void scheduleFlush() {
+  /** Sends the writers of all unproposed writes to the next leader. */
+  void redirectWrites() {
+    endHold();
+    queuedBytes = 0;
+    while (!queuedWrites.isEmpty()) {
+      queuedWrites.remove().callback.accept(null);
+    }
+  }
+
+  void scheduleFlush() {
     if (flushScheduled
         || queuedWrites.isEmpty()
+        || !raft.acceptsProposals()
         || inflightCount >= MAX_INFLIGHT_ENTRIES
         || inflightBytes >= MAX_INFLIGHT_BYTES) {
       return;
@@ -109,7 +130,7 @@ final class ProposalBatcher {
   }
 
   private long computeNextProposalNanos() {
-    long periodNanos = Math.max(1, intervalNanos * ledShards.size());
+    long periodNanos = Math.max(1, intervalNanos);
     long delayNanos = (lastWriteCount - 1 + inflightCount) * DELAY_NANOS_PER_WRITER;
     // Busy shards propose at the same instants, so that their messages share packets and wake-ups.
     return delayNanos < periodNanos
@@ -119,6 +140,9 @@ final class ProposalBatcher {
 
   private void flushWrites() {
     flushScheduled = false;
+    if (queuedWrites.isEmpty() || !raft.acceptsProposals()) {
+      return;
+    }
     List<Write> writes = new ArrayList<>();
     int entryBytes = 0;
     // A cut is named by its log index, so an entry has at most one HOLD.
@@ -131,50 +155,88 @@ final class ProposalBatcher {
     queuedBytes -= entryBytes;
     lastProposalNanos = loop.getMonotonicNanos();
     lastWriteCount = writes.size();
-    Proposal proposal = new Proposal(writes);
-    inflightCount++;
-    inflightBytes += proposal.entry.getSerializedSize();
-    raft.proposeEntry(proposal.entry.toByteArray(), proposal);
+    Batch batch = new Batch(writes);
+    raft.proposeEntry(batch.entry.toByteString(), batch);
     scheduleFlush();
   }
 
-  /** One proposed log entry. */
-  final class Proposal implements Closure {
+  /**
+   * Returns whether a write whose entry has just committed is certain to be durable. Only a claim
+   * among the unapplied entries could fence a commit that the applied state accepts.
+   */
+  private boolean isDurableOnceCommitted(StoreOperation operation) {
+    return operation.hasCommit()
+        && (claimedPartitions.isEmpty() || !claimedPartitions.contains(operation.getPartition()))
+        && PartitionRules.checkCommit(
+                appliedStates.apply(operation.getPartition()), operation.getCommit())
+            != PartitionRules.CommitAction.FENCE;
+  }
+
+  /** The writes of one log entry. Commits are answered without waiting for the applying thread. */
+  final class Batch implements Proposal {
     private final List<Write> writes;
     private final StoreLogEntry entry;
-    private boolean completed;
+    private final BitSet answered = new BitSet();
+    private List<StoreResult.Builder> results = List.of();
+    private boolean committed;
 
-    private Proposal(List<Write> writes) {
+    private Batch(List<Write> writes) {
       StoreLogEntry.Builder builder = StoreLogEntry.newBuilder();
-      writes.forEach(write -> builder.addOperations(write.operation));
+      for (Write write : writes) {
+        builder.addOperations(write.operation);
+        if (write.operation.hasClaim()) {
+          claimedPartitions.add(write.operation.getPartition());
+        }
+      }
       this.writes = writes;
       this.entry = builder.build();
+      inflightCount++;
+      inflightBytes += entry.getSerializedSize();
     }
 
     StoreLogEntry getEntry() {
       return entry;
     }
 
-    /** JRaft calls this only if the entry was not applied. It may still commit later. */
-    @Override
-    public void run(Status status) {
-      complete(List.of());
+    /** Takes one result per operation, on the applying thread. */
+    void setResults(List<StoreResult.Builder> appliedResults) {
+      results = appliedResults;
     }
 
-    /** Reports one result per operation, or none if the outcome is unknown. Thread-safe. */
-    void complete(List<StoreResult.Builder> results) {
-      loop.execute(
-          () -> {
-            if (!completed) {
-              completed = true;
-              inflightCount--;
-              inflightBytes -= entry.getSerializedSize();
-              scheduleFlush();
-              for (int i = 0; i < writes.size(); i++) {
-                writes.get(i).callback.accept(results.isEmpty() ? null : results.get(i));
-              }
-            }
-          });
+    @Override
+    public void onCommitted() {
+      committed = true;
+      inflightCount--;
+      scheduleFlush();
+      for (int i = 0; i < writes.size(); i++) {
+        if (isDurableOnceCommitted(writes.get(i).operation)) {
+          answered.set(i);
+          writes.get(i).callback.accept(StoreResult.newBuilder().setDurable(true));
+        }
+      }
+    }
+
+    @Override
+    public void onApplied() {
+      answerRemainingWrites(true);
+    }
+
+    @Override
+    public void onAbandoned() {
+      answerRemainingWrites(false);
+    }
+
+    private void answerRemainingWrites(boolean applied) {
+      inflightCount -= committed ? 0 : 1;
+      inflightBytes -= entry.getSerializedSize();
+      scheduleFlush();
+      for (int i = answered.nextClearBit(0); i < writes.size(); i = answered.nextClearBit(i + 1)) {
+        Write write = writes.get(i);
+        if (write.operation.hasClaim()) {
+          claimedPartitions.remove(write.operation.getPartition());
+        }
+        write.callback.accept(applied ? results.get(i) : null);
+      }
     }
   }
 }

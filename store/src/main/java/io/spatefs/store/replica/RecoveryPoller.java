@@ -80,7 +80,7 @@ final class RecoveryPoller {
         (shard, replica) -> {
           // The replica's own log may have the newest configuration.
           if (views.get(shard).replicas().containsKey(context.getMember())) {
-            replica.getRaftNode().observeShard(views.get(shard));
+            replica.getRaft().observeShard(views.get(shard));
           }
         });
   }

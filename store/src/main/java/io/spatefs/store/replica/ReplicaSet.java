@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,10 @@ public final class ReplicaSet implements AutoCloseable {
     return replicas.get(shard);
   }
 
+  void forEachReplica(BiConsumer<Integer, ShardReplica> action) {
+    replicas.forEach(action);
+  }
+
   List<ReplicaStatus> getStatuses() {
     Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
     failures.forEach(
@@ -55,7 +60,7 @@ public final class ReplicaSet implements AutoCloseable {
 
   void forceRecovery() {
     LOG.warn("An operator vouched for this disk");
-    replicas.values().forEach(replica -> replica.getRaftNode().forceRecovery());
+    replicas.values().forEach(replica -> replica.getRaft().forceRecovery());
   }
 
   /** Opens every replica of the data directory, in parallel, and returns them by shard. */
@@ -119,7 +124,7 @@ public final class ReplicaSet implements AutoCloseable {
   private void yieldToNewLeaders(int shard) {
     ShardReplica replica = replicas.get(shard);
     while (replica != null
-        && !replica.getRaftNode().isElected()
+        && !replica.getRaft().getNode().getLeadership().elected()
         && replicas.values().stream().anyMatch(ShardReplica::isReplayingAsLeader)) {
       Uninterruptibles.sleepUninterruptibly(YIELD_INTERVAL);
     }

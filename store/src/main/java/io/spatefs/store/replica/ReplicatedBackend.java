@@ -1,5 +1,6 @@
 package io.spatefs.store.replica;
 
+import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.ShardRoute;
@@ -9,7 +10,6 @@ import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.raft.NodeContext;
-import io.spatefs.store.raft.RaftCodec;
 import io.spatefs.store.server.StoreBackend;
 import java.io.IOException;
 import java.util.List;
@@ -22,12 +22,18 @@ public final class ReplicatedBackend implements StoreBackend {
   private final ShardLayout layout;
   private final ReplicaSet replicas;
   private final NodeSupervisor supervisor;
+  private final RaftDispatcher dispatcher;
 
-  public ReplicatedBackend(NodeContext context, ReplicaSet replicas, NodeSupervisor supervisor) {
+  public ReplicatedBackend(
+      NodeContext context,
+      ReplicaSet replicas,
+      NodeSupervisor supervisor,
+      RaftDispatcher dispatcher) {
     this.context = context;
     this.layout = context.getLayout();
     this.replicas = replicas;
     this.supervisor = supervisor;
+    this.dispatcher = dispatcher;
   }
 
   @Override
@@ -98,18 +104,13 @@ public final class ReplicatedBackend implements StoreBackend {
   }
 
   @Override
-  public void handleRaftRequest(RaftMessage request, Consumer<RaftMessage> responder) {
-    ShardReplica replica = replicas.findReplica(request.getShard());
-    if (replica == null
-        || replica.getFailure() != null
-        || request.getClusterId() != context.getClusterId()) {
-      responder.accept(
-          RaftCodec.encodeRefusal(
-              "the node has no running replica of shard "
-                  + request.getShard()
-                  + " of this cluster"));
-    } else {
-      replica.getRaftNode().handleRequest(request, responder);
-    }
+  public void handleRaftRequest(
+      Connection connection, RaftMessage request, Consumer<RaftMessage> responder) {
+    dispatcher.handleRequest(connection, request, responder);
+  }
+
+  @Override
+  public void handleClose(Connection connection) {
+    dispatcher.handleClose(connection);
   }
 }

@@ -1,17 +1,19 @@
 package io.spatefs.store.replica;
 
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.PartitionRules;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.disk.TableFileWriter;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.RaftNode;
+import io.spatefs.store.raft.RaftRuntime;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -20,9 +22,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica of a shard. It executes operations, and as the leader it manages the members. */
 public final class ShardReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
   /** How many snapshot intervals of log are kept for a member that is behind or unreachable. */
   private static final int MAX_POSTPONED_SNAPSHOTS = 16;
 
@@ -35,9 +41,14 @@ public final class ShardReplica implements AutoCloseable {
   private final NodeContext context;
   private final int shard;
   private final ShardStateMachine stateMachine;
-  private final RaftNode raft;
+  private final RaftRuntime raft;
+  private final RaftNode node;
+  private final LeaderPlacement placement;
+
   private final ProposalBatcher batcher;
   private volatile @Nullable Invitation invitation;
+  private boolean serving;
+  private long loggedSlowTerm;
   private long earliestTransferNanos = System.nanoTime();
 
   /** The applied index at the previous maintenance. A member that has reached it is up to date. */
@@ -53,12 +64,25 @@ public final class ShardReplica implements AutoCloseable {
     this.stateMachine = new ShardStateMachine(context, shard, applyThrottle);
     DurableFiles.createDirectory(context.directory().getShardDirectory(shard));
     try {
-      raft = new RaftNode(context, shard, stateMachine, stateMachine::recordFailure);
-    } catch (IOException e) {
+      raft =
+          new RaftRuntime(
+              context,
+              shard,
+              stateMachine,
+              cause -> stateMachine.recordFailure("storage error", cause));
+    } catch (IOException | RuntimeException e) {
       stateMachine.close();
-      throw stateMachine.getFailure() == null ? e : new IOException(stateMachine.getFailure(), e);
+      throw e;
     }
-    batcher = new ProposalBatcher(context, raft);
+    node = raft.getNode();
+    batcher =
+        new ProposalBatcher(
+            context.loop(),
+            node,
+            context.tuning().batchInterval(),
+            partition -> stateMachine.getState().getState(partition));
+    placement = new LeaderPlacement(context.loop(), context.getMember(), context.latencies());
+    node.setLeadershipListener(this::onLeadershipChanged);
     try {
       stateMachine.ensureOpen();
     } catch (IOException | RocksDBException e) {
@@ -67,20 +91,70 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
+  private void onLeadershipChanged() {
+    RaftNode.Leadership leadership = node.getLeadership();
+    if (serving != leadership.serving()) {
+      serving = leadership.serving();
+      LOG.info(
+          "Shard {}: {} in term {}",
+          shard,
+          serving ? "leading" : "stopped leading",
+          leadership.term());
+    }
+    if (acceptsWrites()) {
+      batcher.scheduleFlush();
+    } else {
+      batcher.redirectWrites();
+    }
+  }
+
+  /** A candidate queues writes too, so that they need no backoff during a change of leader. */
+  private boolean acceptsWrites() {
+    return node.getLeadership().address().equals(context.getMember().getAddress());
+  }
+
+  /** Runs on the loop. */
+  void handleTick() {
+    if (getFailure() != null) {
+      node.stop();
+      return;
+    }
+    node.handleTick();
+    placement
+        .findFasterLeader(node.getLeadership(), node.listVoters())
+        .ifPresent(this::handOverSlowLeadership);
+    batcher.scheduleFlush();
+  }
+
+  private void handOverSlowLeadership(StoreMember successor) {
+    if (loggedSlowTerm != node.getLeadership().term()) {
+      loggedSlowTerm = node.getLeadership().term();
+      LOG.warn(
+          "Shard {}: handing over to {}, which answers in {} us; this node needs {} us",
+          shard,
+          successor.getAddress(),
+          context.latencies().getLatencyMicros(successor),
+          context.latencies().getLatencyMicros(context.getMember()));
+    }
+    node.transferLeadership(successor);
+  }
+
   /** Implements {@link StoreBackend#executeOperation} for the partitions of this shard. */
   public void executeOperation(
       StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
-    if (getFailure() != null || !raft.isRecovered()) {
+    if (getFailure() != null || !node.isRecovered()) {
       callback.accept(null);
     } else if (operation.hasReadState() && operation.getCutIndex() == 0) {
-      callback.accept(
-          StoreResult.newBuilder()
-              .setState(stateMachine.getState().getState(operation.getPartition())));
+      node.runAfterApply(
+          () ->
+              callback.accept(
+                  StoreResult.newBuilder()
+                      .setState(stateMachine.getState().getState(operation.getPartition()))));
     } else if (operation.hasRead() && operation.getCutIndex() == 0) {
-      context.readPool().submitRead(operation, () -> executeRead(operation), callback);
+      submitRead(operation, callback);
     } else if (operation.hasRead() || operation.hasReadState()) {
       submitTask(context.scanExecutor(), () -> executeRead(operation), callback);
-    } else if (!stateMachine.getLeadership().local()) {
+    } else if (!acceptsWrites()) {
       callback.accept(null);
     } else if (operation.hasIngest()) {
       submitTask(
@@ -90,11 +164,33 @@ public final class ShardReplica implements AutoCloseable {
             if (verdict == null || verdict.hasError()) {
               callback.accept(verdict);
             } else {
-              batcher.submitWrite(operation, callback);
+              submitWrite(operation, callback);
             }
           });
     } else {
       batcher.submitWrite(operation, callback);
+    }
+  }
+
+  private void submitWrite(
+      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
+    if (acceptsWrites()) {
+      batcher.submitWrite(operation, callback);
+    } else {
+      callback.accept(null);
+    }
+  }
+
+  /** A commit is acknowledged before it is applied, so a read of it may have to wait for that. */
+  private void submitRead(
+      StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
+    Runnable submission =
+        () -> context.readPool().submitRead(operation, () -> executeRead(operation), callback);
+    PartitionState state = stateMachine.getState().getState(operation.getPartition());
+    if (PartitionRules.checkRead(state, operation.getRead()) == PartitionRules.ReadAction.RETRY) {
+      node.runAfterApply(submission);
+    } else {
+      submission.run();
     }
   }
 
@@ -131,22 +227,20 @@ public final class ShardReplica implements AutoCloseable {
     try {
       StoreResult.Builder result = stateMachine.getState().executeRead(operation);
       // The leader may have a cut that this follower has lost.
-      return result != null && result.hasError() && !stateMachine.getLeadership().local()
-          ? null
-          : result;
+      return result != null && result.hasError() && !node.getLeadership().serving() ? null : result;
     } catch (RocksDBException e) {
       stateMachine.recordFailure("cannot read partition " + operation.getPartition(), e);
       return null;
     }
   }
 
-  public RaftNode getRaftNode() {
+  RaftRuntime getRaft() {
     return raft;
   }
 
   /** Overrides the leader of {@code route} unless that has a later term than this replica. */
   public void updateRoute(ShardRoute.Builder route) {
-    ShardStateMachine.Leadership leadership = stateMachine.getLeadership();
+    RaftNode.Leadership leadership = node.getLeadership();
     if (leadership.term() >= route.getTerm()) {
       route.setTerm(leadership.term()).setLeader(leadership.address());
     }
@@ -158,9 +252,9 @@ public final class ShardReplica implements AutoCloseable {
     raft.trackLostVoter(view);
     stateMachine.getState().releaseExpiredCuts();
     if (isSnapshotDue(view)) {
-      raft.requestSnapshot();
+      context.loop().execute(node::requestSnapshot);
     }
-    boolean leading = stateMachine.getLeadership().local();
+    boolean leading = node.getLeadership().serving();
     ReplicaStatus status = raft.getStatus().build();
     if (status.getRole() == ReplicaStatus.Role.LEADER
         && !status.getVoters(0).equals(context.getMember())) {
@@ -175,7 +269,14 @@ public final class ShardReplica implements AutoCloseable {
     StoreMember preferredLeader = status.getVoters(0);
     if (isUpToDate(preferredLeader, view)) {
       if (System.nanoTime() - earliestTransferNanos >= 0) {
-        raft.transferLeadership(preferredLeader);
+        context
+            .loop()
+            .execute(
+                () -> {
+                  if (placement.mayReturnLeadership(preferredLeader)) {
+                    node.transferLeadership(preferredLeader);
+                  }
+                });
       }
     } else if (status.getAppliedIndex() - previousAppliedIndex > 1) {
       earliestTransferNanos = System.nanoTime() + TRANSFER_DELAY_NANOS;
@@ -216,8 +317,17 @@ public final class ShardReplica implements AutoCloseable {
     }
     invitation = new Invitation(target, System.nanoTime());
     if (view.replicas().containsKey(target)) {
-      raft.requestVoters(voters);
+      context.loop().execute(() -> node.requestVoters(voters));
     }
+  }
+
+  /** See {@link RaftNode#forceVoters}. */
+  void forceVoters(List<StoreMember> voters) {
+    LOG.warn(
+        "Shard {}: forcing the voters to {}",
+        shard,
+        voters.stream().map(StoreMember::getAddress).toList());
+    context.loop().runAndWait(() -> node.forceVoters(voters));
   }
 
   /** Returns the storage error that stopped this replica, if any. */
@@ -227,14 +337,14 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Returns whether the shard's writes wait only for this replica to apply its log. */
   boolean isReplayingAsLeader() {
-    return raft.isElected()
-        && raft.isApplying()
-        && !stateMachine.getLeadership().local()
+    return node.getLeadership().elected()
+        && node.isApplying()
+        && !node.getLeadership().serving()
         && getFailure() == null;
   }
 
   boolean isRecovering() {
-    return getFailure() == null && !raft.isRecovered();
+    return getFailure() == null && !node.isRecovered();
   }
 
   boolean isCorrupt() {
@@ -253,7 +363,7 @@ public final class ShardReplica implements AutoCloseable {
       // it.
       String failure = getFailure();
       return failure == null ? status.build() : createFailedStatus(shard, failure);
-    } catch (RocksDBException | UncheckedIOException e) {
+    } catch (RocksDBException e) {
       return createFailedStatus(shard, e.toString());
     }
   }

@@ -1,15 +1,7 @@
 package io.spatefs.store.replica;
 
-import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Iterator;
-import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.core.StateMachineAdapter;
-import com.alipay.sofa.jraft.entity.LeaderChangeContext;
-import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.error.RaftException;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.google.common.io.MoreFiles;
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreLogEntry;
 import io.spatefs.protocol.wire.StoreSnapshot;
@@ -17,7 +9,8 @@ import io.spatefs.store.ShardLayout;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.disk.RowDatabase;
 import io.spatefs.store.raft.NodeContext;
-import io.spatefs.store.raft.ResumableSnapshotStorage;
+import io.spatefs.store.raft.Proposal;
+import io.spatefs.store.raft.StateMachine;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,25 +28,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Connects JRaft's callbacks to a {@link ShardState}.
+ * Connects a Raft log to a {@link ShardState}.
  *
  * <p>A snapshot does not pause the log, so its rows may be newer than its index. Mutations never
  * depend on rows, so replaying the log over them gives the same state.
  */
-final class ShardStateMachine extends StateMachineAdapter implements AutoCloseable {
+final class ShardStateMachine implements StateMachine, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStateMachine.class);
 
   /** A {@link StoreSnapshot}. The gzip format adds a checksum. */
   private static final String STATES_FILE = "partitions.gz";
 
-  /** The leader's {@code address} is empty if unknown. */
-  record Leadership(long term, String address, boolean local) {}
-
   private final NodeContext context;
   private final int shard;
   private final Runnable applyThrottle;
   private volatile @Nullable ShardState state;
-  private volatile Leadership leadership = new Leadership(0, "", false);
   private volatile @Nullable String failure;
   private volatile boolean corrupt;
   private volatile long snapshotIndex;
@@ -99,103 +88,60 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
   }
 
   @Override
-  public void onApply(Iterator entries) {
+  public void applyEntry(long index, ByteString data, @Nullable Proposal proposal)
+      throws IOException {
+    applyThrottle.run();
+    bytesSinceSnapshot.addAndGet(data.size());
     try {
-      for (; entries.hasNext(); entries.next()) {
-        applyThrottle.run();
-        bytesSinceSnapshot.addAndGet(entries.getData().remaining());
-        if (entries.done() instanceof ProposalBatcher.Proposal proposal) {
-          proposal.complete(getState().applyEntry(entries.getIndex(), proposal.getEntry()));
-        } else {
-          getState().applyEntry(entries.getIndex(), StoreLogEntry.parseFrom(entries.getData()));
-        }
+      if (proposal instanceof ProposalBatcher.Batch batch) {
+        batch.setResults(getState().applyEntry(index, batch.getEntry()));
+      } else {
+        getState().applyEntry(index, StoreLogEntry.parseFrom(data));
       }
     } catch (IOException | RocksDBException e) {
-      recordFailure("cannot apply log entry " + entries.getIndex(), e);
-      entries.setErrorAndRollback(1, new Status(RaftError.EIO, "%s", e));
+      throw new IOException("cannot apply log entry " + index + ": " + e.getMessage(), e);
     }
   }
 
   @Override
-  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+  public SnapshotWriter prepareSnapshot(long index) {
     StoreSnapshot.Builder snapshot =
         StoreSnapshot.newBuilder().addAllStates(getState().copyStates());
-    snapshotIndex = writer.getCurrentMeta().getLastIncludedIndex();
+    snapshotIndex = index;
     bytesSinceSnapshot.set(0);
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              try {
-                writeSnapshot(snapshot, writer);
-                done.run(Status.OK());
-              } catch (IOException | RocksDBException e) {
-                recordFailure("cannot save a snapshot", e);
-                done.run(new Status(RaftError.EIO, "%s", e));
-              }
-            });
+    return directory -> {
+      writeSnapshot(snapshot, directory);
+      // Table files are immutable, and their names are unique while a database is open.
+      return databaseId.toString();
+    };
   }
 
-  private void writeSnapshot(StoreSnapshot.Builder snapshot, SnapshotWriter writer)
-      throws IOException, RocksDBException {
-    Path directory = Path.of(writer.getPath());
-    snapshot.setReadableIndex(getState().saveCheckpoint(directory));
+  private void writeSnapshot(StoreSnapshot.Builder snapshot, Path directory) throws IOException {
+    try {
+      snapshot.setReadableIndex(getState().saveCheckpoint(directory));
+    } catch (RocksDBException e) {
+      throw new IOException("cannot save a snapshot: " + e.getMessage(), e);
+    }
     var compressed = new ByteArrayOutputStream();
     try (var output = new GZIPOutputStream(compressed)) {
       snapshot.build().writeTo(output);
     }
     DurableFiles.replaceFile(directory.resolve(STATES_FILE), compressed.toByteArray());
-    MoreFiles.listFiles(directory)
-        .forEach(file -> ResumableSnapshotStorage.addFile(writer, file, databaseId));
   }
 
   @Override
-  public boolean onSnapshotLoad(SnapshotReader reader) {
-    Path directory = Path.of(reader.getPath());
-    snapshotIndex = reader.load().getLastIncludedIndex();
-    try (var input = new GZIPInputStream(Files.newInputStream(directory.resolve(STATES_FILE)))) {
+  public void loadSnapshot(long index, List<Path> files) throws IOException {
+    Path statesFile = files.getFirst().resolveSibling(STATES_FILE);
+    snapshotIndex = index;
+    try (var input = new GZIPInputStream(Files.newInputStream(statesFile))) {
       openState(
           StoreSnapshot.parseFrom(input),
-          reader.listFiles().stream()
-              .filter(name -> !name.equals(STATES_FILE))
-              .map(directory::resolve)
-              .toList());
-      LOG.info("Shard {}: loaded the snapshot at log index {}", shard, snapshotIndex);
-      return true;
+          files.stream().filter(file -> !file.equals(statesFile)).toList());
     } catch (IOException | RocksDBException e) {
-      recordFailure("cannot load snapshot " + directory, e);
-      return false;
+      throw new IOException(
+          "cannot load snapshot " + statesFile.getParent() + ": " + e.getMessage(), e);
     }
-  }
-
-  @Override
-  public void onLeaderStart(long term) {
-    LOG.info("Shard {}: leading in term {}", shard, term);
-    leadership = new Leadership(term, context.getMember().getAddress(), true);
-    context.ledShards().add(shard);
-  }
-
-  @Override
-  public void onLeaderStop(Status status) {
-    LOG.info("Shard {}: stopped leading: {}", shard, status.getErrorMsg());
-    leadership = new Leadership(leadership.term, "", false);
-    context.ledShards().remove(shard);
-  }
-
-  @Override
-  public void onStartFollowing(LeaderChangeContext change) {
-    leadership =
-        new Leadership(change.getTerm(), change.getLeaderId().getEndpoint().toString(), false);
-  }
-
-  @Override
-  public void onStopFollowing(LeaderChangeContext change) {
-    leadership = new Leadership(change.getTerm(), "", false);
-  }
-
-  @Override
-  public void onError(RaftException error) {
-    recordFailure(error.getStatus().toString());
+    LOG.info("Shard {}: loaded the snapshot at log index {}", shard, index);
   }
 
   /** Takes the replica out of service until the node reopens it. The first reason is kept. */
@@ -205,13 +151,13 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
     }
   }
 
-  void recordFailure(String description, Exception cause) {
-    if (cause instanceof RocksDBException error
+  void recordFailure(String description, Throwable cause) {
+    if (Throwables.getRootCause(cause) instanceof RocksDBException error
         && error.getStatus() != null
         && error.getStatus().getCode() == org.rocksdb.Status.Code.Corruption) {
       corrupt = true;
     }
-    recordFailure(description + ": " + cause.getMessage());
+    recordFailure(description + ": " + Objects.requireNonNullElse(cause.getMessage(), cause));
   }
 
   boolean isCorrupt() {
@@ -229,10 +175,6 @@ final class ShardStateMachine extends StateMachineAdapter implements AutoCloseab
 
   ShardState getState() {
     return Objects.requireNonNull(state);
-  }
-
-  Leadership getLeadership() {
-    return leadership;
   }
 
   long getSnapshotIndex() {

@@ -1,5 +1,6 @@
 package io.spatefs.store.server;
 
+import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.protocol.wire.StoreAdminRequest;
@@ -25,6 +26,9 @@ public interface StoreBackend {
   /** Calls {@code responder}, on any thread, with the identity, replicas and disk usage. */
   void handleAdminRequest(StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder);
 
-  /** Calls {@code responder} on any thread. */
-  void handleRaftRequest(RaftMessage request, Consumer<RaftMessage> responder);
+  /** Calls {@code responder} on the loop. */
+  default void handleRaftRequest(
+      Connection connection, RaftMessage request, Consumer<RaftMessage> responder) {}
+
+  default void handleClose(Connection connection) {}
 }

@@ -63,10 +63,9 @@ public final class StoreServer implements Network.Handler {
               .forEach(operation -> executeOperation(connection, message.getRequest(), operation));
       case RAFT ->
           backend.handleRaftRequest(
+              connection,
               message.getRaft(),
-              response ->
-                  loop.execute(
-                      () -> responder.accept(StoreMessage.newBuilder().setRaft(response))));
+              response -> responder.accept(StoreMessage.newBuilder().setRaft(response)));
       case ADMIN_REQUEST ->
           backend.handleAdminRequest(
               message.getAdminRequest(),
@@ -77,6 +76,11 @@ public final class StoreServer implements Network.Handler {
                               StoreMessage.newBuilder().setStatus(addCounters(status)))));
       default -> connection.close();
     }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    backend.handleClose(connection);
   }
 
   private StoreNodeStatus.Builder addCounters(StoreNodeStatus.Builder status) {

@@ -2,42 +2,46 @@ package io.spatefs.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.StoreMember;
 import java.time.Duration;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class HeartbeatSenderTest {
-  private static final String ADDRESS = "follower:1";
-  private static final AppendEntriesRequest JRAFT_HEARTBEAT =
-      AppendEntriesRequest.newBuilder().setTerm(3).buildPartial();
+  private static final Set<StoreMember> PEERS =
+      Set.of(StoreMember.newBuilder().setAddress("follower:1").build());
 
   private final VirtualTimeLoop loop = new VirtualTimeLoop();
-  private int sentCount;
-  private boolean leading = true;
+  private final List<RaftMessage> requests = new ArrayList<>();
   private final HeartbeatSender sender =
-      new HeartbeatSender(
-          new RaftTransport(loop, new AnsweringNetwork()),
-          Duration.ofMillis(100),
-          Duration.ofMillis(1050),
-          () -> leading,
-          request -> RaftCodec.encodeMessage(request).build());
+      new HeartbeatSender(loop, new AnsweringNetwork(), new Timing(Duration.ofMillis(500)));
+  private Duration roundTrip = Duration.ofMillis(2);
+  private long pauseEndNanos;
+  private int connectionCount;
 
   private final class AnsweringNetwork implements Network {
     @Override
     public Connection connect(String address, Handler handler) {
+      connectionCount++;
       return new Connection() {
         @Override
         public void send(Envelope request) {
-          sentCount++;
-          Envelope reply = Envelope.newBuilder().setReplyTo(request.getCallId()).build();
-          loop.execute(() -> handler.onMessage(this, reply));
+          requests.add(request.getStore().getRaft());
+          Envelope reply =
+              RaftTransport.wrapMessage(
+                      HeartbeatSender.createResponse(requests.getLast()).toBuilder())
+                  .build();
+          loop.schedule(
+              roundTrip.plusNanos(Math.max(0, pauseEndNanos - loop.getMonotonicNanos())),
+              () -> handler.onMessage(this, reply));
         }
 
         @Override
@@ -56,10 +60,8 @@ class HeartbeatSenderTest {
     }
   }
 
-  @BeforeEach
-  void startSender() {
-    sender.recordRequest(ADDRESS, JRAFT_HEARTBEAT);
-    sender.scheduleHeartbeats();
+  private void renewHeartbeat() {
+    sender.renewHeartbeat(RaftMessage.getDefaultInstance(), PEERS);
   }
 
   private void advanceTime(long millis) {
@@ -67,30 +69,32 @@ class HeartbeatSenderTest {
   }
 
   @Test
-  void leaderWhoseReplicationHangsFallsSilentAfterItsLease() {
+  void nodeWhoseReplicationHangsFallsSilentAfterItsLease() {
+    renewHeartbeat();
     advanceTime(5000);
-    assertThat(sentCount).isEqualTo(10);
+    assertThat(requests).hasSize(20);
   }
 
   @Test
-  void deposedLeaderFallsSilentAtOnce() {
-    advanceTime(250);
-    leading = false;
-    advanceTime(500);
-    assertThat(sentCount).isEqualTo(2);
+  void reportsALastingDelayButNotOnePause() {
+    loop.scheduleRepeating(Timing.TICK, this::renewHeartbeat);
+    advanceTime(2000);
+    pauseEndNanos = loop.getMonotonicNanos() + Duration.ofMillis(900).toNanos();
+    advanceTime(2000);
+    assertThat(requests)
+        .extracting(request -> request.getHeartbeat().getRoundTripMicros())
+        .containsOnly(0, 2000);
+    roundTrip = Duration.ofMillis(50);
+    advanceTime(800);
+    assertThat(requests.getLast().getHeartbeat().getRoundTripMicros()).isEqualTo(50_000);
+    assertThat(connectionCount).isOne();
   }
 
   @Test
-  void replyStandsInOnlyForAnEarlierHeartbeatOfItsTerm() {
-    advanceTime(150);
-    assertThat(sender.findReply(ADDRESS, JRAFT_HEARTBEAT, 0)).isNotNull();
-    assertThat(sender.findReply(ADDRESS, JRAFT_HEARTBEAT, loop.getMonotonicNanos())).isNull();
-    var laterTerm = JRAFT_HEARTBEAT.toBuilder().setTerm(4).buildPartial();
-    var probe = JRAFT_HEARTBEAT.toBuilder().setData(ByteString.EMPTY).buildPartial();
-    var append = JRAFT_HEARTBEAT.toBuilder();
-    append.addEntriesBuilder();
-    assertThat(sender.findReply(ADDRESS, laterTerm, 0)).isNull();
-    assertThat(sender.findReply(ADDRESS, probe, 0)).isNull();
-    assertThat(sender.findReply(ADDRESS, append.buildPartial(), 0)).isNull();
+  void replacesASilentConnection() {
+    loop.scheduleRepeating(Timing.TICK, this::renewHeartbeat);
+    roundTrip = Duration.ofHours(1);
+    advanceTime(1500);
+    assertThat(connectionCount).isEqualTo(2);
   }
 }

@@ -2,11 +2,9 @@ package io.spatefs.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Maps;
 import io.spatefs.protocol.wire.NodeStart;
+import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
@@ -66,16 +64,16 @@ class RecoveryGateTest {
   }
 
   private boolean allowsAppend(long term) {
-    return gate.allowsRequest(AppendEntriesRequest.newBuilder().setTerm(term).buildPartial());
+    return gate.allowsRequest(
+        RaftMessage.newBuilder().setTerm(term).setAppend(RaftMessage.Append.getDefaultInstance()));
   }
 
   private boolean allowsVote(long term, long lastLogIndex) {
     return gate.allowsRequest(
-        RequestVoteRequest.newBuilder()
+        RaftMessage.newBuilder()
             .setTerm(term)
-            .setLastLogTerm(5)
-            .setLastLogIndex(lastLogIndex)
-            .buildPartial());
+            .setVote(
+                RaftMessage.Vote.newBuilder().setLastLogTerm(5).setLastLogIndex(lastLogIndex)));
   }
 
   @Test

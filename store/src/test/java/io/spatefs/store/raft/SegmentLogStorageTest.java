@@ -3,16 +3,10 @@ package io.spatefs.store.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.conf.ConfigurationManager;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.RaftEntry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,16 +26,16 @@ class SegmentLogStorageTest {
   @TempDir private Path directory;
 
   private SegmentLogStorage openLog() throws IOException {
-    return new SegmentLogStorage(directory, SEGMENT_BYTES, Assertions::fail);
+    return new SegmentLogStorage(directory, SEGMENT_BYTES);
   }
 
-  private static LogEntry createEntry(long index, long term) {
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    entry.setId(new LogId(index, term));
-    entry.setData(
-        ByteBuffer.wrap(
-            ("payload " + index + " of term " + term).getBytes(StandardCharsets.UTF_8)));
-    return entry;
+  private static RaftEntry createEntry(long index, long term) {
+    return RaftEntry.newBuilder()
+        .setType(RaftEntry.Type.DATA)
+        .setIndex(index)
+        .setTerm(term)
+        .setData(ByteString.copyFromUtf8("payload " + index + " of term " + term))
+        .build();
   }
 
   @Test
@@ -55,7 +48,7 @@ class SegmentLogStorageTest {
       long splitIndex = nextIndex - random.nextInt(termsByIndex.size() + 1);
       switch (random.nextInt(20)) {
         case 0, 1 -> {
-          log.shutdown();
+          log.close();
           log = openLog();
         }
         case 2, 3 -> {
@@ -73,7 +66,7 @@ class SegmentLogStorageTest {
           termsByIndex.clear();
         }
         default -> {
-          List<LogEntry> entries = new ArrayList<>();
+          List<RaftEntry> entries = new ArrayList<>();
           for (int count = random.nextInt(1, 5); count > 0; count--) {
             termsByIndex.put(nextIndex, term);
             entries.add(createEntry(nextIndex++, term));
@@ -93,35 +86,44 @@ class SegmentLogStorageTest {
   @Test
   void restartLoadsEntriesThatSpanOrExceedItsReadBuffer() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
-    List<LogEntry> entries =
-        IntStream.rangeClosed(1, 40).mapToObj(index -> createEntry(index, 1)).toList();
-    entries.forEach(entry -> entry.setData(ByteBuffer.allocate(1 << random.nextInt(12, 21))));
+    List<RaftEntry> entries =
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(
+                index ->
+                    createEntry(index, 1).toBuilder()
+                        .setData(ByteString.copyFrom(new byte[1 << random.nextInt(12, 21)]))
+                        .build())
+            .toList();
     SegmentLogStorage log = openLog();
     log.appendEntries(entries);
-    log.shutdown();
+    log.close();
 
     log = openLog();
-    assertThat(IntStream.rangeClosed(1, 40).mapToObj(log::getEntry)).isEqualTo(entries);
-    log.shutdown();
+    for (RaftEntry expected : entries) {
+      assertThat(log.getEntry(expected.getIndex())).isEqualTo(expected);
+    }
+    log.close();
   }
 
   @Test
-  void restartFindsTheConfigurationEntries() throws IOException {
-    LogEntry configuration = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
-    configuration.setId(new LogId(2, 1));
-    configuration.setPeers(List.of(new PeerId("127.0.0.1", 7000)));
-    SegmentLogStorage log = openLog();
-    log.appendEntries(List.of(createEntry(1, 1), configuration, createEntry(3, 1)));
-    log.shutdown();
-
-    LogStorageOptions options = new LogStorageOptions();
-    options.setConfigurationManager(new ConfigurationManager());
-    log = openLog();
-    log.init(options);
-    log.shutdown();
-    ConfigurationEntry loaded = options.getConfigurationManager().getLastConfiguration();
-    assertThat(loaded.getId()).isEqualTo(configuration.getId());
-    assertThat(loaded.getConf().getPeers()).isEqualTo(configuration.getPeers());
+  void restartFindsTheConfigurationEntriesAndTheFirstOfEachTerm() throws IOException {
+    RaftEntry configuration =
+        RaftEntry.newBuilder()
+            .setType(RaftEntry.Type.CONFIGURATION)
+            .setIndex(2)
+            .setTerm(1)
+            .addVoters("127.0.0.1:7000:1")
+            .build();
+    try (SegmentLogStorage log = openLog()) {
+      log.appendEntries(
+          List.of(createEntry(1, 1), configuration, createEntry(3, 1), createEntry(4, 2)));
+    }
+    try (SegmentLogStorage log = openLog()) {
+      assertThat(log.getBoundaryEntries())
+          .contains(configuration)
+          .extracting(RaftEntry::getIndex)
+          .containsExactly(1L, 2L, 4L);
+    }
   }
 
   @Test
@@ -129,12 +131,12 @@ class SegmentLogStorageTest {
     writeEntriesAndCorruptTheSecond(3);
     SegmentLogStorage log = openLog();
     assertThat(log.getLastLogIndex()).isOne();
-    log.appendEntry(createEntry(2, 2));
-    log.shutdown();
+    log.appendEntries(List.of(createEntry(2, 2)));
+    log.close();
 
     log = openLog();
     assertThat(log.getLastLogIndex()).isEqualTo(2);
-    log.shutdown();
+    log.close();
   }
 
   @Test
@@ -145,8 +147,10 @@ class SegmentLogStorageTest {
 
   private void writeEntriesAndCorruptTheSecond(int entryCount) throws IOException {
     SegmentLogStorage log = openLog();
-    IntStream.rangeClosed(1, entryCount).forEach(index -> log.appendEntry(createEntry(index, 1)));
-    log.shutdown();
+    for (int index = 1; index <= entryCount; index++) {
+      log.appendEntries(List.of(createEntry(index, 1)));
+    }
+    log.close();
     Path file = Collections.min(MoreFiles.listFiles(directory));
     Files.writeString(
         file,

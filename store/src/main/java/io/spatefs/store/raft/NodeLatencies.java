@@ -1,0 +1,54 @@
+package io.spatefs.store.raft;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.StoreMember;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * How fast this node and its peers answer. A node's latency is the shortest median round trip that
+ * any peer has to it, so one slow node raises no other's latency. Confined to the listener's loop.
+ */
+public final class NodeLatencies {
+  private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int SLOW_FACTOR = 2;
+  private static final int SLOW_MARGIN_MICROS = 5000;
+
+  private record Report(RaftMessage.Heartbeat heartbeat, long timeNanos) {}
+
+  private final EventLoop loop;
+  private final StoreMember self;
+  private final Map<StoreMember, Report> reports = new HashMap<>();
+
+  public NodeLatencies(EventLoop loop, StoreMember self) {
+    this.loop = loop;
+    this.self = self;
+  }
+
+  public void recordHeartbeat(StoreMember sender, RaftMessage.Heartbeat heartbeat) {
+    long nowNanos = loop.getMonotonicNanos();
+    reports.put(sender, new Report(heartbeat, nowNanos));
+    reports.values().removeIf(report -> nowNanos - report.timeNanos > REPORT_LIFETIME_NANOS);
+  }
+
+  /** Returns 0 if the latency is unknown. */
+  public int getLatencyMicros(StoreMember member) {
+    if (member.equals(self)) {
+      return reports.values().stream()
+          .mapToInt(report -> report.heartbeat.getRoundTripMicros())
+          .filter(micros -> micros > 0)
+          .min()
+          .orElse(0);
+    }
+    Report report = reports.get(member);
+    return report == null ? 0 : report.heartbeat.getSenderLatencyMicros();
+  }
+
+  public boolean isMuchSlower(StoreMember member, StoreMember other) {
+    long otherMicros = getLatencyMicros(other);
+    return otherMicros > 0
+        && getLatencyMicros(member) > SLOW_FACTOR * otherMicros + SLOW_MARGIN_MICROS;
+  }
+}

@@ -1,0 +1,207 @@
+package io.spatefs.store.raft;
+
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.ShardView;
+import io.spatefs.store.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Runs a {@link RaftNode} on a store node: its files, threads and connections. Thread-safe. */
+public final class RaftRuntime implements AutoCloseable {
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final Duration SNAPSHOT_READ_TIMEOUT = Duration.ofSeconds(5);
+
+  private final NodeContext context;
+  private final int shard;
+  private final long openId = ThreadLocalRandom.current().nextLong();
+  private final Consumer<Throwable> failureListener;
+  private final Map<Workers.Kind, ExecutorService> executors = new EnumMap<>(Workers.Kind.class);
+  private final RecoveryGate gate;
+  private final LostVoterTracker lostVoterTracker;
+  private final StopMarker stopMarker;
+  private final SnapshotDirectory snapshots;
+  private final SegmentLogStorage logStorage;
+  private final RaftNode node;
+  private volatile CompletableFuture<RaftMessage> pendingSnapshotRead = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  /** Loads the shard's last snapshot into {@code stateMachine}. Blocks. */
+  public RaftRuntime(
+      NodeContext context,
+      int shard,
+      StateMachine stateMachine,
+      Consumer<Throwable> failureListener)
+      throws IOException {
+    Path directory = context.directory().getShardDirectory(shard);
+    this.context = context;
+    this.shard = shard;
+    this.failureListener = failureListener;
+    gate = new RecoveryGate(context.getMember());
+    lostVoterTracker = new LostVoterTracker(context.getMember());
+    stopMarker = new StopMarker(directory);
+    long stoppedStartId = stopMarker.consumeMarker();
+    if (stoppedStartId != 0) {
+      gate.expectStart(
+          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
+    }
+    Stream.of(Workers.Kind.values()).forEach(kind -> executors.put(kind, createExecutor(kind)));
+    VoteFile vote = new VoteFile(directory.resolve("vote"));
+    DurableFiles.createDirectory(vote.directory());
+    snapshots = new SnapshotDirectory(directory.resolve("snapshot"), this::readPeerSnapshot);
+    logStorage = new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES);
+    try {
+      node =
+          new RaftNode(
+              context.getMember(),
+              context.loop(),
+              context.tuning().getTiming(),
+              new RaftNode.Storage(
+                  logStorage, vote, snapshots, context.directory().getInitialVoters(shard)),
+              stateMachine,
+              gate,
+              new NodeHost());
+    } catch (IOException | RuntimeException e) {
+      logStorage.close();
+      throw e;
+    }
+  }
+
+  /** The thread exists only while it has had work in the last minute. */
+  private static ExecutorService createExecutor(Workers.Kind kind) {
+    return new ThreadPoolExecutor(
+        0,
+        1,
+        1,
+        TimeUnit.MINUTES,
+        new LinkedBlockingQueue<>(),
+        Thread.ofPlatform()
+            .name("store-" + kind.name().toLowerCase(Locale.ROOT))
+            .daemon()
+            .factory());
+  }
+
+  private final class NodeHost implements RaftNode.Host {
+    @Override
+    public Executor getExecutor(Workers.Kind kind) {
+      return Objects.requireNonNull(executors.get(kind));
+    }
+
+    @Override
+    public void sendRequest(RaftMessage.Builder request) {
+      context.transport().sendRequest(addressRequest(request));
+    }
+
+    @Override
+    public void onFailure(Throwable cause) {
+      failureListener.accept(cause);
+    }
+  }
+
+  private RaftMessage.Builder addressRequest(RaftMessage.Builder request) {
+    return request.setClusterId(context.getClusterId()).setShard(shard).setOpenId(openId);
+  }
+
+  private RaftMessage readPeerSnapshot(StoreMember member, RaftMessage.SnapshotRead read) {
+    var response = new CompletableFuture<RaftMessage>();
+    pendingSnapshotRead = response;
+    if (closed) {
+      return RaftMessage.getDefaultInstance();
+    }
+    context
+        .snapshotClient()
+        .sendRequest(
+            addressRequest(RaftMessage.newBuilder().setReceiver(member).setSnapshotRead(read)),
+            SNAPSHOT_READ_TIMEOUT,
+            response::complete);
+    return response.join();
+  }
+
+  /** Returns the node, most of whose methods must be called on the loop. */
+  public RaftNode getNode() {
+    return node;
+  }
+
+  /** Runs on the loop, and calls {@code responder} there. */
+  public void handleRequest(RaftMessage request, Consumer<RaftMessage> responder) {
+    if (request.hasSnapshotRead()) {
+      context
+          .blockingExecutor()
+          .execute(
+              () -> {
+                RaftMessage response = readOwnSnapshot(request);
+                context.loop().execute(() -> responder.accept(response));
+              });
+    } else {
+      node.handleRequest(request, responder);
+    }
+  }
+
+  private RaftMessage readOwnSnapshot(RaftMessage request) {
+    try {
+      return snapshots.readSnapshot(request.getSnapshotRead());
+    } catch (IOException e) {
+      failureListener.accept(e);
+      return RaftNode.createRefusal(request);
+    }
+  }
+
+  /** Runs on the loop. A reopened replica must not count what its predecessor was promised. */
+  public void handleResponse(RaftMessage response) {
+    if (response.getOpenId() == openId) {
+      node.handleResponse(response);
+    }
+  }
+
+  /** Learns from statuses that were requested after this replica started. */
+  public void observeShard(ShardView view) {
+    gate.observeShard(view);
+  }
+
+  /** {@code view} must have been requested after the previous one had returned. */
+  public void trackLostVoter(ShardView view) {
+    lostVoterTracker.observeShard(view);
+  }
+
+  public void forceRecovery() {
+    gate.forceRecovery();
+  }
+
+  /** Waits for the loop. */
+  public ReplicaStatus.Builder getStatus() {
+    ReplicaStatus.Builder status = context.loop().callAndWait(node::getStatus);
+    lostVoterTracker.updateStatus(status);
+    return status.setShard(shard).setLogBytes(logStorage.getUsedBytes());
+  }
+
+  /** Leaves a {@link StopMarker}. The replica must be closed for the rest of the node's start. */
+  public void recordCleanStop() throws IOException {
+    if (gate.isRecovered()) {
+      stopMarker.writeMarker(context.directory().getStart().getStartId());
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    pendingSnapshotRead.complete(RaftMessage.getDefaultInstance());
+    context.loop().runAndWait(node::stop);
+    executors.values().forEach(ExecutorService::close);
+    logStorage.close();
+  }
+}

@@ -1,0 +1,22 @@
+package io.spatefs.store.raft;
+
+import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.protocol.wire.StoreMember;
+import java.util.function.BiConsumer;
+
+/** What the roles of one {@link RaftNode} share. {@code sender} sends a request to a member. */
+record ReplicaContext(
+    StoreMember self,
+    Timing timing,
+    RaftLog log,
+    LogApplier applier,
+    Workers workers,
+    BiConsumer<StoreMember, RaftMessage.Builder> sender) {
+  long getTerm() {
+    return log.getVote().getTerm();
+  }
+
+  RaftMessage.Builder createMessage() {
+    return RaftMessage.newBuilder().setTerm(getTerm());
+  }
+}

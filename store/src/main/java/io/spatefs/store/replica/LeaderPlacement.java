@@ -1,0 +1,81 @@
+package io.spatefs.store.replica;
+
+import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.StoreMember;
+import io.spatefs.store.raft.NodeLatencies;
+import io.spatefs.store.raft.RaftNode;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides which voter should lead a shard: the preferred one, unless its node is slow. Clients send
+ * reads to the leader too, and a commit needs only the faster follower, so a slow follower delays
+ * nothing. Confined to the listener's loop.
+ */
+final class LeaderPlacement {
+  /** Until then the latencies describe the load before the last change of leader. */
+  private static final long MIN_TENURE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long MIN_RETURN_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long MAX_RETURN_DELAY_NANOS = Duration.ofMinutes(16).toNanos();
+
+  private final EventLoop loop;
+  private final StoreMember self;
+  private final NodeLatencies latencies;
+  private long term = -1;
+  private long termStartNanos;
+  private long lastPreferredTerm = -1;
+  private long lastSlowTerm = -1;
+  private long returnDelayNanos;
+  private long lastSlowNanos;
+
+  LeaderPlacement(EventLoop loop, StoreMember self, NodeLatencies latencies) {
+    this.loop = loop;
+    this.self = self;
+    this.latencies = latencies;
+    lastSlowNanos = loop.getMonotonicNanos();
+  }
+
+  /**
+   * Returns the voter that this replica should hand over to because it leads on a slow node. Is
+   * called on followers too, which thus know the preferred leader's record when they take over.
+   */
+  Optional<StoreMember> findFasterLeader(RaftNode.Leadership leadership, List<StoreMember> voters) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (leadership.term() != term) {
+      term = leadership.term();
+      termStartNanos = nowNanos;
+    }
+    if (!voters.isEmpty() && latencies.isMuchSlower(voters.getFirst(), self)) {
+      recordSlowPreferredLeader(nowNanos);
+    }
+    if (!voters.isEmpty() && leadership.address().equals(voters.getFirst().getAddress())) {
+      lastPreferredTerm = term;
+    }
+    return leadership.serving() && nowNanos - termStartNanos >= MIN_TENURE_NANOS
+        ? voters.stream()
+            .filter(voter -> latencies.isMuchSlower(self, voter))
+            .min(Comparator.comparingInt(latencies::getLatencyMicros))
+        : Optional.empty();
+  }
+
+  /** Some machines are slow only under a leader's load, so each slow term doubles the delay. */
+  private void recordSlowPreferredLeader(long nowNanos) {
+    if (nowNanos - lastSlowNanos > 2 * MAX_RETURN_DELAY_NANOS) {
+      returnDelayNanos = 0;
+    }
+    if (lastSlowTerm != lastPreferredTerm) {
+      lastSlowTerm = lastPreferredTerm;
+      returnDelayNanos =
+          Math.clamp(2 * returnDelayNanos, MIN_RETURN_DELAY_NANOS, MAX_RETURN_DELAY_NANOS);
+    }
+    lastSlowNanos = nowNanos;
+  }
+
+  boolean mayReturnLeadership(StoreMember preferredLeader) {
+    return loop.getMonotonicNanos() - lastSlowNanos >= returnDelayNanos
+        && !latencies.isMuchSlower(preferredLeader, self);
+  }
+}
