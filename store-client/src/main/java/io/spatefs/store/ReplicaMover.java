@@ -3,6 +3,7 @@ package io.spatefs.store;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreAdminRequest;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -49,15 +51,14 @@ public final class ReplicaMover {
     if (moves.isEmpty()) {
       throw new StoreException("no shard has a replica on " + source);
     }
-    executeMoves(moves, target);
+    executeMoves(moves);
   }
 
   /** Moves an even share of the replicas, and of the preferred leaders, to {@code target}. */
   public void addNode(String target) {
     StoreStatus status = admin.waitUntil(StoreStatus::isHealthy, AVAILABILITY_TIMEOUT);
     executeMoves(
-        planAddition(status.shards().stream().map(ShardView::getVoterAddresses).toList(), target),
-        target);
+        planAddition(status.shards().stream().map(ShardView::getVoterAddresses).toList(), target));
   }
 
   /** {@code placement} has the addresses of each shard's voters, the preferred leader first. */
@@ -99,6 +100,77 @@ public final class ReplicaMover {
     }
   }
 
+  /** Spreads the replicas of {@code source}, which may be dead, over the store's other nodes. */
+  public void removeNode(String source) {
+    StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
+    executeMoves(
+        planRemoval(
+            status.shards().stream().map(ShardView::getVoterAddresses).toList(),
+            source,
+            status.nodes().keySet()));
+    List<ShardView> shards =
+        admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT).shards();
+    awaitMoves(
+        planLeaderChanges(
+            shards.stream().map(ShardView::getVoterAddresses).toList(), status.nodes().keySet()));
+  }
+
+  /** Chooses among the {@code liveAddresses} that already have a replica in {@code placement}. */
+  static List<MoveReplica> planRemoval(
+      List<List<String>> placement, String source, Set<String> liveAddresses) {
+    Multiset<String> replicaCounts = TreeMultiset.create(Iterables.concat(placement));
+    if (!replicaCounts.contains(source)) {
+      throw new StoreException("no shard has a replica on " + source);
+    }
+    List<MoveReplica> moves = new ArrayList<>();
+    for (int shard = 0; shard < placement.size(); shard++) {
+      List<String> voters = placement.get(shard);
+      if (!voters.contains(source)) {
+        continue;
+      }
+      Optional<String> target =
+          replicaCounts.elementSet().stream()
+              .filter(address -> liveAddresses.contains(address) && !voters.contains(address))
+              .min(Comparator.comparingInt(replicaCounts::count));
+      if (target.isEmpty()) {
+        throw new StoreException(
+            "cannot remove %s: shard %d needs %d replicas, and every other running node of the store has one already"
+                .formatted(source, shard, ShardLayout.REPLICA_COUNT));
+      }
+      moves.add(createMove(shard, source, target.get()));
+      replicaCounts.add(target.get());
+    }
+    return moves;
+  }
+
+  /** Evens out the preferred leaders by moves without a source, which copy no data. */
+  private static List<MoveReplica> planLeaderChanges(
+      List<List<String>> placement, Set<String> liveAddresses) {
+    Multiset<String> leaderCounts =
+        HashMultiset.create(placement.stream().map(List::getFirst).toList());
+    List<MoveReplica> moves = new ArrayList<>();
+    for (int shard = 0; shard < placement.size(); shard++) {
+      String leader = placement.get(shard).getFirst();
+      String target =
+          placement.get(shard).stream()
+              .filter(liveAddresses::contains)
+              .min(Comparator.comparingInt(leaderCounts::count))
+              .orElse(leader);
+      if (leaderCounts.count(leader) > leaderCounts.count(target) + 1) {
+        moves.add(createMove(shard, "", target));
+        leaderCounts.remove(leader);
+        leaderCounts.add(target);
+      }
+    }
+    return moves;
+  }
+
+  private static boolean isComplete(MoveReplica move, List<String> voters) {
+    return move.getSourceAddress().isEmpty()
+        ? voters.getFirst().equals(move.getTargetAddress())
+        : !voters.contains(move.getSourceAddress());
+  }
+
   private static MoveReplica createMove(int shard, String source, String target) {
     return MoveReplica.newBuilder()
         .setShard(shard)
@@ -107,16 +179,27 @@ public final class ReplicaMover {
         .build();
   }
 
-  private void executeMoves(List<MoveReplica> moves, String target) {
+  private void executeMoves(List<MoveReplica> moves) {
+    progressListener.accept(
+        moves.isEmpty()
+            ? "no replica has to move"
+            : "moving %d replicas to %s"
+                .formatted(moves.size(), String.join(", ", listTargets(moves))));
+    awaitMoves(moves);
+  }
+
+  private static List<String> listTargets(List<MoveReplica> moves) {
+    return moves.stream().map(MoveReplica::getTargetAddress).distinct().toList();
+  }
+
+  private void awaitMoves(List<MoveReplica> moves) {
     List<MoveReplica> remaining = new ArrayList<>(moves);
-    progressListener.accept("moving %d replicas to %s".formatted(moves.size(), target));
     while (!remaining.isEmpty()) {
       StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
-      checkTarget(target, status);
+      listTargets(moves).forEach(target -> checkTarget(target, status));
       for (MoveReplica move : remaining.stream().limit(MAX_CONCURRENT_MOVES).toList()) {
         ShardView shard = status.shards().get(move.getShard());
-        if (shard.isConfigurationStable()
-            && !shard.getVoterAddresses().contains(move.getSourceAddress())) {
+        if (shard.isConfigurationStable() && isComplete(move, shard.getVoterAddresses())) {
           remaining.remove(move);
           progressListener.accept(
               "shard %d is now on %s".formatted(move.getShard(), shard.getVoterAddresses()));

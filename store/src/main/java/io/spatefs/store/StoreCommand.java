@@ -99,6 +99,18 @@ public final class StoreCommand {
   }
 
   @Command(
+      name = "remove",
+      description = "Spread the replicas of a dead or live node over the other nodes, online.")
+  void removeNode(
+      @Mixin ConfigOptions config,
+      @Parameters(paramLabel = "OLD", description = "HOST:PORT of the node to remove.")
+          String source) {
+    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
+      new ReplicaMover(admin, System.out::println).removeNode(source);
+    }
+  }
+
+  @Command(
       name = "vouch",
       description = {
         "Let a restarted node serve without hearing from a lost replica.",

@@ -15,6 +15,7 @@ import io.spatefs.store.raft.RaftNode;
 import io.spatefs.store.raft.RaftRuntime;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -301,13 +302,16 @@ public final class ShardReplica implements AutoCloseable {
 
   /**
    * On the leader, takes the next step of replacing the voter at {@code sourceAddress}: {@code
-   * target} is told to create a replica, and becomes a voter once that has caught up.
+   * target} is told to create a replica, and becomes a voter once that has caught up. With an empty
+   * {@code sourceAddress}, the voter {@code target} becomes the preferred leader.
    */
   public void advanceMove(String sourceAddress, StoreMember target, ShardView view) {
     ReplicaStatus status = raft.getStatus().build();
     List<StoreMember> voters =
         status.getVotersList().stream()
             .map(voter -> voter.getAddress().equals(sourceAddress) ? target : voter)
+            .sorted(
+                Comparator.comparing(voter -> !(sourceAddress.isEmpty() && voter.equals(target))))
             .toList();
     if (status.getRole() != ReplicaStatus.Role.LEADER
         || status.getOldVotersCount() > 0
