@@ -80,6 +80,7 @@ active [3] proctype run_replica() {
   byte self = _pid;
 end:
   do
+  :: d_step { self == 2 && !restarted -> restart(0); restart(1); restart(2) }
   :: d_step {
        term[self] < MAX_TERM && GATE_ALLOWS_VOTE(term[self] + 1, self) ->
        cast_vote(term[self] + 1, self);
@@ -108,7 +109,6 @@ end:
        check_committed_entries()
      }
   :: d_step { disk_term[self] = term[self]; disk_vote[self] = vote[self]; disk_entries[self] = entries[self] }
-  :: d_step { self == 0 && !restarted -> restart(0); restart(1); restart(2) }
   :: d_step {
        self == 0 && !restarted ->
        disk_term[0] = 0; disk_vote[0] = NOBODY; disk_entries[0] = 0;

@@ -17,6 +17,9 @@ final class Leader {
   /** A joining member becomes a voter once it lacks at most this many entries. */
   private static final int CATCH_UP_MARGIN = 100;
 
+  /** Writes wait while a successor catches up, so it may lack only this many committed entries. */
+  private static final int TRANSFER_MARGIN = 8;
+
   private final ReplicaContext context;
   private final RaftLog log;
   private final LogApplier applier;
@@ -187,7 +190,8 @@ final class Leader {
         && !member.equals(context.self())
         && log.getConfiguration().voters().contains(member)
         && hasRespondedWithin(member, electionTicks)
-        && getMatchIndex(member) >= Math.max(firstIndex, log.getLastIndex() - CATCH_UP_MARGIN)) {
+        && getMatchIndex(member)
+            >= Math.max(firstIndex, applier.getCommitIndex() - TRANSFER_MARGIN)) {
       successor = member;
       transferSent = false;
       transferTicksLeft = electionTicks;

@@ -15,6 +15,7 @@ public final class NodeLatencies {
   private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int SLOW_FACTOR = 2;
   private static final int SLOW_MARGIN_MICROS = 5000;
+  private static final int NOISE_MICROS = 1000;
 
   private record Report(RaftMessage.Heartbeat heartbeat, long timeNanos) {}
 
@@ -44,6 +45,11 @@ public final class NodeLatencies {
     }
     Report report = reports.get(member);
     return report == null ? 0 : report.heartbeat.getSenderLatencyMicros();
+  }
+
+  /** Returns whether {@code member} is slower by more than the noise between idle nodes. */
+  public boolean isSlower(StoreMember member, StoreMember other) {
+    return getLatencyMicros(member) - NOISE_MICROS > getLatencyMicros(other);
   }
 
   public boolean isMuchSlower(StoreMember member, StoreMember other) {

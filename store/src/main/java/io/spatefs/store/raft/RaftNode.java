@@ -210,10 +210,11 @@ public final class RaftNode {
   }
 
   void handleRequest(RaftMessage request, Consumer<RaftMessage> responder) {
-    if (workers.isStopped()
-        || !request.getReceiver().equals(self)
-        || !gate.allowsRequest(request)) {
+    if (workers.isStopped() || !request.getReceiver().equals(self)) {
       responder.accept(createRefusal(request));
+    } else if (!gate.allowsRequest(request)) {
+      // The peer that reported the floor's term may have lost it, so the leader must learn it here.
+      responder.accept(createRefusal(request).toBuilder().setTerm(gate.getFloorTerm()).build());
     } else if (request.hasAppend()) {
       handleAppend(request, responder);
     } else if (request.hasVote()) {

@@ -18,7 +18,7 @@ final class LeaderPlacement {
   /** Until then the latencies describe the load before the last change of leader. */
   private static final long MIN_TENURE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long MIN_RETURN_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long MIN_RETURN_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MAX_RETURN_DELAY_NANOS = Duration.ofMinutes(16).toNanos();
 
   private final EventLoop loop;
@@ -76,6 +76,6 @@ final class LeaderPlacement {
 
   boolean mayReturnLeadership(StoreMember preferredLeader) {
     return loop.getMonotonicNanos() - lastSlowNanos >= returnDelayNanos
-        && !latencies.isMuchSlower(preferredLeader, self);
+        && !latencies.isSlower(preferredLeader, self);
   }
 }

@@ -60,6 +60,10 @@ public final class RaftDispatcher {
       senderAddresses.put(connection, request.getSender().getAddress());
     }
     if (sameCluster && request.hasHeartbeat()) {
+      // Within one machine, no change of leader can avoid a slow processor or network.
+      if (!connection.isSameMachine()) {
+        context.latencies().recordHeartbeat(request.getSender(), request.getHeartbeat());
+      }
       handleHeartbeat(request.getSender(), request.getHeartbeat());
       responder.accept(HeartbeatSender.createResponse(request));
     } else if (sameCluster && replica != null && replica.getFailure() == null) {
@@ -70,7 +74,6 @@ public final class RaftDispatcher {
   }
 
   private void handleHeartbeat(StoreMember sender, RaftMessage.Heartbeat heartbeat) {
-    context.latencies().recordHeartbeat(sender, heartbeat);
     replicas.forEachReplica(
         (shard, replica) -> {
           if (heartbeat.containsLedTerms(shard)) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.RaftEntry;
+import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
@@ -104,11 +105,17 @@ final class RaftSimulation {
   void runWithFaults() {
     faultProbability = Math.pow(0.4, random.nextInt(2, 7));
     int faultInterval = 5 << random.nextInt(4);
+    double campaignProbability = random.nextBoolean() ? 0 : Math.pow(0.3, random.nextInt(1, 4));
     for (int step = 0; step < 1500; step++) {
       advanceTime(Duration.ofMillis(random.nextInt(20)));
       replicas.values().forEach(this::proposeCommand);
       if (random.nextInt(faultInterval) == 0) {
         injectFault();
+      }
+      if (random.nextDouble() < campaignProbability) {
+        replicas.values().stream()
+            .filter(_ -> random.nextBoolean())
+            .forEach(RaftSimulation::forceCampaign);
       }
       if (random.nextInt(20) == 0) {
         restartCrashedReplicas();
@@ -160,6 +167,18 @@ final class RaftSimulation {
               .filter(_ -> random.nextBoolean())
               .forEach(SimulatedReplica::crash);
     }
+  }
+
+  /** Pre-votes make competing candidates rare, but no invariant may depend on that. */
+  private static void forceCampaign(SimulatedReplica replica) {
+    RaftNode node = replica.getNode();
+    node.handleRequest(
+        RaftMessage.newBuilder()
+            .setReceiver(replica.getMember())
+            .setTerm(node.getStatus().getTerm())
+            .setTransfer(true)
+            .build(),
+        _ -> {});
   }
 
   void killReplica(SimulatedReplica target) {
