@@ -59,10 +59,10 @@ class LeaderPlacementTest {
   @Test
   void eachSlowTermOfThePreferredLeaderDoublesItsReturnDelay() {
     for (int round = 0; round < 3; round++) {
-      observeShard(1, 2 * round, 0, 50, 3, 3);
-      observeShard((60 << round) - 1, 2 * round + 1, 1, 3, 3, 3);
+      observeShard(1, 2L * round, 0, 50, 3, 3);
+      observeShard((60 << round) - 1, 2L * round + 1, 1, 3, 3, 3);
       assertThat(placement.mayReturnLeadership(VOTERS.getFirst())).isFalse();
-      observeShard(2, 2 * round + 1, 1, 3, 3, 3);
+      observeShard(2, 2L * round + 1, 1, 3, 3, 3);
       assertThat(placement.mayReturnLeadership(VOTERS.getFirst())).isTrue();
     }
   }
