@@ -61,9 +61,6 @@ public final class Admission {
   private long iterationEndNanos;
   private long queuedBytes;
 
-  /** An idle session's request of this iteration waits for the store or a peer. */
-  private boolean idleSessionRequestPending;
-
   /** When a heavy sender's request was last queued. */
   private long lastHeavyArrivalNanos;
 
@@ -230,26 +227,19 @@ public final class Admission {
     // Requests get half as much time as the sockets took, or reading alone could fill the loop.
     iterationEndNanos =
         nowNanos + Math.clamp((nowNanos - iterationEndNanos) / 2, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
-    idleSessionRequestPending = false;
     do {
       (priorityQueue.isEmpty() ? queue.remove() : priorityQueue.removeFirst()).run();
     } while ((!priorityQueue.isEmpty() || (queue.size() > 0 && !executor.isBacklogged()))
         && environment.loop().getMonotonicNanos() - iterationEndNanos < 0);
-    if (queue.size() > 0 && !idleSessionRequestPending) {
-      environment.loop().deferSends();
-    }
     endIteration();
   }
 
-  /** The messages that an idle session's request causes are not deferred with the others. */
   private final class QueuedRequest implements Runnable {
-    private final Connection connection;
     private final ClientRequest request;
     private final Principal principal;
     private final Consumer<ClientReply.Builder> responder;
     private final long startNanos;
     private final boolean sessionIdle;
-    private boolean answered;
 
     QueuedRequest(
         Connection connection,
@@ -257,7 +247,6 @@ public final class Admission {
         Principal principal,
         Consumer<ClientReply.Builder> responder,
         long startNanos) {
-      this.connection = connection;
       this.request = request;
       this.principal = principal;
       this.responder = responder;
@@ -278,18 +267,9 @@ public final class Admission {
       }
       if (delayMillis >= MAX_QUEUE_DELAY_MILLIS) {
         responder.accept(ClientReply.newBuilder().setStatus(Status.OVERLOADED));
-      } else if (sessionIdle) {
-        submit(request, principal, this::replyAndFlush);
-        idleSessionRequestPending |= !answered;
       } else {
         submit(request, principal, responder);
       }
-    }
-
-    private void replyAndFlush(ClientReply.Builder reply) {
-      answered = true;
-      responder.accept(reply);
-      connection.flush();
     }
   }
 }

@@ -205,11 +205,6 @@ public final class LeaseGate implements Network {
     }
 
     @Override
-    public void flush() {
-      getTransport().flush();
-    }
-
-    @Override
     public Principal getPrincipal() {
       return getTransport().getPrincipal();
     }

@@ -32,14 +32,14 @@ public enum Setting {
       "tls.mode", "remote", "Which connections use TLS: remote (between machines), always or off."),
   SEND_INTERVAL(
       "transport.send.interval",
-      "1ms",
-      "Time between a busy process's sends to other machines; 0ms disables the batching."),
+      "4ms",
+      "Longest wait of a busy connection's messages for a shared packet; 0ms disables the batching."),
   // Saves a tenth of the namenodes' CPU time at moderate load, but adds up to an interval per hop.
   // Turn it on if CPU time matters more than latency; see journal/send-pacing.md.
   SEND_PACE_LOCAL(
       "transport.send.pace.local",
       "false",
-      "Apply the send interval within a machine even while it has free cores."),
+      "Batch the sends within a machine as much as those between machines."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 

@@ -5,11 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream of envelopes. Each is delivered at most once, in order; any may be lost. */
 public interface Connection {
-  /** Buffers {@code envelope} until the end of the loop iteration. Dropped after a close. */
+  /**
+   * Buffers {@code envelope} at least until the end of the loop iteration. Dropped after a close.
+   */
   void send(Envelope envelope);
-
-  /** Writes the buffered envelopes now. Must be called on the thread that serves the socket. */
-  default void flush() {}
 
   /** Sends the reply to the request that had {@code callId}. */
   default void reply(long callId, Envelope.Builder reply) {

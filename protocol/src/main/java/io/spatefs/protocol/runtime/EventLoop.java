@@ -10,13 +10,6 @@ import java.util.random.RandomGenerator;
 public interface EventLoop {
   long getMonotonicNanos();
 
-  /**
-   * Lets the messages of this iteration wait a few milliseconds for those of later ones. A
-   * saturated loop can then read its sockets often without paying for a packet per connection each
-   * time.
-   */
-  default void deferSends() {}
-
   long getWallClockMicros();
 
   /** Sets the time by which this process expires tokens. {@link #getWallClockMicros} stays. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The lifecycle and the outbound side of a connection. {@link FrameReader} is the inbound side. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
-final class NettyConnection implements Connection {
+final class NettyConnection extends FlushScheduler.Sender implements Connection {
   /** A larger buffer is flushed early, because growing it would copy it. */
   private static final int MAX_BUFFER_BYTES = 128 << 10;
 
@@ -83,7 +83,7 @@ final class NettyConnection implements Connection {
       buffer =
           ByteBufAllocator.DEFAULT.directBuffer(
               Math.max(frameBytes, previousFlushBytes) + MIN_BUFFER_BYTES);
-      connections.scheduleFlush(this);
+      runtime.getFlushScheduler().scheduleFlush(this);
     }
     runtime.getCodec().encode(envelope, buffer);
     boolean full = buffer.readableBytes() >= MAX_BUFFER_BYTES;
@@ -94,7 +94,7 @@ final class NettyConnection implements Connection {
   }
 
   @Override
-  public void flush() {
+  void flush() {
     if (buffer == null || principal == null || channel == null) {
       return;
     }
@@ -170,10 +170,6 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isSameMachine() {
     return principal != null && !remote;
-  }
-
-  boolean isRemote() {
-    return remote;
   }
 
   boolean isClosed() {

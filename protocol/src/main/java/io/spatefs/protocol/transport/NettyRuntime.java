@@ -55,7 +55,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final TlsMode tlsMode;
   private final boolean failStop;
   private final SingleThreadIoEventLoop loop;
-  private final ConnectionSet connections;
+  private final ConnectionSet connections = new ConnectionSet();
+  private final FlushScheduler flushScheduler;
   private final FrameCodec codec = new FrameCodec();
   private final ConnectQueue connectQueue = new ConnectQueue(task -> schedule(Duration.ZERO, task));
   private final List<Channel> listeners = new ArrayList<>();
@@ -78,12 +79,13 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
-    connections =
-        new ConnectionSet(
-            loop,
-            new SendPacer(
-                settings.getDuration(Setting.SEND_INTERVAL),
-                settings.getBoolean(Setting.SEND_PACE_LOCAL)));
+    flushScheduler =
+        new FlushScheduler(
+            System::nanoTime,
+            new ThreadUtilization()::updateAverage,
+            this::schedule,
+            loop::executeAfterEventLoopIteration,
+            settings);
     scheduleRepeating(CREDENTIAL_CHECK_INTERVAL, connections::checkAll);
     scheduleCredentialReload();
   }
@@ -141,11 +143,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
-  }
-
-  @Override
-  public void deferSends() {
-    connections.deferFlush();
   }
 
   @Override
@@ -376,6 +373,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   ConnectionSet getConnections() {
     return connections;
+  }
+
+  FlushScheduler getFlushScheduler() {
+    return flushScheduler;
   }
 
   TlsMode getTlsMode() {

@@ -9,7 +9,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,19 +48,19 @@ class NettyRuntimeTest extends TransportFixture {
   }
 
   @Test
-  void deferredSendsAreFlushedOnAnIdleLoopAndOnABusyOne() throws InterruptedException {
-    TestClient client = connect(secret);
-    client.assertEchoes(REQUEST);
-    client.runtime.runAndWait(
-        () -> {
-          client.connection.send(REQUEST);
-          client.runtime.deferSends();
-        });
-    assertThat(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo(REQUEST);
-
-    server.scheduleRepeating(Duration.ofNanos(1), server::deferSends);
-    for (int index = 0; index < 5; index++) {
-      client.assertEchoes(REQUEST);
+  void deferredSendsLeaveAnIdleLoop() throws InterruptedException {
+    List<TestClient> clients = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      clients.add(connect(secret));
+    }
+    for (int round = 0; round < 20; round++) {
+      for (int index = 0; index < 5; index++) {
+        clients.forEach(client -> client.connection.send(REQUEST));
+      }
+      for (int index = 0; index < 5 * clients.size(); index++) {
+        assertThat(clients.get(index / 5).received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .isEqualTo(REQUEST);
+      }
     }
   }
 
