@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.OpenForWriteRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class ContentMaintenance {
   private final SpateClient client;
   private final FileContents contents;
   private final long leaseTimeoutMicros;
+  private final BitSet garbageFreePartitions = new BitSet();
   private Duration partitionDelay = Duration.ZERO;
 
   /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
@@ -67,6 +69,11 @@ final class ContentMaintenance {
     return readRecords(leaseTimeoutMicros, new ArrayList<>());
   }
 
+  /** Returns whether {@code partition} had no garbage when its pins were last read. */
+  boolean wasGarbageFree(int partition) {
+    return garbageFreePartitions.get(partition);
+  }
+
   /** Expires nothing. */
   void contactAllPartitions() throws SpateException {
     readRecords(Long.MAX_VALUE, new ArrayList<>());
@@ -85,6 +92,7 @@ final class ContentMaintenance {
       do {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
+        garbageFreePartitions.set(partition, page.getGarbageEmpty());
         page.getPinsList()
             .forEach(pin -> versionsByFileId.merge(pin.getFileId(), pin.getVersion(), Math::min));
         completeMicros =

@@ -81,6 +81,10 @@ public final class GarbageCollector {
       pins = maintenance.startPass();
     }
     lastPartition = partition;
+    // Later garbage is newer than the pins, so this pass could not collect it.
+    if (maintenance.wasGarbageFree(partition)) {
+      return 0;
+    }
     deletedCount = 0;
     ClientRequest.Builder request =
         ContentCalls.createRequest(partition)

@@ -47,7 +47,11 @@ final class ListContentRecords extends ClientOperation {
     long expiredMicros =
         transaction.getTimeMicros() - request.getListContentRecords().getMinAgeMicros();
     ContentReply.Builder reply =
-        ContentReply.newBuilder().setPartitionCount(transaction.getPartitionCount());
+        ContentReply.newBuilder()
+            .setPartitionCount(transaction.getPartitionCount())
+            .setGarbageEmpty(
+                transaction.getHeader().getGarbageStartIndex()
+                    == transaction.getHeader().getGarbageEndIndex());
     for (int index = 0; index < rows.getKeysCount(); index++) {
       ByteString key = rows.getKeys(index);
       if (key.byteAt(0) == RecordKeys.PIN_SET_TAG) {
