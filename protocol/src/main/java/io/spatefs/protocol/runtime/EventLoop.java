@@ -35,7 +35,7 @@ public interface EventLoop {
 
   Timer schedule(Duration delay, Runnable task);
 
-  /** Runs {@code task} with {@code interval} between runs, for the life of the loop. */
+  /** Runs {@code task} with about {@code interval} between runs, for the life of the loop. */
   default void scheduleRepeating(Duration interval, Runnable task) {
     schedule(
         interval,

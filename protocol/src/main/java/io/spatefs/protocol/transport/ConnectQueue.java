@@ -13,10 +13,12 @@ import java.util.function.BooleanSupplier;
 final class ConnectQueue {
   private record Attempt(BooleanSupplier abandoned, Runnable connect) {}
 
+  private final int batchSize;
   private final Executor nextIteration;
   private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
 
-  ConnectQueue(Executor nextIteration) {
+  ConnectQueue(int batchSize, Executor nextIteration) {
+    this.batchSize = batchSize;
     this.nextIteration = nextIteration;
   }
 
@@ -31,9 +33,7 @@ final class ConnectQueue {
     while (!attempts.isEmpty() && attempts.getFirst().abandoned.getAsBoolean()) {
       attempts.removeFirst();
     }
-    for (int count = 0;
-        count < Sockets.MAX_NEW_CONNECTIONS_PER_ITERATION && !attempts.isEmpty();
-        count++) {
+    for (int count = 0; count < batchSize && !attempts.isEmpty(); count++) {
       attempts.removeLast().connect.run();
     }
     if (!attempts.isEmpty()) {

@@ -46,6 +46,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int UNCAUGHT_EXCEPTION_EXIT_STATUS = 70;
 
+  /** A client has no lease to protect, and thousands on one loop make each iteration long. */
+  private static final int CLIENT_CONNECT_BATCH_SIZE = 128;
+
   /** Runs what may block, name resolution and file reads, so that a loop never does. */
   private static final ExecutorService BLOCKING_EXECUTOR =
       Executors.newCachedThreadPool(new DefaultThreadFactory("spate-blocking", true));
@@ -58,10 +61,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final ConnectionSet connections = new ConnectionSet();
   private final FlushScheduler flushScheduler;
   private final FrameCodec codec = new FrameCodec();
-  private final ConnectQueue connectQueue = new ConnectQueue(task -> schedule(Duration.ZERO, task));
+  private final ConnectQueue connectQueue;
   private final List<Channel> listeners = new ArrayList<>();
   private final SecureRandom secureRandom = new SecureRandom();
   private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
+  private final long startNanos = System.nanoTime();
   private volatile boolean closed;
   private volatile boolean isolated;
 
@@ -70,6 +74,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     this.settings = settings;
     this.credentials = new ReloadingCredentials(credentialReader);
     this.failStop = failStop;
+    connectQueue =
+        new ConnectQueue(
+            failStop ? Sockets.MAX_NEW_CONNECTIONS_PER_ITERATION : CLIENT_CONNECT_BATCH_SIZE,
+            task -> schedule(Duration.ZERO, task));
     tlsMode = settings.getEnum(Setting.TLS_MODE, TlsMode.class);
     loop =
         new SingleThreadIoEventLoop(
@@ -193,6 +201,21 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       rethrowUnlessClosed(e);
       return () -> {};
     }
+  }
+
+  /** Runs at multiples of {@code interval}, so that the periodic tasks share their wake-ups. */
+  @Override
+  public void scheduleRepeating(Duration interval, Runnable task) {
+    long intervalNanos = interval.toNanos();
+    long minDelayNanos = intervalNanos / 2;
+    long alignmentNanos =
+        Math.floorMod(startNanos - System.nanoTime() - minDelayNanos, intervalNanos);
+    schedule(
+        Duration.ofNanos(minDelayNanos + alignmentNanos),
+        () -> {
+          scheduleRepeating(interval, task);
+          task.run();
+        });
   }
 
   private void rethrowUnlessClosed(RejectedExecutionException exception) {

@@ -13,7 +13,8 @@ class ConnectQueueTest {
   private static final int HANDSHAKE_DURATION = 3;
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final ConnectQueue queue = new ConnectQueue(tasks::add);
+  private final ConnectQueue queue =
+      new ConnectQueue(Sockets.MAX_NEW_CONNECTIONS_PER_ITERATION, tasks::add);
   private final BitSet connectedClients = new BitSet();
   private int iteration;
 
