@@ -42,6 +42,7 @@ final class Balancer {
   private static final double MIN_GAIN = 1.25;
 
   private static final double DOMINANT_SHARE = 0.25;
+  private static final double HOT_SHARE = 0.4;
 
   /** A partition pauses during its handoff, so few may move in one round. */
   private static final double MAX_MOVED_FRACTION = 0.25;
@@ -95,11 +96,11 @@ final class Balancer {
   }
 
   /**
-   * A dominant partition's owner cannot shed a rise of that load, so it gets fewer others. From
-   * half a share, the partition has an instance of its own.
+   * A hot partition's owner cannot shed a rise of that load, so it gets fewer others. From 60% of a
+   * share, the partition has an instance of its own.
    */
   private double addHeadroom(double weight) {
-    return Math.min(maxWeight, weight + 3 * Math.max(0, weight - DOMINANT_SHARE * meanShare));
+    return Math.min(maxWeight, weight + 3 * Math.max(0, weight - HOT_SHARE * meanShare));
   }
 
   /** Returns the median partition of each instance, or {@code UNASSIGNED} if it has none. */

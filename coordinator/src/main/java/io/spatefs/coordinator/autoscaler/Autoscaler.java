@@ -40,6 +40,9 @@ public final class Autoscaler {
   /** A steep rise gets this multiple of its demand, because its cost per operation is unknown. */
   private static final int OVERSHOOT_FACTOR = 3;
 
+  /** Below this fraction of the fleet's target rate, a rise is noise and delays no scale-in. */
+  private static final double MIN_RISEN_FRACTION = 0.05;
+
   /** Only more than this many unanswered operations per instance are a queue. */
   private static final int MAX_PENDING_COUNT = 2_000;
 
@@ -82,6 +85,8 @@ public final class Autoscaler {
   private @Nullable FleetLimits overriddenLimits;
   private int desiredCount;
   private long samplesSinceResize;
+  private long samplesSinceRise;
+  private double risenRate;
   private String reason = "configured minimum";
   private long actionMicros;
 
@@ -169,6 +174,7 @@ public final class Autoscaler {
     if (samples.size() > 3 * WINDOW_SAMPLE_COUNT) {
       samples.removeLast();
     }
+    trackRise();
     Demand demand = computeDemand(sample, resources);
     // On starved machines, new instances only take CPU from the running ones.
     if (resources.starved() && demand.instanceCount > coreCount) {
@@ -197,6 +203,22 @@ public final class Autoscaler {
     }
   }
 
+  private void trackRise() {
+    double rate = computeWindowMedian(0, FleetSample::operationRate);
+    samplesSinceRise++;
+    if (LOOKAHEAD_WINDOW_COUNT * computeRateIncrease() > (1 - SCALE_IN_THRESHOLD) * rate) {
+      samplesSinceRise = 0;
+      risenRate = rate;
+    }
+  }
+
+  /** Returns whether the load has risen recently, so that it may not have reached its peak. */
+  private boolean isNearRecentPeak() {
+    return samplesSinceRise < 2 * scaleInSampleCount
+        && computeWindowMedian(0, FleetSample::operationRate) > risenRate / 2
+        && risenRate > MIN_RISEN_FRACTION * targetRate * desiredCount;
+  }
+
   /** Operations wait although the event loops have time, or commits are slow. */
   private boolean isStoreBottleneck(FleetSample sample) {
     return sample.utilization() < targetUtilization
@@ -208,6 +230,7 @@ public final class Autoscaler {
     return Stream.of(
             computeRateDemand(resources),
             computeQueueDemand(resources),
+            new Demand(isNearRecentPeak() ? desiredCount : 0, "a rising load"),
             new Demand(
                 (double) sample.connectionCount() / targetConnections,
                 sample.connectionCount() + " connections"))

@@ -78,8 +78,8 @@ class AutoscalerTest {
     FleetSample night = new FleetSample(3_000, 0, 0.1, 0, 0, 0, 0);
     addSamples(20, night);
 
-    for (int index = 1; index < 200; index++) {
-      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.55, 0, 0, 0, 0));
+    for (int index = 1; index < 160; index++) {
+      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.35, 0, 0, 0, 0));
       assertThat(autoscaler.getDesiredCount()).isIn(index < 8 ? 10 : 25, 25);
     }
     addSamples(50, night);

@@ -19,9 +19,6 @@ public final class LoadMeter {
   private static final int HOT_DIRECTORY_COUNT = 3;
   private static final int MAX_CLIENT_CLOCK_COUNT = 4;
 
-  /** In reads. Most requests of peers lock, register a sharer or commit. */
-  private static final int PEER_REQUEST_COST = 2;
-
   /** This much of a listing costs as much as a read. */
   private static final int PAGE_BYTES_PER_READ = 4_096;
 
@@ -72,7 +69,7 @@ public final class LoadMeter {
 
   /** Adds a peer's request to a partition's load. Ignores a {@code partition} out of range. */
   public void recordPeerRequest(int partition) {
-    addExtraCost(partition, PEER_REQUEST_COST);
+    addExtraCost(partition, 1);
   }
 
   public void recordListingPage(int partition, int byteCount) {
