@@ -88,7 +88,7 @@ final class Assigner {
   /** Called many times per lease duration while this coordinator is elected. */
   void runTick(LongPredicate suspectedByPeers) {
     handleFailures(suspectedByPeers);
-    if (controller.completeResumptions()) {
+    if (controller.completeResumptions() && !partitions.computePlacements().isEmpty()) {
       // A resumed spare connects to its peers once a table lists it.
       partitions.reassignFailedPartitions();
     }
@@ -142,7 +142,7 @@ final class Assigner {
   }
 
   private void resizeFleet(Set<Long> ownerIds) {
-    outliers.endProbations(autoscaler.getDesiredCount()).forEach(controller::stopInstance);
+    outliers.endProbations(autoscaler.getDesiredCount()).forEach(controller::retireInstance);
     controller.resizeFleet(autoscaler.getDesiredCount(), autoscaler.getLimits(), ownerIds);
   }
 

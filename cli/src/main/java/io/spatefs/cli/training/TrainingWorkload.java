@@ -29,26 +29,40 @@ final class TrainingWorkload implements AutoCloseable {
   private static final int FILES_PER_DIRECTORY = 16;
   private static final int TASKS_PER_LIGHT_SESSION = 4;
 
+  /** The namenodes check the expiry by the real cluster's clock, which may be far from this one. */
+  private static final Duration TOKEN_LIFETIME = Duration.ofDays(365);
+
   private final Settings settings;
   private final Token token;
   private final NettyRuntime runtime;
-  private final SpateClient client;
+  private final SpateClient directClient;
+
+  /** Makes a second session, with a superuser and without directory times, as some engines do. */
+  private final SpateClient superuserClient;
+
+  private final NettyRuntime superuserRuntime;
   private final AtomicInteger taskCount = new AtomicInteger();
 
   TrainingWorkload(Settings settings, ClusterSecret secret) {
     this.settings = settings;
-    // The namenodes check the expiry by the real cluster's clock, which may be far from this one.
-    token = secret.issueToken("training", List.of(), false, Duration.ofDays(365));
+
+    token = secret.issueToken("training", List.of("training", "users"), false, TOKEN_LIFETIME);
     runtime = NettyRuntime.createClient(settings, token);
-    client = connectClient("direct");
+    directClient = connectClient("direct");
+    Token superuserToken = secret.issueToken("root", List.of(), true, TOKEN_LIFETIME);
+    superuserRuntime = NettyRuntime.createClient(settings, superuserToken);
+    superuserClient =
+        new SpateClient(AsyncSpateClient.connect(settings, superuserRuntime, superuserToken))
+            .withoutDirectoryTimes();
   }
 
   void createInputs() throws SpateException {
     for (int directory = 0; directory < INPUT_DIRECTORY_COUNT; directory++) {
-      client.mkdirs(getInputDirectory(directory));
+      directClient.mkdirs(getInputDirectory(directory));
       for (int file = 0; file < FILES_PER_DIRECTORY; file++) {
-        client.create(getInputDirectory(directory) + "/part-" + file);
+        directClient.create(getInputDirectory(directory) + "/part-" + file);
       }
+      directClient.mkdirs(getStageDirectory(directory));
     }
   }
 
@@ -77,7 +91,8 @@ final class TrainingWorkload implements AutoCloseable {
   }
 
   private void runTask(int taskId) throws SpateException {
-    String stage = "/training/runs/stage-" + taskId % INPUT_DIRECTORY_COUNT;
+    SpateClient client = taskId % 5 == 0 ? superuserClient : directClient;
+    String stage = getStageDirectory(taskId % INPUT_DIRECTORY_COUNT);
     String directory = stage + "/task-" + taskId;
     String output = directory + "/attempt/output";
     client.mkdirs(output);
@@ -91,10 +106,10 @@ final class TrainingWorkload implements AutoCloseable {
         case 4 -> client.setAttributes(path, new AttributeChanges().setSize(taskId));
         case 5 -> client.delete(path);
         case 6 -> client.listPage(directory, FILES_PER_DIRECTORY, null);
-        default -> statMissingFile(output + "/_SUCCESS");
+        default -> statIfPresent(client, output + "/_SUCCESS");
       }
     }
-    runRareOperations(directory, stage + "/marker-" + taskId, taskId);
+    runRareOperations(client, directory, stage + "/marker-" + taskId, taskId);
     client.rename(output, stage + "/output-" + taskId);
     if (taskId % 2 == 0) {
       client.delete(stage + "/output-" + taskId, true);
@@ -108,8 +123,8 @@ final class TrainingWorkload implements AutoCloseable {
   }
 
   /** A branch that the training never takes costs a deoptimization when real load takes it. */
-  private void runRareOperations(String directory, String marker, int taskId)
-      throws SpateException {
+  private static void runRareOperations(
+      SpateClient client, String directory, String marker, int taskId) throws SpateException {
     String input = getInputDirectory(taskId % INPUT_DIRECTORY_COUNT) + "/part-0";
     client.mkdir(directory + "/empty");
     client.mkdirs(directory + "/empty");
@@ -119,8 +134,8 @@ final class TrainingWorkload implements AutoCloseable {
     client.stat("/training/runs");
     client.listPage(directory, 1, client.listPage(directory, 1, null));
     client.setAttributes(directory, new AttributeChanges().setMode(0750));
-    statMissingFile(directory + "/absent/file");
-    statMissingFile(marker);
+    statIfPresent(client, directory + "/absent/file");
+    statIfPresent(client, marker);
     client.create(marker);
     client.create(marker, 0600, true);
     client.stat(marker);
@@ -132,6 +147,13 @@ final class TrainingWorkload implements AutoCloseable {
       client.createSymlink(directory + "/input", input);
     }
     client.statLink(directory + "/input");
+    // One directory grows large, and the workers contend for the lock of one file in it.
+    client.create("/training/log-" + taskId);
+    client.listPageAfter("/training", FILES_PER_DIRECTORY, "log-" + taskId / 2);
+    if (taskId % 16 < 4) {
+      client.create("/training/status", 0666, true);
+    }
+    statIfPresent(client, "/training/status");
   }
 
   private static void readInputs(SpateClient reader) throws SpateException {
@@ -143,7 +165,7 @@ final class TrainingWorkload implements AutoCloseable {
     }
   }
 
-  private void statMissingFile(String path) throws SpateException {
+  private static void statIfPresent(SpateClient client, String path) throws SpateException {
     try {
       client.stat(path);
     } catch (SpateException e) {
@@ -157,6 +179,10 @@ final class TrainingWorkload implements AutoCloseable {
     return "/training/inputs/reference/sample-" + index;
   }
 
+  private static String getStageDirectory(int index) {
+    return "/training/runs/stage-" + index;
+  }
+
   private SpateClient connectClient(String mode) {
     return new SpateClient(
         AsyncSpateClient.connect(settings.with(Setting.CLIENT_MODE, mode), runtime, token));
@@ -164,7 +190,9 @@ final class TrainingWorkload implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    directClient.close();
+    superuserClient.close();
+    superuserRuntime.close();
     runtime.close();
   }
 }

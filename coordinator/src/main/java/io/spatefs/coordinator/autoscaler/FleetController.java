@@ -288,8 +288,12 @@ public final class FleetController {
         || instance.getAge(clock.getNanos()).toMillis() > fraction * lifetime.toMillis();
   }
 
-  public void stopInstance(Instance instance) {
-    processes.stopInstance(instance);
+  /** Makes an instance that owns nothing a spare if the pool has room, and otherwise stops it. */
+  public void retireInstance(Instance instance) {
+    if (Isolation.reportsOwnIsolation(instance, RoutingView.MONITORED_PEER_COUNT)
+        || !pool.retainInstance(instance)) {
+      processes.stopInstance(instance);
+    }
   }
 
   private void advanceShutdown(Instance instance, Set<Long> ownerIds) {
@@ -303,8 +307,8 @@ public final class FleetController {
         }
       }
       case DRAINED -> {
-        if (clock.hasElapsed(sinceNanos, RELAY_DURATION) && !pool.retainInstance(instance)) {
-          stopInstance(instance);
+        if (clock.hasElapsed(sinceNanos, RELAY_DURATION)) {
+          retireInstance(instance);
         }
       }
       case STOPPING -> {

@@ -32,9 +32,11 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
   static final int CORES_PER_BUSY_INSTANCE = 4;
 
   private static final int CORES_PER_TRAINING = 3;
-  private static final double BUSY_UTILIZATION = 0.3;
 
-  static HostUsage measure(Host host, Fleet fleet, boolean avoided) {
+  /**
+   * In a {@code busy} fleet every running instance needs its cores, even before it has its share.
+   */
+  static HostUsage measure(Host host, Fleet fleet, boolean avoided, boolean busy) {
     int runningCount = 0;
     int freeCoreCount = host.coreCount();
     for (long instanceId : host.instanceIds()) {
@@ -44,12 +46,11 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
               ? fleet.getStartingSpareIds().contains(instanceId)
               : instance.isSpare() && instance.getState() != InstanceState.RESUMING;
       runningCount += waiting ? 0 : 1;
-      if (instance == null || instance.getReport().getTrainingState() == TrainingState.TRAINING) {
-        freeCoreCount -= CORES_PER_TRAINING;
-      } else if (!waiting
-          && (instance.getReport().getPreparing()
-              || instance.getLoad().utilization() > BUSY_UTILIZATION)) {
+      if (busy && !waiting) {
         freeCoreCount -= CORES_PER_BUSY_INSTANCE;
+      } else if (instance == null
+          || instance.getReport().getTrainingState() == TrainingState.TRAINING) {
+        freeCoreCount -= CORES_PER_TRAINING;
       }
     }
     return new HostUsage(host, avoided, runningCount, freeCoreCount);

@@ -3,6 +3,7 @@ package io.spatefs.coordinator.autoscaler;
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
+import io.spatefs.coordinator.fleet.InstanceLoad;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.platform.Host;
 import io.spatefs.protocol.RoutingView;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
  * preference to a cold start.
  *
  * <pre>
- * (started), DRAINED -> SPARE      the pool has room
+ * (started), DRAINED -> SPARE      the pool has room, as also after a PROBATION
  * SPARE              -> SUSPENDED  its training has ended
  * SUSPENDED          -> RESUMING   the fleet is too small
  * RESUMING, SPARE    -> ACTIVE     it renews; or it is needed before its training has ended
@@ -49,6 +50,9 @@ final class SparePool {
 
   /** A fleet that has outgrown the pool keeps one spare for this many instances, for faults. */
   private static final int INSTANCES_PER_RESERVE_SPARE = 10;
+
+  /** Above this median utilization, no training starts on the cores of a serving instance. */
+  private static final double BUSY_UTILIZATION = 0.25;
 
   private final RunningClock clock;
   private final Fleet fleet;
@@ -284,9 +288,15 @@ final class SparePool {
     List<Host> hosts = platform.listHosts();
     Set<String> avoidedNames = avoidedHosts.get();
     Predicate<Host> avoided = host -> avoidedNames.contains(RoutingView.getHost(host.address()));
+    boolean busy =
+        InstanceLoad.computeMedian(
+                fleet.listInstances(InstanceState.ACTIVE).stream()
+                    .filter(instance -> instance.getReport().getOwnedPartitionCount() > 0)
+                    .mapToDouble(instance -> instance.getLoad().utilization()))
+            > BUSY_UTILIZATION;
     boolean allAvoided = hosts.stream().allMatch(avoided);
     return hosts.stream()
-        .map(host -> HostUsage.measure(host, fleet, !allAvoided && avoided.test(host)))
+        .map(host -> HostUsage.measure(host, fleet, !allAvoided && avoided.test(host), busy))
         .toList();
   }
 

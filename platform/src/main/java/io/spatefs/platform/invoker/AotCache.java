@@ -135,6 +135,8 @@ final class AotCache {
     // The training saturates several cores, which the running instances may need.
     List<String> command = new ArrayList<>(List.of("nice"));
     command.addAll(jvmCommand);
+    // Under the namenodes' policy, a privileged JVM would reset its threads' nice levels.
+    command.add("-XX:ThreadPriorityPolicy=0");
     command.addAll(arguments);
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
