@@ -71,6 +71,8 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:ArchiveRelocationMode=0",
         // A method that has a profile in the AOT cache goes straight to the optimizing compiler.
         "-XX:+SkipTier2IfPossible",
+        // The JVM otherwise discards compiled code that has been unused for about a minute.
+        "-XX:NmethodSweepActivity=0",
         // On a busy machine, compilers yield to the event loops. The value is a Linux nice level.
         "-XX:ThreadPriorityPolicy=1",
         "-XX:CompilerThreadPriority=7",
