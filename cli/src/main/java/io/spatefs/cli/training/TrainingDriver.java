@@ -59,6 +59,7 @@ public final class TrainingDriver implements FunctionPlatform {
         TrainingHost.createSettings(arguments[0], coordinatorAddress, storeAddress)
             .with(Setting.MIN_INSTANCES, INSTANCE_COUNT)
             .with(Setting.MAX_INSTANCES, INSTANCE_COUNT)
+            .with(Setting.SPLIT_RATE, TrainingWorkload.SPLIT_RATE)
             .with(Setting.INSTANCE_LIFETIME, "5s");
     NettyRuntime runtime = NettyRuntime.createClient(settings, secret);
     int partitionCount = settings.getInt(Setting.PARTITION_COUNT, 1, Integer.MAX_VALUE);

@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Repeats a pipeline's task as an ordinary user, to give a namenode typical method profiles. */
 final class TrainingWorkload implements AutoCloseable {
+  /** The directory that all tasks share exceeds this rate, and a task's own does not. */
+  static final int SPLIT_RATE = 100;
+
   private static final int WORKER_COUNT = 64;
   private static final int INPUT_DIRECTORY_COUNT = 32;
   private static final int FILES_PER_DIRECTORY = 16;
@@ -110,6 +113,7 @@ final class TrainingWorkload implements AutoCloseable {
       }
     }
     runRareOperations(client, directory, stage + "/marker-" + taskId, taskId);
+    runInSplitDirectory(client, taskId);
     client.rename(output, stage + "/output-" + taskId);
     if (taskId % 2 == 0) {
       client.delete(stage + "/output-" + taskId, true);
@@ -154,6 +158,18 @@ final class TrainingWorkload implements AutoCloseable {
       client.create("/training/status", 0666, true);
     }
     statIfPresent(client, "/training/status");
+  }
+
+  private static void runInSplitDirectory(SpateClient client, int taskId) throws SpateException {
+    String attempt = "/training/shared/attempt-" + taskId;
+    String part = "/training/shared/part-" + taskId;
+    statIfPresent(client, attempt + "/part");
+    client.mkdirs(attempt);
+    client.create(attempt + "/part");
+    client.stat("/training/shared");
+    client.rename(attempt + "/part", part);
+    client.delete(attempt);
+    client.delete(part);
   }
 
   private static void readInputs(SpateClient reader) throws SpateException {
