@@ -3,7 +3,6 @@ package io.spatefs.namenode.txn;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
-import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
@@ -72,28 +71,24 @@ public final class FragmentTimes {
 
   private void sendQuery(EntryRow directory, Query query) {
     nextQueries.put(directory.getId(), new Query(directory));
-    Runnable countDown =
-        Waiter.createCountDown(
-            query.missingReplyCount,
-            () -> {
-              if (query.missingReplyCount == 0) {
-                endQuery(directory, query);
-              } else {
-                loop.schedule(RETRY_DELAY, () -> endQuery(directory, query));
-              }
-            });
-    for (EntryRow fragment : Fragments.listFragments(directory)) {
-      peers.call(
-          PeerClient.createRequest(fragment, Name.MIN).setReadChildChangeTime(true),
-          reply -> {
-            if (reply.getStatus() == Status.OK) {
-              query.missingReplyCount--;
-              query.lastChangeMicros =
-                  Math.max(query.lastChangeMicros, reply.getChildChangeMicros());
-            }
-            countDown.run();
-          });
-    }
+    Fragments.listFragments(directory)
+        .forEach(fragment -> queryFragment(directory, fragment, query));
+  }
+
+  /** Repeats only a refused request: a bound on pending requests may never admit all at once. */
+  private void queryFragment(EntryRow directory, EntryRow fragment, Query query) {
+    peers.call(
+        PeerClient.createRequest(fragment, Name.MIN).setReadChildChangeTime(true),
+        reply -> {
+          if (reply.getStatus() != Status.OK) {
+            loop.schedule(RETRY_DELAY, () -> queryFragment(directory, fragment, query));
+            return;
+          }
+          query.lastChangeMicros = Math.max(query.lastChangeMicros, reply.getChildChangeMicros());
+          if (--query.missingReplyCount == 0) {
+            endQuery(directory, query);
+          }
+        });
   }
 
   private void endQuery(EntryRow directory, Query query) {
