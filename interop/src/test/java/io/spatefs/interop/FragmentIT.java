@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Mounts and faults on a cluster that splits every directory at its first entry. */
+/** Mounts and faults on a cluster that splits every directory at its fourth name. */
 class FragmentIT {
   private static TestCluster cluster;
 

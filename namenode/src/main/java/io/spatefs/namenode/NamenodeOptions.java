@@ -1,5 +1,6 @@
 package io.spatefs.namenode;
 
+import io.spatefs.namenode.fragment.SplitPolicy;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -10,7 +11,8 @@ import java.time.Duration;
  *
  * @param cacheBytes bound of the cache and the sharer tables together
  * @param nameScanSize the names that one scan reads for a directory's filter
- * @param splitRate the new names per second at which a directory is split, or 0 for never
+ * @param splitThreshold the new names within {@link SplitPolicy#WINDOW_SECONDS} at which a
+ *     directory is split, or 0 for never
  */
 public record NamenodeOptions(
     int partitionCount,
@@ -19,7 +21,7 @@ public record NamenodeOptions(
     int maxClientConnections,
     int nameScanSize,
     int maxDirectInvalidations,
-    int splitRate,
+    int splitThreshold,
     Duration outcomeRetention,
     boolean strictLease) {
 
@@ -34,7 +36,7 @@ public record NamenodeOptions(
         settings.getInt(Setting.MAX_CLIENT_CONNECTIONS, 1, 10_000_000),
         NAME_SCAN_SIZE,
         settings.getInt(Setting.MAX_DIRECT_INVALIDATIONS, 0, Integer.MAX_VALUE),
-        settings.getInt(Setting.SPLIT_RATE, 0, 10_000_000),
+        settings.getInt(Setting.SPLIT_RATE, 0, 10_000_000) * SplitPolicy.WINDOW_SECONDS,
         settings.getDuration(Setting.OUTCOME_RETENTION),
         settings.getBoolean(Setting.LEASE_STRICT));
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.DirectoryTimes;
 import io.spatefs.client.Requests;
+import io.spatefs.namenode.fragment.SplitPolicy;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
@@ -29,20 +30,23 @@ import org.junit.jupiter.api.Test;
 
 /** A directory that its load has split (F1 to F4). */
 class FragmentScenarioTest {
-  private static final int SPLIT_RATE = 20;
+  private static final int SPLIT_THRESHOLD = 20;
   private static final int FILE_COUNT = 40;
 
   private final Scenario scenario =
-      new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, SPLIT_RATE));
+      new Scenario(
+          ClusterOptions.createDefault(4, 16)
+              .withSetting(Setting.SPLIT_RATE, SPLIT_THRESHOLD / SplitPolicy.WINDOW_SECONDS));
   private final SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
 
   @Test
   void keepsOldNamesAndSpreadsNewOnes() {
     splitDirectory();
     createFiles("new", FILE_COUNT);
-    assertThat(findPartitions("old", SPLIT_RATE)).containsOnly(scenario.getPartition(directory));
+    assertThat(findPartitions("old", SPLIT_THRESHOLD))
+        .containsOnly(scenario.getPartition(directory));
     assertThat(findPartitions("new", FILE_COUNT)).hasSizeGreaterThan(8);
-    assertThat(listNames()).hasSize(SPLIT_RATE + FILE_COUNT).isSorted();
+    assertThat(listNames()).hasSize(SPLIT_THRESHOLD + FILE_COUNT).isSorted();
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
@@ -50,15 +54,15 @@ class FragmentScenarioTest {
   void listsEachFileOnceWhileAllMoveBetweenFragments() {
     splitDirectory();
     AtomicInteger renameCount = new AtomicInteger();
-    for (int index = 0; index < SPLIT_RATE; index++) {
+    for (int index = 0; index < SPLIT_THRESHOLD; index++) {
       renameRepeatedly(directory.resolve("old" + index), index, renameCount);
     }
     for (int round = 0; round < 20; round++) {
-      assertThat(listNames()).hasSize(SPLIT_RATE);
+      assertThat(listNames()).hasSize(SPLIT_THRESHOLD);
     }
     assertThat(renameCount)
         .as("renames that the listings did not starve")
-        .hasValueGreaterThan(5 * SPLIT_RATE);
+        .hasValueGreaterThan(5 * SPLIT_THRESHOLD);
   }
 
   @Test
@@ -101,7 +105,7 @@ class FragmentScenarioTest {
     splitDirectory();
     runSuccessfully(scenario.first, createFile(directory.resolve("new0")));
     assertThat(findPartitions("new", 1)).doesNotContain(scenario.getPartition(directory));
-    for (int index = 0; index < SPLIT_RATE; index++) {
+    for (int index = 0; index < SPLIT_THRESHOLD; index++) {
       runSuccessfully(scenario.first, Requests.delete(directory.resolve("old" + index), false));
     }
     assertThat(scenario.first.runOperation(Requests.delete(directory, false)).getStatus())
@@ -134,7 +138,7 @@ class FragmentScenarioTest {
   }
 
   private void splitDirectory() {
-    createFiles("old", SPLIT_RATE);
+    createFiles("old", SPLIT_THRESHOLD);
     scenario.scheduler.runFor(Scheduler.SECOND);
     assertThat(readNamespace().getSplitDirectoryCount()).isEqualTo(1);
   }

@@ -5,6 +5,7 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.namenode.fragment.SplitPolicy;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientReply;
@@ -31,10 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * no clock revealed. No entry is lost (L8).
  */
 class StaleCopyScenarioTest {
-  private static final int SPLIT_RATE = 20;
+  private static final int SPLIT_THRESHOLD = 20;
 
   private final Scenario scenario =
-      new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, SPLIT_RATE));
+      new Scenario(
+          ClusterOptions.createDefault(4, 16)
+              .withSetting(Setting.SPLIT_RATE, SPLIT_THRESHOLD / SplitPolicy.WINDOW_SECONDS));
   private final Set<SimulatedProcess> usedOwners =
       new HashSet<>(Set.of(scenario.getOwner(SpatePath.ROOT)));
   private final SpatePath target = makeDirectoryWithUnusedOwner();
@@ -106,7 +109,7 @@ class StaleCopyScenarioTest {
     SpatePath file = shareWithSourceOwner(target);
     withholdInvalidations();
     scenario.runConcurrently(
-        IntStream.range(0, SPLIT_RATE)
+        IntStream.range(0, SPLIT_THRESHOLD)
             .mapToObj(index -> createFile(target.resolve("old" + index)))
             .toList());
     scenario.scheduler.runFor(Scheduler.SECOND);

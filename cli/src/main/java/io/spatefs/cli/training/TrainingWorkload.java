@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Repeats a pipeline's task as an ordinary user, to give a namenode typical method profiles. */
 final class TrainingWorkload implements AutoCloseable {
   /** The directory that all tasks share exceeds this rate, and a task's own does not. */
-  static final int SPLIT_RATE = 100;
+  static final int SPLIT_RATE = 50;
 
   private static final int WORKER_COUNT = 64;
   private static final int INPUT_DIRECTORY_COUNT = 32;

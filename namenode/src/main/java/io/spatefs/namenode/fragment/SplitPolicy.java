@@ -9,7 +9,10 @@ import java.util.List;
 
 /** Decides from the rate of new names which directories to split. See journal/fragments.md. */
 public final class SplitPolicy {
-  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A split is permanent, so a short burst of a few hundred names must not cause one. */
+  public static final int WINDOW_SECONDS = 4;
+
+  private static final long WINDOW_NANOS = Duration.ofSeconds(WINDOW_SECONDS).toNanos();
 
   /** A split turns a rename within the directory into a two-phase commit. */
   private static final double INTERNAL_RENAME_COST = 14;
@@ -19,7 +22,7 @@ public final class SplitPolicy {
   /** A subdirectory stays in its entry's fragment, which thus gets the load below it too. */
   private static final int SUBDIRECTORY_FRAGMENT_COUNT = 64;
 
-  private final int splitRate;
+  private final int threshold;
   private Long2ObjectMap<Additions> additionsByDirectory = new Long2ObjectOpenHashMap<>();
   private long windowStartNanos;
 
@@ -28,13 +31,13 @@ public final class SplitPolicy {
     int internalRenameCount;
   }
 
-  public SplitPolicy(int splitRate) {
-    this.splitRate = splitRate;
+  public SplitPolicy(int threshold) {
+    this.threshold = threshold;
   }
 
   /** Counts a new name. Returns whether its directory should be split. */
   public boolean recordAddition(long directoryId, boolean internalRename, long nowNanos) {
-    if (splitRate == 0) {
+    if (threshold == 0) {
       return false;
     }
     if (additionsByDirectory.isEmpty() || nowNanos - windowStartNanos >= WINDOW_NANOS) {
@@ -45,7 +48,7 @@ public final class SplitPolicy {
     additions.count++;
     additions.internalRenameCount += internalRename ? 1 : 0;
     if (additions.count
-        < splitRate
+        < threshold
             * (1 + INTERNAL_RENAME_COST * additions.internalRenameCount / additions.count)) {
       return false;
     }

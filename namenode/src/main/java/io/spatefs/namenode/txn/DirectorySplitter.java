@@ -51,7 +51,9 @@ public final class DirectorySplitter {
     this.peers = peers;
     this.policy =
         new SplitPolicy(
-            environment.options().partitionCount() > 1 ? environment.options().splitRate() : 0);
+            environment.options().partitionCount() > 1
+                ? environment.options().splitThreshold()
+                : 0);
   }
 
   /** Counts a new name of {@code directory}, whose entry {@code locator} supplies. */

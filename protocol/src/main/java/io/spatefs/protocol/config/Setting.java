@@ -101,8 +101,8 @@ public enum Setting {
       "namenode.invalidations.direct.max", "48", "An invalidation for more sharers is relayed."),
   SPLIT_RATE(
       "namenode.split.rate",
-      "2000",
-      "New names per second at which a directory is split; 0 for never."),
+      "500",
+      "New names per second, over 4 s, at which a directory is split; 0 for never."),
   MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
   MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
   STORE_READ_BUDGET(

@@ -25,6 +25,7 @@ public record ClusterOptions(
     long iterationNanos,
     long maxSkewMicros,
     double maxDrift) {
+  private static final int MAX_DRAWN_SPLIT_RATE = 4;
 
   /**
    * Returns production defaults with a fixed fleet, no spares, exact clocks and a 2 ms round trip.
@@ -59,7 +60,9 @@ public record ClusterOptions(
             .with(Setting.TARGET_RATE, scheduler.drawElement(List.of(10, 20_000)))
             .with(Setting.SCALE_IN_DELAY, "1s")
             .with(Setting.SPARE_COUNT, scheduler.drawElement(List.of(0, 1, 3)))
-            .with(Setting.SPLIT_RATE, scheduler.drawElement(List.of(0, 0, 1, 1, 2, 4)))
+            .with(
+                Setting.SPLIT_RATE,
+                scheduler.drawElement(List.of(0, 0, 1, 1, 2, MAX_DRAWN_SPLIT_RATE)))
             .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
@@ -92,6 +95,7 @@ public record ClusterOptions(
 
   public NamenodeOptions getNamenodeOptions() {
     NamenodeOptions configured = NamenodeOptions.from(settings);
+    int splitRate = settings.getInt(Setting.SPLIT_RATE, 0, Integer.MAX_VALUE);
     return new NamenodeOptions(
         configured.partitionCount(),
         cacheBytes,
@@ -99,7 +103,9 @@ public record ClusterOptions(
         configured.maxClientConnections(),
         nameScanSize,
         configured.maxDirectInvalidations(),
-        configured.splitRate(),
+
+        // The random workload has few names, so the lowest rates stand for that many names.
+        splitRate <= MAX_DRAWN_SPLIT_RATE ? splitRate : configured.splitThreshold(),
         configured.outcomeRetention(),
         configured.strictLease());
   }
