@@ -78,3 +78,57 @@ An owner now expels it from all its partitions in one query. `SharingScenarioTes
 Milliseconds after the signal, over five kills at up to 100,000 operations/s with ZGC: sockets closed at 22 to 34, the exit was reported at 54 to 98,
 the median partition was claimed at 69 to 115 and writable at 71 to 145. Half of it is the kernel freeing the heap. The invoker could prove an exit sooner from `/proc`.
 We did not build that, because freezes take twice as long and decide the worst window.
+
+## One flush scheduler
+
+The rules above became three mechanisms: a pacer that parked the loop, a delay read from `/proc`, and a deferral that a backlogged namenode requested.
+All three delayed every message, lease renewals and peer calls included, although most of those share a packet with nothing.
+
+`FlushScheduler` replaces them. It flushes each connection at most once per round, so only a busy connection waits. Each packet lengthens the round
+by a *charge*: 100 µs between machines and 25 µs within one, times u / (1 − u) at a loop utilization of u. A round lasts at most 4 ms.
+
+### On separate machines
+
+4-core virtual machines, a fixed fleet, steady `pipeline`, no fault. Namenodes and generators changed their policy every 3 s by the wall clock, so the policies alternated within one run.
+Latencies are medians over those slots, as p50 / p99 in ms. These prototypes had a fixed charge, and the first packet of a round was free. Loops were about half utilized.
+
+| 10 instances, 62,500 operations/s, 4 or 5 slots each | Reads | Writes | Busy cores: namenode's machine; its loop | Generator's machine; its loop |
+|---|---|---|---|---|
+| The loop parks for 1 ms (before) | 5.9 / 24 | 21 / 69 | 1.45; 0.51 | 1.40; 0.44 |
+| The loop parks for 3 ms | 9.1 / 25 | 25 / 78 | 1.17; 0.41 | 1.02; 0.33 |
+| No batching | 4.7 / 21 | 19 / 70 | 1.55; 0.53 | 1.71; 0.61 |
+| **A charge of 100 µs** | 5.2 / 22 | 20 / 71 | 1.50; 0.52 | 1.54; 0.56 |
+| 200 µs | 6.0 / 23 | 20 / 76 | 1.39; 0.50 | 1.27; 0.51 |
+| 400 µs | 9.8 / 27 | 26 / 89 | 1.17; 0.44 | 1.00; 0.47 |
+
+| 40 instances, 250,000 operations/s, 8 or 9 slots each | Reads | Writes | Namenode's machine; its loop | Generator's machine; its loop |
+|---|---|---|---|---|
+| No batching | 5.4 / 24 | 24 / 110 | 1.50; 0.48 | 1.81; 0.59 |
+| 50 µs | 5.9 / 26 | 24 / 125 | 1.51; 0.48 | 1.83; 0.59 |
+| **100 µs** | 5.8 / 26 | 23 / 101 | 1.42; 0.47 | 1.73; 0.56 |
+| 200 µs | 6.7 / 26 | 23 / 107 | 1.35; 0.45 | 1.65; 0.55 |
+| 100 µs, and the loop polls for 1 ms before it sleeps | 5.4 / 40 | 24 / 118 | 1.85; 0.88 | 1.98; 0.77 |
+| The loop parks for up to 1 ms before it polls | 6.5 / 26 | 25 / 111 | 1.39; 0.43 | 1.71; 0.52 |
+
+**The guess that fewer packets would lower p99 was wrong.** Halving them saved a fifth of a machine's CPU time and raised every latency. The round trip probe's worst-window p99
+was 17 ms in the smaller run, so the reads' tail is mostly the machines'. CPU steal was 0.3 to 0.6 cores per machine under every policy. Busy polling did not help either.
+
+### Two corrections
+
+- With a free first packet, a loop that sends one packet per iteration never starts a round. A unit test found that. Every packet now counts, and a round with a single connection ends at once.
+  The tables therefore understate the batching of the final rule.
+- With a fixed local charge of 30 µs, a saturated namenode spent 13.6% of its samples in sends, against 3.6% with the old deferral. Hence the factor for utilization.
+
+### On one machine
+
+32 cores that ran nothing else, 13 new instances without an AOT cache, alternately. The second column also has the changes under "Idle work" in [cpu-per-operation.md](cpu-per-operation.md).
+
+| `pipeline` | Three pacers | One scheduler |
+|---|---|---|
+| Saturated after 14 s, operations/s | 221k, 283k, 319k | 251k, 288k, 300k |
+| 250,000/s for 6 s with a kill: read p99, s | 3.6, 1.3, 2.5 | 3.3, 1.3, 1.7 |
+| Its generator, core-seconds | 35, 27, 27 | 38, 34, 35 |
+| 128 workers, operations/s | 65k, 58k, 71k | 69k, 74k, 75k |
+
+Both were overloaded in the second row, so it does not show whether the old rule's gain in a burst is kept. A saturated instance with hundreds of busy connections,
+which could defer for 24 ms before, was not measured. Neither was a light session under overload.

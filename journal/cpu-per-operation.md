@@ -1,0 +1,75 @@
+# CPU time per operation
+
+**Problem.** A namenode needs about 25 µs for a `pipeline` operation when it is saturated on loopback, and several times that on separate machines.
+A cached stat had also become a fifth slower than in release 0.1 ([speed.md](speed.md)).
+
+## A namenode's machine
+
+4-core virtual machines whose traffic passes a user-space tunnel; 10 warm instances, 6,250 operations/s each, TLS on, before directories were kept with their task.
+The figures come from `perf record -a` on one machine, async-profiler on six, and the kernel's counters.
+
+| Part | µs per operation | Floor |
+|---|---|---|
+| The loop's Java code | 49 | 20, as at saturation |
+| The loop in the kernel | 23 | Proportional to packets |
+| The loop in TLS, libc and the JVM | 9 | The same |
+| Garbage collector | 9 | |
+| Compiler, after a minute | 8 | 0 |
+| The tunnel and its kernel workers | about 100 | None on a real network |
+| The whole machine | 230 | |
+
+- An operation takes about 1.5 data packets from the namenode. Pure acknowledgements add a fifth. Retransmissions were at most 2 per second.
+- The loop wakes 1,600 times a second and runs four operations each time. Its profile is as flat as at saturation, so cold processor caches probably explain the factor of 2.4. The machines have no performance counters.
+- The host withheld 0.5 to 0.6 cores from each machine.
+- Safepoints took 0.19 ms at p50, 2.6 at p99 and 20 at most, and 0.04% of the time. Page faults were 0.3% of the loop's samples.
+- A generator's loop needs 21 µs per operation, a quarter of it in the kernel. Its own delay had a p99 of 3 to 4.5 ms.
+
+Only larger batches lower the first three rows and the tunnel's, and they cost latency ([send-pacing.md](send-pacing.md#one-flush-scheduler)).
+
+## At saturation
+
+The guess was that the codec dominates. Decoding and encoding are 18% of a cached stat and 9% of `pipeline`. Most samples fall on the first load of a partition's,
+a directory's or an entry's objects. A hand-written codec was therefore not built.
+
+One run on a busy 32-core machine, with three clusters of one instance side by side:
+
+| Cached stat | Namenode's loop, µs | Generator's loop, µs |
+|---|---|---|
+| Before | 4.11 | 2.75 |
+| **The changes below, together** | 3.87 | 2.55 |
+| Also the JVM's default inlining limits | 3.47 | 2.53 |
+
+- Client messages are parsed with reused builders. Any other field of an envelope falls back to the generated parser.
+- A lookup no longer loads the partition's ownership state and header, or a directory's own copy of its owner's name.
+- `SpatePath.resolve` validates only the new names.
+
+They were not timed separately. A stat that follows links no longer parses the entry, and a signing key reuses its `Mac`; this workload uses neither.
+
+**The inlining limits stay.** On separate machines the defaults, with a 1 GiB initial heap and a young collection every 10 s instead of 3, lowered the loop from 0.51 to 0.49 cores
+and the collector from 0.06 to 0.03. The compiler rose from 0.05 to 0.10, in a somewhat younger fleet. That is no gain, and compilation is still part of a burst's tail.
+
+## A miscompilation
+
+OpenJDK's pull request 31842 confirms JDK-8385993, an incorrect escape analysis in `ReduceAllocationMerges` that causes null pointers. Other projects report wrong field values on JDK 25.
+Namenodes now disable the optimization, as every process that `bin/spate` starts does. The table's last two rows include that.
+
+## Idle work
+
+An idle cluster of two instances, 20 s old, woke 7,900 times a second: about 5,000 in the store, 1,200 in the coordinators, 720 in the namenodes' loops and 650 in the collector.
+
+- The collector made two commits per partition and pass. The list of pins now says whether the partition has garbage, and the second request is skipped if not.
+- Periodic timers run at multiples of their intervals, so that they share wake-ups.
+- An `RpcClient` timer at the earliest deadline, instead of every 10 ms, would save a coordinator about 20 wake-ups a second. It changes every simulated schedule,
+  and one scenario's loop then finished 5 operations where it requires 6. It was dropped.
+
+## Thousands of clients on one runtime
+
+Each client scans its calls every 10 ms, and a loop iteration runs all due timers. The runtime opened six sockets per iteration, so more clients meant fewer sockets per second.
+Every waiting client also queued another attempt after 250 ms. That limit protects a lease, so a client's runtime now opens 128.
+
+| First stat of every client; two instances, a busy machine, one run each | Before | After |
+|---|---|---|
+| 4,000 direct clients | 38.7 s | 11.5 s |
+| 4,000 light clients | not measured | 5.7 s |
+
+Each client still fetches its own routing table over its own connection.
