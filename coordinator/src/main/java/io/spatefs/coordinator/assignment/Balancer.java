@@ -121,26 +121,30 @@ final class Balancer {
     return medians;
   }
 
-  /** Gives every partition without an owner to the least loaded instances, in contiguous runs. */
-  void assignUnowned() {
-    assignUnowned(_ -> 0);
-  }
-
-  /** Prefers the instances with low {@code takeoverCosts}, no overload and no hot partition. */
-  void assignUnowned(IntToDoubleFunction takeoverCosts) {
+  /**
+   * Gives every partition without an owner to a few instances, in contiguous runs. Prefers those
+   * with the lowest sum of {@code takeoverCosts} and relative overload. Uses an instance that has a
+   * partition to itself, or fails {@code mayReceive}, only if there is no other.
+   */
+  void assignUnowned(IntToDoubleFunction takeoverCosts, IntPredicate mayReceive) {
     // A cost may depend on the time, and a sort needs keys that do not change.
     double[] costs = IntStream.range(0, targets.length).mapToDouble(takeoverCosts).toArray();
-    Iterator<Integer> receivers =
+    List<Integer> preferred =
         listReceivers().stream()
+            .filter(instance -> mayReceive.test(instance) && !hasExclusivePartition(instance))
+            .toList();
+    List<Integer> successors = preferred.isEmpty() ? listReceivers() : preferred;
+    Iterator<Integer> receivers =
+        successors.stream()
             .sorted(
                 Comparator.comparingDouble(
                     instance ->
-                        costs[instance]
-                            + (Math.max(0, surpluses[instance]) + getHeaviestWeight(instance))
-                                / targets[instance]))
+                        costs[instance] + Math.max(0, surpluses[instance] / targets[instance])))
             .iterator();
     int receiver = UNASSIGNED;
-    double unownedShare = -Arrays.stream(surpluses).sum() / Arrays.stream(targets).sum();
+    double unownedShare =
+        -Arrays.stream(surpluses).sum()
+            / successors.stream().mapToDouble(instance -> targets[instance]).sum();
     double share =
         Math.max(
             Math.min(TAKEOVER_SHARE, TAKEOVER_SHARE_PER_INSTANCE * targets.length), unownedShare);
@@ -157,8 +161,9 @@ final class Balancer {
     }
   }
 
-  private double getHeaviestWeight(int instance) {
-    return heaviestPartitions[instance] == UNASSIGNED ? 0 : weights[heaviestPartitions[instance]];
+  private boolean hasExclusivePartition(int instance) {
+    int heaviest = heaviestPartitions[instance];
+    return heaviest != UNASSIGNED && weights[heaviest] == maxWeight;
   }
 
   /**
@@ -182,7 +187,7 @@ final class Balancer {
     if (moveCount < maxMoveCount) {
       selectPartitions(owner -> targets[owner] == 0).stream()
           .forEach(partition -> owners[partition] = UNASSIGNED);
-      assignUnowned();
+      assignUnowned(_ -> 0, mayReceive);
     }
   }
 

@@ -130,8 +130,7 @@ public final class PartitionAssigner {
         assignment -> {
           assignment.restoreAddedOwners(viewBeforeFailure);
           assignment.unassignPartitions(owner -> owner.getState() == InstanceState.PROBATION);
-          createBalancer(assignment)
-              .assignUnowned(index -> estimateTakeoverCost(assignment.getInstances().get(index)));
+          assignUnownedPartitions(assignment);
         });
   }
 
@@ -139,7 +138,7 @@ public final class PartitionAssigner {
   public void rebalance() {
     updateTable(
         assignment -> {
-          createBalancer(assignment).assignUnowned();
+          assignUnownedPartitions(assignment);
           List<Instance> active = fleet.listInstances(InstanceState.ACTIVE);
           double instanceRate =
               Math.max(
@@ -147,6 +146,18 @@ public final class PartitionAssigner {
           ReplicaPlanner.updateReplicas(assignment, rates, active, instanceRate);
           balanceLoad(assignment);
         });
+  }
+
+  private void assignUnownedPartitions(Assignment assignment) {
+    List<Instance> instances = assignment.getInstances();
+    createBalancer(assignment)
+        .assignUnowned(
+            index -> estimateTakeoverCost(instances.get(index)),
+            index -> mayReceive(instances.get(index)));
+  }
+
+  private boolean mayReceive(Instance instance) {
+    return outliers.getScore(instance) <= MAX_RECEIVER_SCORE;
   }
 
   private void balanceLoad(Assignment assignment) {
@@ -161,7 +172,7 @@ public final class PartitionAssigner {
     boolean queueing = instances.stream().anyMatch(instance -> instance.getLoad().isSaturated());
     balancer.rebalance(
         isSettled() && !queueing ? Balancer.STEADY_TOLERANCE : Balancer.TOLERANCE,
-        index -> outliers.getScore(instances.get(index)) <= MAX_RECEIVER_SCORE);
+        index -> mayReceive(instances.get(index)));
     if (clock.hasElapsed(capacityChangeNanos, COMPACTION_DELAY) && !queueing) {
       balancer.compactDeployments(deploymentCount);
     }

@@ -50,11 +50,27 @@ class BalancerTest {
     Arrays.stream(lost).forEach(partition -> owners[partition] = Balancer.UNASSIGNED);
     capacities[7] = 0;
 
-    new Balancer(owners, weights, capacities, new double[100]).assignUnowned();
+    new Balancer(owners, weights, capacities, new double[100]).assignUnowned(_ -> 0, _ -> true);
 
     assertThat(Arrays.stream(lost).map(partition -> owners[partition]).distinct())
         .hasSizeBetween(3, 4)
         .doesNotContain(7, Balancer.UNASSIGNED);
+  }
+
+  @Test
+  void lostPartitionsAvoidASlowInstanceAndTheOwnerOfAHotPartition() {
+    double[] capacities = createOnes(5);
+    balanceUntilStable(capacities);
+    weights[0] = PARTITION_COUNT;
+    int[] lost =
+        IntStream.range(0, PARTITION_COUNT).filter(partition -> owners[partition] == 4).toArray();
+    Arrays.stream(lost).forEach(partition -> owners[partition] = Balancer.UNASSIGNED);
+    capacities[4] = 0;
+
+    new Balancer(owners, weights, capacities, new double[5])
+        .assignUnowned(_ -> 0, instance -> instance != 1);
+
+    assertThat(Arrays.stream(lost).map(partition -> owners[partition])).containsOnly(2, 3);
   }
 
   @Test
@@ -134,7 +150,7 @@ class BalancerTest {
 
   private void runRound(double[] capacities) {
     Balancer balancer = new Balancer(owners, weights, capacities, new double[capacities.length]);
-    balancer.assignUnowned();
+    balancer.assignUnowned(_ -> 0, _ -> true);
     balancer.rebalance(Balancer.TOLERANCE, _ -> true);
     balancer.compactDeployments(DEPLOYMENT_COUNT);
   }
