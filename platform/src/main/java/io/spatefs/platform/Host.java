@@ -12,10 +12,8 @@ import java.util.List;
  */
 public record Host(
     String address, int coreCount, int stealPercent, List<Long> instanceIds, boolean acceptsStart) {
-  /**
-   * Returns the cores that it can be trusted with. Steal counts twice, because it comes in bursts.
-   */
+  /** Returns the cores that remain after steal. */
   public double estimateReliableCores() {
-    return coreCount * Math.pow(1 - stealPercent / 100.0, 2);
+    return coreCount * (1 - stealPercent / 100.0);
   }
 }

@@ -40,6 +40,9 @@ public final class Autoscaler {
   /** A steep rise gets this multiple of its demand, because its cost per operation is unknown. */
   private static final int OVERSHOOT_FACTOR = 3;
 
+  /** An overshoot leaves the slowest hosts unused. */
+  private static final double MAX_OVERSHOOT_FRACTION = 0.85;
+
   /** Below this fraction of the fleet's target rate, a rise is noise and delays no scale-in. */
   private static final double MIN_RISEN_FRACTION = 0.05;
 
@@ -251,7 +254,7 @@ public final class Autoscaler {
             OVERSHOOT_FACTOR * (rate + STEEP_LOOKAHEAD_WINDOW_COUNT * lastIncrease) / targetRate,
             Math.min(
                 resources.instanceCount() + resources.warmSpareCount(),
-                resources.getUncontendedCount()));
+                MAX_OVERSHOOT_FRACTION * resources.getUncontendedCount()));
     if (LOOKAHEAD_WINDOW_COUNT * increase > rate
         && overshootCount > Math.max(count, desiredCount / SCALE_IN_THRESHOLD)) {
       return new Demand(overshootCount, Math.round(rate) + " ops/s and rising steeply");

@@ -25,7 +25,7 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
   static final Comparator<HostUsage> SPARE_ORDER =
       Comparator.comparing(HostUsage::avoided)
           .thenComparingDouble(
-              usage -> (usage.host.instanceIds().size() + 1.0) / usage.host.estimateReliableCores())
+              usage -> (usage.host.instanceIds().size() + 1.0) / usage.host.coreCount())
           .thenComparing(SERVICE_ORDER);
 
   /** Its event loop, the collector, the compiler and the kernel's work for its packets. */

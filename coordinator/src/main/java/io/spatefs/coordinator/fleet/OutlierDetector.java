@@ -37,6 +37,7 @@ public final class OutlierDetector {
   private static final double SCORE_DECAY_PER_SECOND = 0.25;
 
   private static final double SCORE_PER_LAPSE = 0.5;
+  private static final double MAX_SUCCESSOR_UTILIZATION = 0.6;
   private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
   private static final int MAX_DOUBLING_COUNT = 3;
 
@@ -80,10 +81,15 @@ public final class OutlierDetector {
     double thresholdMicros =
         SLOW_DELAY_MARGIN_MICROS
             + SLOW_DELAY_FACTOR * InstanceLoad.computeMedianDelayMicros(owners);
+    double meanRate =
+        owners.stream().mapToDouble(owner -> owner.getLoad().operationRate()).average().orElse(0);
     Map<Instance, Double> previousScores = delayScores;
     delayScores = new HashMap<>();
     for (Instance owner : owners) {
-      double ratio = owner.getQueueingDelay().getCurrentMicros() / thresholdMicros;
+      // More load explains more delay, and balancing is the remedy for that.
+      double loadFactor = Math.max(1, owner.getLoad().operationRate() / Math.max(1, meanRate));
+      double ratio =
+          owner.getQueueingDelay().getCurrentMicros() / (thresholdMicros * loadFactor * loadFactor);
       double scorePerSecond =
           ratio > 1 && relievable.test(owner)
               ? Math.min(ratio * MIN_SCORE_PER_SECOND, MAX_SCORE_PER_SECOND)
@@ -144,15 +150,18 @@ public final class OutlierDetector {
   }
 
   /**
-   * A slow instance still carries load. Without replacements, each ejection would overload the
-   * successors and cause the next one.
+   * A slow instance still carries load. Without replacements or idle time, each ejection would
+   * overload the successors and cause the next one.
    */
   private boolean hasHeadroomWithout(Instance outlier, int desiredCount) {
     long readyCount =
         fleet.listInstances(InstanceState.ACTIVE).stream()
             .filter(instance -> !instance.equals(outlier) && !instance.isPreparing())
             .count();
-    return desiredCount - readyCount <= Math.max(1, desiredCount / 10);
+    List<Instance> members = fleet.listMembers();
+    double busyCores = InstanceLoad.computeMedianUtilization(members) * members.size();
+    return desiredCount - readyCount <= Math.max(1, desiredCount / 10)
+        || busyCores < MAX_SUCCESSOR_UTILIZATION * readyCount;
   }
 
   private void ejectInstance(Instance instance, boolean serving) {

@@ -2,6 +2,7 @@ package io.spatefs.simulation.runtime;
 
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.runtime.ProcessUsage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class SimulatedProcess implements EventLoop {
   private String machine;
   private long wallOriginMicros = START_MICROS;
   private double clockRate;
+  private double reportedUtilization;
   private long stoppedClockNanos;
   private long wakeNanos;
   private long clockReadNanos;
@@ -115,6 +117,16 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public long getWallClockMicros() {
     return readClock() / 1_000 + wallOriginMicros;
+  }
+
+  @Override
+  public ProcessUsage getProcessUsage() {
+    return new ProcessUsage(0, 0, (long) (reportedUtilization * getLocalNanos() / 1_000));
+  }
+
+  /** Sets the CPU time that the loop reports per unit of time. It does not slow the loop. */
+  public void setReportedUtilization(double utilization) {
+    reportedUtilization = utilization;
   }
 
   @Override

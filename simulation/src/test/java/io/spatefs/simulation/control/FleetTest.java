@@ -147,9 +147,11 @@ class FleetTest {
   }
 
   @Test
-  void slowInstancesOnlyShedLoadWhileAnEjectedOneIsNotReplaced() {
+  void slowInstancesOfABusyFleetOnlyShedLoadWhileAnEjectedOneIsNotReplaced() {
     plane.capacity = 5;
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.holders.forEach(holder -> holder.process.setReportedUtilization(0.6));
+    plane.runForMillis(2_000);
     List<LeaseHolder> slow = plane.holders.subList(0, 2);
     slow.forEach(holder -> holder.admissionDelayMillis = 500);
 
@@ -171,6 +173,19 @@ class FleetTest {
     plane.runForMillis(15_000);
 
     assertThat(plane.holders.getFirst().view.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void instanceThatIsDelayedByMoreLoadIsRelievedAndNotEjected() {
+    LeaseHolder busy = plane.holders.getLast();
+    List<Long> ownerIds = plane.listOwnerIds();
+    plane.load = new LeaseHolder.Load(index -> ownerIds.get(index) == busy.id ? 1_000 : 10, _ -> 0);
+    plane.assertWithinMillis(1_500, () -> !plane.listOwnerIds().equals(ownerIds));
+
+    busy.admissionDelayMillis = 40;
+    plane.runForMillis(400);
+
+    assertThat(plane.listProbationIds()).isEmpty();
   }
 
   @Test
