@@ -50,6 +50,12 @@ class HotDirectoryScenarioTest {
     assertThat(countReadsForAbsentNames("b")).isLessThan(FILE_COUNT / 100);
 
     SimulatedProcess owner = scenario.getOwner(DIRECTORY);
+    // A handoff omits idle directories, and the owner may be the last instance to be replaced.
+    for (int seconds : new int[] {10, 20}) {
+      scenario.scheduler.schedule(
+          Duration.ofSeconds(seconds).toNanos(),
+          () -> scenario.first.startOperation(Requests.stat(DIRECTORY.resolve("0")), _ -> {}));
+    }
     scenario.waitUntil(() -> !scenario.getOwner(DIRECTORY).equals(owner));
 
     assertThat(countReadsForAbsentNames("c")).isLessThan(FILE_COUNT / 100);

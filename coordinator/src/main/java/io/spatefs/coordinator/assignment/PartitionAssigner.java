@@ -49,10 +49,13 @@ public final class PartitionAssigner {
   /** The share of the load that is assumed to be uniform, because new directories hash anywhere. */
   private static final double UNIFORM_SHARE = 0.25;
 
-  /** A new instance takes these shares of its load, each for one step. Draining mirrors them. */
+  /** A cold instance takes these shares of its load, each for one step. Draining mirrors them. */
   private static final double[] WARM_UP_CAPACITIES = {
     0.05, 0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.62, 0.75, 0.87, 1
   };
+
+  /** A warm spare's shares, each for half a second. A slow host shows while they are small. */
+  private static final double[] RESUMED_CAPACITIES = {0.2, 0.2, 0.5, 1};
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(40);
@@ -303,7 +306,9 @@ public final class PartitionAssigner {
     boolean active = instance.getState() == InstanceState.ACTIVE;
     double speed = outliers.isSlow(instance) ? SLOW_CAPACITY : 1;
     if (active && instance.isWarm() && !instance.hasRejoined()) {
-      return speed;
+      long round =
+          instance.getServiceDuration(clock.getNanos()).dividedBy(Autoscaler.SAMPLE_INTERVAL);
+      return speed * RESUMED_CAPACITIES[Math.clamp(round, 0, RESUMED_CAPACITIES.length - 1)];
     }
     long elapsedNanos =
         active

@@ -34,8 +34,10 @@ public final class Autoscaler {
   /** The rate is projected this many windows ahead: about the time a new instance needs. */
   private static final int LOOKAHEAD_WINDOW_COUNT = 7;
 
-  /** A rise is steep if it doubles the rate within the lookahead. It is then projected this far. */
-  private static final int STEEP_LOOKAHEAD_WINDOW_COUNT = 20;
+  /** A rise is steep if it would double the rate within this many samples. */
+  private static final int DOUBLING_SAMPLE_COUNT = 20;
+
+  private static final int STEEP_LOOKAHEAD_SAMPLE_COUNT = 60;
 
   /** A steep rise gets this multiple of its demand, because its cost per operation is unknown. */
   private static final int OVERSHOOT_FACTOR = 3;
@@ -231,7 +233,8 @@ public final class Autoscaler {
 
   private Demand computeDemand(FleetSample sample, FleetResources resources) {
     return Stream.of(
-            computeRateDemand(resources),
+            computeRateDemand(),
+            computeOvershootDemand(resources),
             computeQueueDemand(resources),
             new Demand(isNearRecentPeak() ? desiredCount : 0, "a rising load"),
             new Demand(
@@ -242,23 +245,32 @@ public final class Autoscaler {
   }
 
   /** Anticipates a queue, because a handoff is slow once its donor has one. */
-  private Demand computeRateDemand(FleetResources resources) {
+  private Demand computeOvershootDemand(FleetResources resources) {
+    double[] rates = samples.stream().mapToDouble(FleetSample::operationRate).toArray();
+    // The recovery from a short stall is not steep, because it ends near the earlier rate.
+    boolean steep =
+        rates.length >= 3
+            && DOUBLING_SAMPLE_COUNT * Math.min(rates[0] - rates[1], rates[1] - rates[2]) > rates[0]
+            && SCALE_IN_THRESHOLD * rates[0] > rates[rates.length - 1];
+    double projectedRate =
+        steep ? rates[0] + STEEP_LOOKAHEAD_SAMPLE_COUNT * (rates[0] - rates[1]) : 0;
+    double count =
+        Math.min(
+            OVERSHOOT_FACTOR * projectedRate / targetRate,
+            Math.min(
+                resources.instanceCount() + resources.warmSpareCount(),
+                MAX_OVERSHOOT_FRACTION * resources.getUncontendedCount()));
+    return new Demand(
+        SCALE_IN_THRESHOLD * count > desiredCount ? count : 0,
+        Math.round(rates[0]) + " ops/s and rising steeply");
+  }
+
+  private Demand computeRateDemand() {
     double rate = computeWindowMedian(0, FleetSample::operationRate);
     double increase = computeRateIncrease();
     double projectedRate = rate + Math.min(rate, LOOKAHEAD_WINDOW_COUNT * increase);
     // The last instance is the headroom to lose one.
     double count = projectedRate / targetRate + (projectedRate > targetRate ? 1 : 0);
-    double lastIncrease = rate - computeWindowMedian(1, FleetSample::operationRate);
-    double overshootCount =
-        Math.min(
-            OVERSHOOT_FACTOR * (rate + STEEP_LOOKAHEAD_WINDOW_COUNT * lastIncrease) / targetRate,
-            Math.min(
-                resources.instanceCount() + resources.warmSpareCount(),
-                MAX_OVERSHOOT_FRACTION * resources.getUncontendedCount()));
-    if (LOOKAHEAD_WINDOW_COUNT * increase > rate
-        && overshootCount > Math.max(count, desiredCount / SCALE_IN_THRESHOLD)) {
-      return new Demand(overshootCount, Math.round(rate) + " ops/s and rising steeply");
-    }
     return new Demand(
         count,
         "%.0f ops/s, projected %.0f, at %d per instance"

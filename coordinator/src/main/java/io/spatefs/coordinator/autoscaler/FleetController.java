@@ -191,6 +191,8 @@ public final class FleetController {
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
     active.sort(
         Comparator.comparing((Instance instance) -> !isExpired(instance))
+            .thenComparingLong(
+                instance -> -Math.round(instance.getQueueingDelay().getSmoothedMicros() / 1_000))
             .thenComparingDouble(instance -> instance.getLoad().operationRate()));
     while (active.size() > desiredCount) {
       fleet.changeState(active.removeFirst(), InstanceState.DRAINING);

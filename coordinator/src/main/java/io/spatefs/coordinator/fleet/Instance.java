@@ -32,6 +32,7 @@ public final class Instance {
   private boolean revoked;
   private boolean suspended;
 
+  private boolean formerSpare;
   private long activationNanos;
   private long preparationNanos;
   private long warmUpDelayNanos;
@@ -145,6 +146,11 @@ public final class Instance {
     return rejoinNanos.isPresent();
   }
 
+  /** Returns the time since it left the pool of spares, or else since it started. */
+  public Duration getServiceDuration(long nowNanos) {
+    return formerSpare ? Duration.ofNanos(nowNanos - activationNanos) : getUptime();
+  }
+
   public void delayWarmUp(Duration delay) {
     warmUpDelayNanos += delay.toNanos();
   }
@@ -211,6 +217,7 @@ public final class Instance {
     if (newState == InstanceState.ACTIVE && isSpare()) {
       activationNanos = nowNanos;
       rejoinNanos = OptionalLong.empty();
+      formerSpare = true;
     }
     state = newState;
     stateChangeNanos = nowNanos;

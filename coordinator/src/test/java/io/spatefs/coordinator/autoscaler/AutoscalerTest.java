@@ -80,7 +80,7 @@ class AutoscalerTest {
 
     for (int index = 1; index < 160; index++) {
       addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.35, 0, 0, 0, 0));
-      assertThat(autoscaler.getDesiredCount()).isIn(index < 8 ? 10 : 22, 22);
+      assertThat(autoscaler.getDesiredCount()).isIn(index < 2 ? 10 : 22, 22);
     }
     addSamples(50, night);
 
