@@ -14,6 +14,7 @@ import io.spatefs.protocol.wire.PreparedWrites;
 import io.spatefs.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,13 @@ public final class WriteSet {
   public boolean removesChildOf(long directoryId) {
     return entries.stream()
         .anyMatch(write -> write.directory.getId() == directoryId && write.value.isEmpty());
+  }
+
+  public boolean isEmpty() {
+    return Stream.of(entries, changedDirectories, rows, garbage, records, droppedDirectoryIds)
+            .allMatch(List::isEmpty)
+        && garbageStartIndex == 0
+        && clusterIdentity == null;
   }
 
   public List<EntryWrite> getEntries() {

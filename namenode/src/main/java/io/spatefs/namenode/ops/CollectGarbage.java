@@ -31,6 +31,11 @@ final class CollectGarbage extends ClientOperation {
   }
 
   @Override
+  public boolean isPoll() {
+    return true;
+  }
+
+  @Override
   public ClientReply.Builder run(Transaction transaction) {
     if (request.getCollectGarbage().getPageKeysCount() > 0) {
       for (ByteString key : request.getCollectGarbage().getPageKeysList()) {

@@ -36,6 +36,11 @@ final class ListContentRecords extends ClientOperation {
   }
 
   @Override
+  public boolean isPoll() {
+    return true;
+  }
+
+  @Override
   public ClientReply.Builder run(Transaction transaction) {
     ByteString startKey = request.getListContentRecords().getStartKey();
     ReadResult rows =

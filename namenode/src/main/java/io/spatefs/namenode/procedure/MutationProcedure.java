@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class MutationProcedure extends ClientProcedure {
   private final DeduplicationTable outcomes;
   private final AuditLog auditLog;
+  private final boolean poll;
   private DeduplicationTable.@Nullable Registration registration;
 
   MutationProcedure(
@@ -36,6 +37,7 @@ final class MutationProcedure extends ClientProcedure {
     super(operation, request, principal, responder);
     this.outcomes = outcomes;
     this.auditLog = auditLog;
+    this.poll = operation.isPoll();
   }
 
   @Override
@@ -59,7 +61,9 @@ final class MutationProcedure extends ClientProcedure {
             || WriterPathTracker.isPathCurrent(transaction, request);
     ClientReply.Builder reply = runOperation(transaction).setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
-    boolean stored = reply.getStatus() == Status.OK || request.getAttempt() != 1;
+    boolean stored =
+        (reply.getStatus() == Status.OK || request.getAttempt() != 1)
+            && !(poll && transaction.getWrites().isEmpty());
     transaction.runAfterCommit(
         () -> {
           if (stored) {
