@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.RemoteStore;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.server.StoreBackend;
@@ -23,6 +24,7 @@ public final class ReplicatedBackend implements StoreBackend {
   private final ReplicaSet replicas;
   private final NodeSupervisor supervisor;
   private final RaftDispatcher dispatcher;
+  private final @Nullable QuorumLog quorumLog;
 
   public ReplicatedBackend(
       NodeContext context,
@@ -34,6 +36,7 @@ public final class ReplicatedBackend implements StoreBackend {
     this.replicas = replicas;
     this.supervisor = supervisor;
     this.dispatcher = dispatcher;
+    quorumLog = RemoteStore.DIRECT_QUORUM ? new QuorumLog(context) : null;
   }
 
   @Override
@@ -47,6 +50,8 @@ public final class ReplicatedBackend implements StoreBackend {
     ShardReplica replica = replicas.findReplica(layout.getShard(operation.getPartition()));
     if (replica == null) {
       callback.accept(null);
+    } else if (quorumLog != null && operation.hasCommit()) {
+      quorumLog.appendCommit(replica.getState(), operation.getCommit(), callback);
     } else {
       replica.executeOperation(operation, callback);
     }

@@ -235,6 +235,10 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
+  ShardState getState() {
+    return stateMachine.getState();
+  }
+
   RaftRuntime getRaft() {
     return raft;
   }
