@@ -94,21 +94,6 @@ final class OperationRouter {
   void submitOperation(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
     Objects.checkIndex(operation.getPartition(), partitionCount);
     lastPartition = operation.getPartition();
-    if (RemoteStore.DIRECT_QUORUM && operation.hasCommit()) {
-      int[] resultCount = {0};
-      for (String replica : routes.getRoute(lastPartition).getReplicas()) {
-        getLink(replica)
-            .sendCall(
-                new Call(
-                    operation.clone(),
-                    result -> {
-                      if (++resultCount[0] == 2) {
-                        callback.accept(result);
-                      }
-                    }));
-      }
-      return;
-    }
     dispatchCall(new Call(operation, callback));
   }
 

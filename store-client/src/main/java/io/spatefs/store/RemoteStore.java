@@ -17,9 +17,6 @@ import java.util.function.Function;
 
 /** The {@link MetadataStore} that store nodes serve. Deterministic and single-threaded. */
 public final class RemoteStore implements MetadataStore {
-  /** Enables an unsafe prototype that sends each commit to all replicas. */
-  public static final boolean DIRECT_QUORUM = Boolean.getBoolean("spate.store.direct");
-
   private final EventLoop loop;
   private final OperationRouter router;
   private final ShardLayout layout;

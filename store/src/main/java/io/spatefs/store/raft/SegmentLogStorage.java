@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A Raft log in recycled {@link LogSegment} files: an append is one write and one fdatasync. */
-public final class SegmentLogStorage implements LogStorage, AutoCloseable {
+final class SegmentLogStorage implements LogStorage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLogStorage.class);
   private static final int MAX_SPARE_FILES = 8;
 
@@ -40,7 +40,7 @@ public final class SegmentLogStorage implements LogStorage, AutoCloseable {
   private final Deque<Path> spareFiles = new ArrayDeque<>();
   private final List<RaftEntry> boundaryEntries = new ArrayList<>();
 
-  public SegmentLogStorage(Path directory, int segmentBytes) throws IOException {
+  SegmentLogStorage(Path directory, int segmentBytes) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     try {

@@ -8,7 +8,6 @@ import io.spatefs.protocol.wire.StoreAdminRequest;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
-import io.spatefs.store.RemoteStore;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.server.StoreBackend;
@@ -24,7 +23,6 @@ public final class ReplicatedBackend implements StoreBackend {
   private final ReplicaSet replicas;
   private final NodeSupervisor supervisor;
   private final RaftDispatcher dispatcher;
-  private final @Nullable QuorumLog quorumLog;
 
   public ReplicatedBackend(
       NodeContext context,
@@ -36,7 +34,6 @@ public final class ReplicatedBackend implements StoreBackend {
     this.replicas = replicas;
     this.supervisor = supervisor;
     this.dispatcher = dispatcher;
-    quorumLog = RemoteStore.DIRECT_QUORUM ? new QuorumLog(context) : null;
   }
 
   @Override
@@ -50,8 +47,6 @@ public final class ReplicatedBackend implements StoreBackend {
     ShardReplica replica = replicas.findReplica(layout.getShard(operation.getPartition()));
     if (replica == null) {
       callback.accept(null);
-    } else if (quorumLog != null && operation.hasCommit()) {
-      quorumLog.appendCommit(replica.getState(), operation.getCommit(), callback);
     } else {
       replica.executeOperation(operation, callback);
     }

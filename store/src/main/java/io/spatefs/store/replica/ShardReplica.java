@@ -235,10 +235,6 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
-  ShardState getState() {
-    return stateMachine.getState();
-  }
-
   RaftRuntime getRaft() {
     return raft;
   }

@@ -87,7 +87,7 @@ final class ShardState implements AutoCloseable {
     return results;
   }
 
-  CommitAction applyCommit(Commit commit) throws RocksDBException {
+  private CommitAction applyCommit(Commit commit) throws RocksDBException {
     PartitionState state = getState(commit.getPartition());
     CommitAction action = PartitionRules.checkCommit(state, commit);
     if (action == CommitAction.APPLY) {
