@@ -32,6 +32,7 @@ final class Leader {
   private @Nullable StoreMember successor;
   private boolean transferSent;
   private int transferTicksLeft;
+  private int backloggedTickCount;
   private long commitIndexAtLastTick;
   private boolean closed;
 
@@ -147,7 +148,8 @@ final class Leader {
       advanceConfiguration(configuration);
     }
     int leaseTicks = context.timing().getLeaseTicks();
-    return !log.isBacklogged()
+    backloggedTickCount = log.isBacklogged() ? backloggedTickCount + 1 : 0;
+    return backloggedTickCount < leaseTicks
         && configuration.hasQuorum(member -> hasRespondedWithin(member, leaseTicks));
   }
 
