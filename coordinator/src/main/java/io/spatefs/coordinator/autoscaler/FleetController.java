@@ -169,7 +169,8 @@ public final class FleetController {
     boolean hasFreeCore =
         platform.listInstances().stream().filter(process -> !process.getSuspended()).count()
                 < platform.getCoreCount()
-            && !fleet.isStarved();
+            && !fleet.isStarved()
+            && !pool.isContended();
     return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
         + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
   }

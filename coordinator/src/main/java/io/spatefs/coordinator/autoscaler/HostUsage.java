@@ -34,7 +34,7 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
   private static final int CORES_PER_TRAINING = 3;
 
   /**
-   * In a {@code busy} fleet every running instance needs its cores, even before it has its share.
+   * In a {@code busy} fleet every instance needs its cores, because a spare may resume at any time.
    */
   static HostUsage measure(Host host, Fleet fleet, boolean avoided, boolean busy) {
     int runningCount = 0;
@@ -46,7 +46,7 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
               ? fleet.getStartingSpareIds().contains(instanceId)
               : instance.isSpare() && instance.getState() != InstanceState.RESUMING;
       runningCount += waiting ? 0 : 1;
-      if (busy && !waiting) {
+      if (busy) {
         freeCoreCount -= CORES_PER_BUSY_INSTANCE;
       } else if (instance == null
           || instance.getReport().getTrainingState() == TrainingState.TRAINING) {

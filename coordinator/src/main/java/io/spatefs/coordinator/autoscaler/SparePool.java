@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -54,6 +55,9 @@ final class SparePool {
   /** Above this median utilization, no training starts on the cores of a serving instance. */
   private static final double BUSY_UTILIZATION = 0.25;
 
+  /** Outlasts a scale-out or an outage, during which the instances report little load. */
+  private static final Duration BUSY_RETENTION = Duration.ofSeconds(15);
+
   private final RunningClock clock;
   private final Fleet fleet;
   private final FunctionPlatform platform;
@@ -66,6 +70,7 @@ final class SparePool {
   private int size;
 
   private int desiredCount;
+  private OptionalLong lastBusyNanos = OptionalLong.empty();
 
   SparePool(
       RunningClock clock,
@@ -120,6 +125,8 @@ final class SparePool {
 
   /** Reconciles the spares' states with the platform's list, and suspends the trained ones. */
   void updateStates() {
+    recordLoad();
+
     List<InstanceProcess> listed = platform.listInstances();
     fleet.recordSuspensions(listed);
     Set<Long> listedIds =
@@ -150,6 +157,31 @@ final class SparePool {
         default -> {}
       }
     }
+  }
+
+  private void recordLoad() {
+    // The first moments of a cluster use CPU time too, but are no load.
+    double utilization =
+        InstanceLoad.computeMedian(
+            fleet.listInstances(InstanceState.ACTIVE).stream()
+                .filter(
+                    instance ->
+                        instance.isWarm() && instance.getReport().getOwnedPartitionCount() > 0)
+                .mapToDouble(instance -> instance.getLoad().utilization()));
+    if (utilization > BUSY_UTILIZATION) {
+      lastBusyNanos = OptionalLong.of(clock.getNanos());
+    }
+  }
+
+  private boolean isBusy() {
+    return lastBusyNanos.isPresent()
+        && !clock.hasElapsed(lastBusyNanos.getAsLong(), BUSY_RETENTION);
+  }
+
+  /** Returns whether a new JVM would take cores from the instances of a busy fleet. */
+  boolean isContended() {
+    return isBusy()
+        && measureHosts().stream().noneMatch(usage -> usage.allowsTraining() && !usage.avoided());
   }
 
   private void suspendSpare(Instance spare) {
@@ -227,7 +259,7 @@ final class SparePool {
                 processes.startInstance(
                     id ->
                         platform.startInstance(
-                            id, usage.host(), size > 0 && usage.allowsTraining())))
+                            id, usage.host(), size > 0 && !isBusy() && usage.allowsTraining())))
         .isPresent();
   }
 
@@ -288,12 +320,7 @@ final class SparePool {
     List<Host> hosts = platform.listHosts();
     Set<String> avoidedNames = avoidedHosts.get();
     Predicate<Host> avoided = host -> avoidedNames.contains(RoutingView.getHost(host.address()));
-    boolean busy =
-        InstanceLoad.computeMedian(
-                fleet.listInstances(InstanceState.ACTIVE).stream()
-                    .filter(instance -> instance.getReport().getOwnedPartitionCount() > 0)
-                    .mapToDouble(instance -> instance.getLoad().utilization()))
-            > BUSY_UTILIZATION;
+    boolean busy = isBusy();
     boolean allAvoided = hosts.stream().allMatch(avoided);
     return hosts.stream()
         .map(host -> HostUsage.measure(host, fleet, !allAvoided && avoided.test(host), busy))

@@ -1,0 +1,74 @@
+# A pool of trained, suspended spares
+
+## Problem
+
+The standard burst had a worst-window p99 of 1,851 / 2,064 ms on the autoscaled fleet. A new instance owned its first partitions 10 to 16 s after it was requested, and then
+compiled on 0.5 to 1.2 cores beside its event loop. The first ten instances, which had seen 300 operations/s each, did the same. Every takeover started the compiler again.
+
+The limit for adding an instance is one signal and three round trips: the resume request, a renewal and a routing table. That is about 10 ms, with no compilation.
+The hardware is 4-core virtual machines unless stated. Each figure is one run.
+
+## Suspension
+
+| Option | Cost of a waiting spare | Verdict |
+|---|---|---|
+| A drained instance that keeps renewing | 3% of a core, and a place in every takeover's broadcast | 40 spares take more than a core |
+| An instance that parks itself | Nearly none | Not built: it needs a new lease state, and the JVM's own threads still wake |
+| **`SIGSTOP` by the invoker** | No CPU time; 182 MiB | Chosen |
+
+A suspended instance is a frozen one, which the protocol already tolerates, so no invariant changed. The coordinators forget its registration once its grants have expired, and it starts a new
+generation when it resumes. The invoker records the suspension in a file, which lets a new invoker or assigner tell a spare from a fault. 500 simulator seeds resumed 740 spares.
+
+On 40 machines, 40 spares were suspended when the load began, 45 s after the start; 38 of them after 32 s. They held 7.1 GiB, and the 50 trainings had used 2,417 core-seconds.
+Thirty spares were active 35 to 176 ms after one decision, 29 of them within 76 ms. Spares expire with `instance.lifetime`, so a pool of 40 costs an estimated 2.6 cores at the default of 15 minutes.
+Exempting them would save that, but old code would then outlast the lifetime.
+
+## Training
+
+The earlier warm-up ran on a fake network, clock and store, so it compiled neither the transport nor the store client. The prototype of a full training ran clients and servers in the namenode's JVM, and reached 1.6 GiB.
+Now only namenodes run there. The coordinator, store and clients are a child process, and the AOT cache is recorded from the same run.
+
+Two instances on a shared 32-core machine, with TLS and without the AOT cache, in their first 8 s of `pipeline` at 12,000 operations/s. Times are core-seconds of both instances.
+
+| Variant | Compiler, before the load | Compiler, under load | Event loops | Deoptimizations |
+|---|---|---|---|---|
+| No training | 4.8 | 11.5 | 13.0 | 422 |
+| Training | 24.0 | 2.5 | 9.9 | 120 |
+| The same, with `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` | 26.9 | 2.7 | 9.8 | 12 |
+| Those, with `CompileThresholdScaling=0.3` | 35.0 | 4.0 | 8.8 | 18 |
+| **Training with lock contention, a large directory and a superuser** | 20.8 | 2.4 | 9.7 | 56 |
+
+On separate machines, the threads beside the event loop of the slowest instances used 0.65 cores in the first 10 s of a rise before, and 0.24 after. They include the collector.
+In a resumed spare's first 2.5 s, 13% of its loop's samples were still in the interpreter. Loopback cannot reach the branches for a remote peer, which is the likely cause.
+
+`-Xlog:codecache` showed that the JVM discards a method after 8 to 36 collections without a call. With a collection every 3 s, a quiet minute would undo the training of handoffs and takeovers.
+`NmethodSweepActivity=0` turns that off. Its gain was not measured separately.
+
+`cluster up` sets `instance.training=false`. Its 17 trainings on 32 cores would take about 850 core-seconds from the store and the clients, just when a user starts to work.
+
+## Wrong guesses
+
+- **A machine whose instance has a low utilization has cores for a training.** A resumed instance looks idle until it has its share. After that was fixed, trainings started beside suspended spares, which then resumed.
+  In a step to 250,000 operations/s, three machines ran three instances each, and two of them had most of the lapsed leases. A busy fleet now reserves four cores for every instance, suspended or not.
+- **An instance that is needed now should train first.** Its preparation timed out, and it served while it trained. It now gets the brief warm-up.
+- **An ejected instance should be ended.** Its replacement was a cold start on an equally slow machine. It now returns to the pool.
+- **`nice` lowers the priority of the AOT recording.** Under `ThreadPriorityPolicy=1`, a JVM that runs as root sets its threads' levels itself.
+
+## Proving an exit early
+
+The kernel closes a killed process's sockets and notifies its parent only after it has freed the heap. The invoker now polls the `PF_EXITING` flag in `/proc` every 10 ms, and reports the exit once every thread has it.
+In three kills of 200 MiB instances on one machine, the assigner reacted after 3 to 11 ms. The sockets closed after 29 to 38 ms, and the process was reaped after 31 to 47 ms.
+The worst second's p99 was 82 / 117 ms without training. A robust futex would need no polling, but needs native calls in both processes.
+
+## Steps and total loss
+
+These runs precede the first two corrections above.
+
+| Run | Result |
+|---|---|
+| To 62,500 operations/s in 5 s, 10 machines | Worst-window p99 664 / 647 ms; no backlog at the end of the rise |
+| To 250,000 in 5 s, 40 machines | 3,031 / 2,982 ms. The decision came 2.9 s after the rise began, and 12 instances were then ejected for their load |
+| Every serving instance killed at 40,000 operations/s, with an empty pool | First answers after 3 s, the full rate after 8 s, no backlog after 16 s |
+| 125 instances and their spares killed at 10,000 operations/s, 10 machines | 7 s, 11 s and 19 s. This cold fleet had already stalled when its load began, before the kill |
+
+Starting JVMs limits the last run: a 4-core machine started about one a second.
