@@ -12,6 +12,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.procedure.Procedures;
+import io.spatefs.namenode.procedure.RemovalRequests;
 import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.resolve.BaseFilters;
@@ -70,6 +71,7 @@ final class Components implements PeerClient, Ownership.Listener {
             resolver,
             storeReader,
             this,
+            RemovalRequests::answerInline,
             coordinator,
             new PrepareLimiter(
                 environment.options().maxPendingOperations(),

@@ -14,6 +14,8 @@ import io.spatefs.protocol.wire.Step;
  * Removes an entry. A directory's descendants become unreachable at once and are reclaimed later.
  */
 final class Delete extends UnlinkingOperation {
+  private static final int MAX_INLINE_DESCENDANT_COUNT = 64;
+
   Delete(ClientRequest request, Principal principal) {
     super(request, principal);
     Arguments.require(!path.isRoot(), "the root cannot be deleted");
@@ -37,7 +39,7 @@ final class Delete extends UnlinkingOperation {
     }
 
     location.removeEntry(transaction.getWrites());
-    Disposal.disposeEntry(transaction, entry);
+    new InlineReclamation(transaction, MAX_INLINE_DESCENDANT_COUNT).disposeEntry(entry);
     return createReply(entry.toByteString());
   }
 

@@ -72,7 +72,9 @@ final class DirectoryChecks {
   }
 
   static void requireEmpty(Transaction transaction, EntryLocation location, EntryRow directory) {
-    if (inspect(transaction, location, directory, 1).stream()
+    // An addition through a copy that outlives the inspection needs a confirmation (L8).
+    transaction.beginSubtreeLock(location.directory(), location.name());
+    if (inspect(transaction, directory, 1).stream()
         .anyMatch(summary -> summary.getEntryCount() > 0)) {
       throw new OperationException(Status.NOT_EMPTY);
     }
@@ -81,7 +83,8 @@ final class DirectoryChecks {
   /** Returns whether one page proves that {@code directory} may have {@code owner_removable}. */
   static boolean hasOnlyRemovableChildren(
       Transaction transaction, EntryLocation location, EntryRow directory) {
-    return inspect(transaction, location, directory, Page.MAX_ENTRY_COUNT).stream()
+    transaction.lockSubtree(location.directory(), location.name());
+    return inspect(transaction, directory, Page.MAX_ENTRY_COUNT).stream()
         .allMatch(summary -> areRemovable(directory, summary.getPage()));
   }
 
@@ -96,8 +99,7 @@ final class DirectoryChecks {
 
   /** Returns a summary for each fragment of {@code directory}. */
   private static List<PartitionReply> inspect(
-      Transaction transaction, EntryLocation location, EntryRow directory, int limit) {
-    transaction.lockSubtree(location.directory(), location.name());
+      Transaction transaction, EntryRow directory, int limit) {
     return transaction.callAll(
         Fragments.listFragments(directory).stream()
             .map(

@@ -26,6 +26,7 @@ public record ReclaimDirectory(EntryRow directory, int limit)
   public PartitionReply.Builder run(Transaction transaction) {
     Page page = transaction.readPage(directory, Name.MIN, limit);
     WriteSet writes = transaction.getWrites();
+    InlineReclamation subtrees = new InlineReclamation(transaction, limit - page.entries().size());
     List<EntryRow> links = new ArrayList<>();
     ListingPage.Builder remoteLinks = ListingPage.newBuilder();
     for (CachedEntry cached : page.entries()) {
@@ -38,7 +39,7 @@ public record ReclaimDirectory(EntryRow directory, int limit)
         links.add(entry);
       }
       writes.removeUnreachableEntry(directory, cached.getName());
-      Disposal.disposeEntry(transaction, entry);
+      subtrees.disposeEntry(entry);
     }
     if (!links.isEmpty()) {
       Inodes.unlinkUnreachable(transaction, links);
@@ -52,7 +53,7 @@ public record ReclaimDirectory(EntryRow directory, int limit)
     }
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
-        .setEntryCount(page.entries().size())
+        .setEntryCount(page.entries().size() + subtrees.getRemovedCount())
         .setPage(remoteLinks.setHasMore(hasMore));
   }
 }

@@ -1,19 +1,16 @@
 package io.spatefs.namenode.ownership;
 
-import com.google.protobuf.ByteString;
-import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.coherence.TakeoverBroadcast;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.Read;
 import io.spatefs.store.RestoreMarker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * handoff (C6) or by revoking it (C5), claims the next epoch, and loads the pending records.
  */
 final class Acquisition {
-  private static final int RECORDS_PER_READ = 1000;
   private static final Duration CONFLICT_DELAY = Duration.ofMillis(10);
   private static final Duration OVERDUE_DELAY = Duration.ofSeconds(1);
 
@@ -144,7 +140,7 @@ final class Acquisition {
                       && state.getOwner().equals(generation)) {
                     // Fail-stop. Unlike a read, the result of a claim is never stale.
                     RestoreMarker.requireAbsent(state.getHeader());
-                    loadRecords(state, handoff, RecordKeys.PENDING_START, new ArrayList<>());
+                    loadRecords(state, handoff);
                   } else {
                     recorded = state;
                     restart();
@@ -184,45 +180,63 @@ final class Acquisition {
     }
   }
 
-  private void loadRecords(
-      PartitionState claimed,
-      PartitionHandoff handoff,
-      ByteString startKey,
-      List<PendingRecord> records) {
+  private void loadRecords(PartitionState claimed, PartitionHandoff handoff) {
     if (Messages.parse(PartitionHeader.parser(), claimed.getHeader()).getPendingRecordCount()
         == 0) {
-      ownership.completeAcquisition(this, claimed, handoff, records);
-      return;
+      ownership.completeAcquisition(this, claimed, handoff, List.of());
+    } else {
+      loadTransactions(
+          claimed,
+          handoff,
+          new PendingRecordReader(environment, partition, claimed.getEpoch()),
+          new ArrayList<>());
     }
-    Read read =
-        Read.newBuilder()
-            .setPartition(partition)
-            .setEpoch(claimed.getEpoch())
-            .setKey(startKey)
-            .setEndKey(RecordKeys.PENDING_END)
-            .setLimit(RECORDS_PER_READ)
-            .setUrgent(true)
-            .build();
-    environment.meter().recordStoreRead();
-    environment
-        .store()
-        .read(
-            read,
-            unlessCancelled(
-                result -> {
-                  result
-                      .getValuesList()
-                      .forEach(value -> records.add(Messages.parse(PendingRecord.parser(), value)));
-                  if (result.getFenced()) {
-                    restart();
-                  } else if (result.getKeysCount() < RECORDS_PER_READ) {
+  }
+
+  /** Decisions and intents sort before reclamations, for which no operation has to wait. */
+  private void loadTransactions(
+      PartitionState claimed,
+      PartitionHandoff handoff,
+      PendingRecordReader reader,
+      List<PendingRecord> records) {
+    reader.readPage(
+        /* urgent= */ true,
+        unlessCancelled(
+            page -> {
+              records.addAll(page.records());
+              if (page.fenced()) {
+                restart();
+              } else if (page.hasMore() && !records.getLast().hasReclamation()) {
+                loadTransactions(claimed, handoff, reader, records);
+              } else {
+                OwnedPartition owned =
                     ownership.completeAcquisition(this, claimed, handoff, records);
-                  } else {
-                    ByteString nextKey =
-                        Name.decode(result.getKeysList().getLast()).getSuccessor().encode();
-                    loadRecords(claimed, handoff, nextKey, records);
-                  }
-                }));
+                if (page.hasMore()) {
+                  owned.beginRecovery();
+                  loadReclamations(owned, reader);
+                }
+              }
+            }));
+  }
+
+  private void loadReclamations(OwnedPartition owned, PendingRecordReader reader) {
+    reader.readPage(
+        /* urgent= */ false,
+        page -> {
+          if (!owned.isServing()) {
+            return;
+          }
+          if (page.fenced()) {
+            ownership.abandon(partition);
+            return;
+          }
+          page.records().forEach(owned::recoverRecord);
+          if (page.hasMore()) {
+            loadReclamations(owned, reader);
+          } else {
+            owned.endRecovery();
+          }
+        });
   }
 
   private <T> Consumer<T> unlessCancelled(Consumer<T> callback) {

@@ -253,7 +253,7 @@ public final class Ownership implements OwnedPartitions {
     return first;
   }
 
-  void completeAcquisition(
+  OwnedPartition completeAcquisition(
       Acquisition acquisition,
       PartitionState claimed,
       PartitionHandoff handoff,
@@ -281,6 +281,7 @@ public final class Ownership implements OwnedPartitions {
     records.forEach(record -> listener.onRecord(partition, record, 0));
     wakeRouteWaiters(index);
     handoffs.recordRestore(environment.loop().getMonotonicNanos() - startNanos);
+    return partition;
   }
 
   private void acquireIfAssigned(int partition) {

@@ -21,6 +21,10 @@ import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one partition while this instance owns one epoch of it. */
 public final class OwnedPartition {
@@ -34,6 +38,9 @@ public final class OwnedPartition {
   private final RecordListener listener;
   private final RangeReads rangeReads = new RangeReads();
   private final Long2ObjectMap<NameCollector> nameCollectors = new Long2ObjectArrayMap<>();
+
+  /** While earlier epochs' records are being read: those that this epoch has stored meanwhile. */
+  private @Nullable Set<PendingRecord> newRecords;
 
   /** Does the background work that pending records stand for, whichever owner wrote them. */
   public interface RecordListener {
@@ -90,6 +97,22 @@ public final class OwnedPartition {
   /** Returns false from the start of a handoff, or after a loss. Nothing may be appended then. */
   public boolean isServing() {
     return owner.getServing(index) == this;
+  }
+
+  /** Must precede the first write of the epoch if {@link #recoverRecord} is to be called. */
+  public void beginRecovery() {
+    newRecords = new HashSet<>();
+  }
+
+  /** Starts the work of a {@code record} from the store, unless this epoch has stored it. */
+  public void recoverRecord(PendingRecord record) {
+    if (!Objects.requireNonNull(newRecords).contains(record)) {
+      listener.onRecord(this, record, 0);
+    }
+  }
+
+  public void endRecovery() {
+    newRecords = null;
   }
 
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
@@ -153,6 +176,9 @@ public final class OwnedPartition {
       log.appendFence();
     }
     for (PendingRecord record : writes.getPendingRecords()) {
+      if (newRecords != null) {
+        newRecords.add(record);
+      }
       listener.onRecord(this, record, log.appendRecord(record));
     }
     return log.getLastSequence();

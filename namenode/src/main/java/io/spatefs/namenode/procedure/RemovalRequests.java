@@ -2,15 +2,38 @@ package io.spatefs.namenode.procedure;
 
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.Lock;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The owner's answers that order the removal of a directory and additions to it (L8). */
-final class RemovalRequests {
+public final class RemovalRequests {
   private RemovalRequests() {}
+
+  /**
+   * Answers a confirmation or an inspection within the calling transaction, whose own commit is
+   * then the fence (L7). Returns null for other kinds of {@code request}.
+   */
+  public static PartitionReply.@Nullable Builder answerInline(
+      OwnerTransaction caller, PartitionRequest request) {
+    try {
+      return switch (request.getKindCase()) {
+        case CONFIRM_DIRECTORY -> confirmDirectory(caller, request);
+        case INSPECT_DIRECTORY -> inspectDirectory(caller, request);
+        default -> null;
+      };
+    } catch (OperationException e) {
+      if (Statuses.isRetryable(e.getStatus())) {
+        throw e;
+      }
+      return PartitionReply.newBuilder().setStatus(e.getStatus());
+    }
+  }
 
   static PartitionReply.Builder inspectDirectory(
       OwnerTransaction transaction, PartitionRequest request) {

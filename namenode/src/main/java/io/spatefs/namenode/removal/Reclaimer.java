@@ -28,7 +28,12 @@ import java.util.function.Consumer;
 public final class Reclaimer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int MIN_CALL_LIMIT = 8;
-  private static final int MAX_CALL_LIMIT = 1024;
+
+  /**
+   * A call waits up to 200 ms for a deferred commit, so this allows 40,000 directories a second.
+   */
+  private static final int MAX_CALL_LIMIT = 8192;
+
   private static final int PAGE_LIMIT = 128;
   private static final int ENTRIES_PER_SECOND = 10_000;
 
@@ -41,7 +46,10 @@ public final class Reclaimer {
   private final Deque<Item> backlog = new ArrayDeque<>();
   private int callCount;
 
-  /** A congestion window: refused calls cost the owners CPU time and remove nothing. */
+  /**
+   * A congestion window: refused calls cost the owners CPU time and remove nothing. It shrinks only
+   * while most calls are refused, so one owner without budget does not slow the others.
+   */
   private int callLimit = MIN_CALL_LIMIT;
 
   private record Item(OwnedPartition partition, PendingRecord record) {}
@@ -75,7 +83,7 @@ public final class Reclaimer {
   }
 
   public void recordRemovals(int entryCount) {
-    entryBudget.consume(entryCount);
+    entryBudget.consume(Math.max(1, entryCount));
   }
 
   private void sendCalls() {
@@ -100,7 +108,7 @@ public final class Reclaimer {
 
   private void onReply(Item item, EntryRow directory, PartitionReply.Builder reply) {
     if (reply.getStatus() == Status.OVERLOADED) {
-      callLimit = Math.max(MIN_CALL_LIMIT, callLimit / 2);
+      callLimit = Math.max(MIN_CALL_LIMIT, callLimit - 1);
     } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
       callLimit = Math.min(MAX_CALL_LIMIT, callLimit + 1);
     }

@@ -95,6 +95,16 @@ final class AwaitedResults {
   }
 
   private Result<PartitionReply> startCall(PartitionRequest request) {
+    PartitionReply.Builder inlineReply =
+        request.getPartition() == transaction.getPartitionIndex()
+                && transaction.findPartition() != null
+            ? services.inlineResponder().answerInline(transaction, request)
+            : null;
+    if (inlineReply != null) {
+      Result<PartitionReply> answered = new Result<>(false);
+      answered.complete(inlineReply.build());
+      return answered;
+    }
     Result<PartitionReply> result =
         calls.computeIfAbsent(request, _ -> new Result<>(transaction.holdsLocks()));
     if (!result.sent) {

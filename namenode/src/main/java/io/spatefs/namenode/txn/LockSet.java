@@ -56,6 +56,11 @@ final class LockSet {
     holder.awaitIfPresent(startInvalidation(key, mode));
   }
 
+  /** Like {@link #lock}, but returns while the copies are still being invalidated. */
+  void beginLock(EntryKey key, Lock.Mode mode) {
+    startInvalidation(key, mode);
+  }
+
   void releaseAll() {
     keys.forEach(key -> partition.getLocks().release(key, holder));
     keys.clear();

@@ -433,6 +433,19 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  public @Nullable Page findReclaimableChildren(EntryRow directory, int limit) {
+    OwnedPartition owned = getPartition();
+    Page page = owned.openDirectory(directory).readPage(Name.MIN, limit);
+    if (page.hasMore()
+        || owned.getLocks().findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE)
+            != null) {
+      return null;
+    }
+    owned.recordPossibleRemoval(directory);
+    return page;
+  }
+
+  @Override
   public long readChildChangeMicros(EntryRow directory) {
     if (Fragments.isSplit(directory)) {
       return services.fragmentTimes().readChildChangeMicros(this, directory);
@@ -473,6 +486,11 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public void lockSubtree(EntryRow directory, Name name) {
     getLocks().lock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
+  }
+
+  @Override
+  public void beginSubtreeLock(EntryRow directory, Name name) {
+    getLocks().beginLock(new EntryKey(directory.getId(), name), Lock.Mode.BARRIER);
   }
 
   @Override

@@ -106,6 +106,15 @@ public interface Transaction {
   ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder);
 
+  /**
+   * Returns all children of the owned {@code directory}, which this run makes or finds unreachable,
+   * and makes additions to it need a confirmation (L8). Never waits: returns null if the children
+   * are more than {@code limit}, not cached, or locked.
+   */
+  default @Nullable Page findReclaimableChildren(EntryRow directory, int limit) {
+    return null;
+  }
+
   /** Returns when a child of {@code directory} last changed, or 0 if none has. */
   long readChildChangeMicros(EntryRow directory);
 
@@ -133,6 +142,14 @@ public interface Transaction {
 
   /** Like {@link #lockEntry}. No other operation resolves a path through the entry meanwhile. */
   void lockSubtree(EntryRow directory, Name name);
+
+  /**
+   * Like {@link #lockSubtree}, but may return while other instances still have copies of the entry.
+   * A write of the entry waits for their invalidation.
+   */
+  default void beginSubtreeLock(EntryRow directory, Name name) {
+    lockSubtree(directory, name);
+  }
 
   /** Returns the replies of partitions' owners, none of which is a retryable refusal. */
   List<PartitionReply> callAll(List<PartitionRequest> requests);

@@ -17,6 +17,7 @@ public record TransactionServices(
     Resolver resolver,
     StoreReader storeReader,
     PeerClient peers,
+    InlineResponder inlineResponder,
     TransactionCoordinator coordinator,
     PrepareLimiter prepareLimiter,
     SubtreeWatches watches,
