@@ -16,11 +16,13 @@ import io.spatefs.simulation.Scenario.Intercepted;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,13 +123,44 @@ class StaleCopyScenarioTest {
         .isEqualTo(Status.OK);
   }
 
+  /** The first move has its confirmations, and the second needs none (L9). */
+  @ParameterizedTest(name = "prepared={0}")
+  @ValueSource(booleans = {false, true})
+  void movesNoLeafIntoADirectoryThatMovesIntoIt(boolean prepared) {
+    SpatePath outer = scenario.makeDirectory(source.resolve("outer"));
+    SpatePath leaf = selectPathWithUnusedOwner().resolve("leaf");
+    runSuccessfully(scenario.second, Requests.mkdir(leaf.getParent(), 0755));
+    runSuccessfully(scenario.second, Requests.mkdir(leaf, 0755));
+    shareWithSourceOwner(leaf);
+    runSuccessfully(scenario.second, createFile(leaf.resolve("g")));
+    runSuccessfully(scenario.second, Requests.rename(leaf.resolve("g"), outer.resolve("g"), false));
+    List<Intercepted> delayed = new ArrayList<>();
+    withholdInvalidations(
+        (sender, envelope) ->
+            delayed.isEmpty()
+                && (prepared
+                    ? envelope.getPeer().getReply().getIntentId() != 0
+                    : envelope.getPeer().getRequest().hasPrepare())
+                && delayed.add(new Intercepted(sender, envelope)));
+
+    Supplier<ClientReply> outerMove =
+        scenario.startOperation(Requests.rename(outer, leaf.resolve("outer"), false));
+    scenario.scheduler.runFor(50 * Scheduler.MILLISECOND);
+    scenario.scheduler.schedule(50 * Scheduler.MILLISECOND, delayed.getFirst()::deliverMessage);
+    Status leafStatus = runOnStaleCopies(Requests.rename(leaf, outer.resolve("leaf"), false));
+    assertThat(List.of(leafStatus, outerMove.get().getStatus())).containsOnlyOnce(Status.OK);
+  }
+
   private SpatePath makeDirectoryWithUnusedOwner() {
-    return scenario.makeDirectory(
-        IntStream.range(0, 1_000)
-            .mapToObj(index -> SpatePath.ROOT.resolve("d" + index))
-            .filter(path -> usedOwners.add(scenario.getOwner(path)))
-            .findFirst()
-            .orElseThrow());
+    return scenario.makeDirectory(selectPathWithUnusedOwner());
+  }
+
+  private SpatePath selectPathWithUnusedOwner() {
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> SpatePath.ROOT.resolve("d" + index))
+        .filter(path -> usedOwners.add(scenario.getOwner(path)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**
@@ -144,13 +177,17 @@ class StaleCopyScenarioTest {
 
   /** Sharers get empty invalidations, which they acknowledge. */
   private void withholdInvalidations() {
+    withholdInvalidations((_, _) -> false);
+  }
+
+  private void withholdInvalidations(BiPredicate<SimulatedConnection, Envelope> otherInterceptor) {
     scenario
         .cluster
         .getNetwork()
         .setInterceptor(
             (sender, envelope) -> {
               if (envelope.getPeer().getInvalidation().getPartitionsCount() == 0) {
-                return false;
+                return otherInterceptor.test(sender, envelope);
               }
               Envelope.Builder emptied = envelope.toBuilder();
               emptied.getPeerBuilder().getInvalidationBuilder().clearPartitions();

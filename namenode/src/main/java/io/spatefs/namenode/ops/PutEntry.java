@@ -35,6 +35,10 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     EntryRow replaced = location.findEntry(transaction);
+    if (step.getEntry().getType() == EntryType.DIRECTORY) {
+      DirectoryChecks.requireLocalEntry(
+          transaction, location.directory(), step.getDirectoryLocator());
+    }
     transaction.confirmDirectory(location.directory(), step::getDirectoryLocator);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {

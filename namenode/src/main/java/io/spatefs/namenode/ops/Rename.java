@@ -98,7 +98,8 @@ final class Rename extends UnlinkingOperation {
     }
     try {
       if (entry.getType() == EntryType.DIRECTORY
-          && source.directory().getId() != target.directory().getId()) {
+          && source.directory().getId() != target.directory().getId()
+          && !DirectoryChecks.isLocalLeaf(transaction, source, entry)) {
         transaction.awaitStepCapacity(target.directory().getChildPartition());
         transaction.lockEntry(source.directory(), source.name());
         transaction.<Runnable>forEachInParallel(
