@@ -98,8 +98,16 @@ class BulkImportTest {
       EntryRow actual = Objects.requireNonNull(entries.get(path), path);
       EntryRow.Builder expected = namespace.getAttributes(index).toBuilder().setId(actual.getId());
       if (index < namespace.getDirectoryCount()) {
+        SpatePath directory = SpatePath.parse(path);
+        // The only level of 10,000 directories in these tests is level 7 of the largest source.
+        int groupDepth = namespace.getDirectoryCount() == 40_000 ? 8 : Integer.MAX_VALUE;
         expected.setChildPartition(
-            Partitioning.hashDirectory(SpatePath.parse(path), TestStore.PARTITION_COUNT));
+            Partitioning.hashDirectory(
+                directory.getPrefix(Math.min(groupDepth, directory.getDepth())),
+                TestStore.PARTITION_COUNT));
+        if (index == 0) {
+          expected.getPlacementBuilder().setPathChecksum(directory.continueChecksum(0, 0));
+        }
         // fsck, below, checks the flags that are set.
         expected.setOwnerRemovable(
             actual.getOwnerRemovable()

@@ -21,6 +21,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.Placement;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreCut;
@@ -79,10 +80,11 @@ public final class BulkImport {
         new DirectoryPlacement(
             source,
             destination.path(),
+            plan.getGroupDepth(),
             rows.getPartitionCount(),
             store.getFirstPartition(),
             store.getEndPartition());
-    placement.hashDirectories(threadCount);
+    placement.placeDirectories(threadCount);
     ByteString markerKey =
         RecordKeys.encodeImportKey(RecordKeys.IMPORT_MARKER_TAG, plan.getTop().getId());
     BulkCopy copy = job.copied() ? new BulkCopy(job.contents(), plan, threadCount) : null;
@@ -129,9 +131,14 @@ public final class BulkImport {
               .setDestination(destination.path().toString())
               .setParentId(destination.parent().getId())
               .setEntryCount(source.getEntryCount())
+              .setGroupDepth(DirectoryPlacement.selectGroupDepth(source))
               .setKeySeed(job.copied() ? DerivedBlobs.generateSeed() : ByteString.EMPTY)
               .setTop(
                   source.getTopAttributes().toBuilder()
+                      // The hashes below continue this path, even if an ancestor was renamed.
+                      .setPlacement(
+                          Placement.newBuilder()
+                              .setPathChecksum(destination.path().continueChecksum(0, 0)))
                       .setId(
                           RecordKeys.composeId(destination.getPartition(), header.getIdCount() + 1))
                       .setChildPartition(

@@ -1,39 +1,62 @@
 package io.spatefs.admin.importer;
 
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.source.SourceTree;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
  * Finds the directories of a source whose children belong to a range of partitions. Every process
- * of an import hashes all directory paths, which is much cheaper than exchanging the rows.
+ * of an import places all directories, which is much cheaper than exchanging the rows.
+ *
+ * <p>In a large source, each small subtree is a group in one partition. Groups start at one depth,
+ * so that clients can predict them. See journal/affinity.md.
  */
 final class DirectoryPlacement {
-  /** Enough subtrees to keep all threads busy, although their sizes are uneven. */
+  /** Enough subtrees to balance threads or partitions, although their sizes are uneven. */
   private static final int MIN_SUBTREE_COUNT = 10_000;
 
-  private record Subtree(long directory, SpatePath path) {}
+  /** Both count directories. */
+  private static final int MAX_GROUP_SIZE = 256;
+
+  private static final int MAX_MEAN_GROUP_SIZE = 32;
+
+  @SuppressWarnings("ArrayRecordComponent") // Subtrees are never compared.
+  private record Subtree(long directory, byte[] path, int depth) {}
 
   private final SourceTree source;
   private final SpatePath destination;
   private final int partitionCount;
   private final int firstPartition;
+
+  /** Counted from the root of the namespace. */
+  private final int groupDepth;
+
   private final List<LongArrayList> directories;
 
+  /** The paths from {@link #groupDepth} on whose subtrees are too large for a group. */
+  private final Set<ByteString> largeSubtrees = ConcurrentHashMap.newKeySet();
+
+  /** {@code planGroupDepth} is a result of {@link #selectGroupDepth}. */
   DirectoryPlacement(
       SourceTree source,
       SpatePath destination,
+      int planGroupDepth,
       int partitionCount,
       int firstPartition,
       int endPartition) {
@@ -41,26 +64,51 @@ final class DirectoryPlacement {
     this.destination = destination;
     this.partitionCount = partitionCount;
     this.firstPartition = firstPartition;
+    groupDepth = planGroupDepth == 0 ? Integer.MAX_VALUE : destination.getDepth() + planGroupDepth;
     directories = Stream.generate(LongArrayList::new).limit(endPartition - firstPartition).toList();
   }
 
-  void hashDirectories(int threadCount) {
-    Deque<Subtree> queue = new ArrayDeque<>(List.of(new Subtree(0, destination)));
-    while (!queue.isEmpty() && queue.size() < MIN_SUBTREE_COUNT) {
-      Subtree parent = queue.remove();
-      addDirectory(parent.directory, Partitioning.hashDirectory(parent.path, partitionCount));
-      source.visitSubdirectories(
-          parent.directory,
-          (name, index) -> queue.add(new Subtree(index, parent.path.resolve(name))));
+  /** Returns the first depth below the top of {@code source} that has many small subtrees, or 0. */
+  static int selectGroupDepth(SourceTree source) {
+    LongList levelSizes = estimateLevelSizes(source);
+    long remainingCount = levelSizes.longStream().sum();
+    for (int depth = 0; depth < levelSizes.size(); depth++) {
+      long size = levelSizes.getLong(depth);
+      if (size >= MIN_SUBTREE_COUNT && remainingCount <= size * MAX_MEAN_GROUP_SIZE) {
+        return depth;
+      }
+      remainingCount -= size;
     }
+    return 0;
+  }
+
+  /** Returns the number of directories at each depth, from an even sample of the depth above. */
+  private static LongList estimateLevelSizes(SourceTree source) {
+    LongList sizes = new LongArrayList();
+    long weight = 1;
+    for (LongList level = LongList.of(0); !level.isEmpty(); ) {
+      sizes.add(weight * level.size());
+      int stride = Math.max(1, level.size() / MIN_SUBTREE_COUNT);
+      LongList nextLevel = new LongArrayList();
+      for (int index = 0; index < level.size(); index += stride) {
+        source.visitSubdirectories(level.getLong(index), (_, child) -> nextLevel.add(child));
+      }
+      weight *= stride;
+      level = nextLevel;
+    }
+    return sizes;
+  }
+
+  void placeDirectories(int threadCount) {
+    Deque<Subtree> queue = new ArrayDeque<>();
+    queue.add(new Subtree(0, destination.encode().toByteArray(), destination.getDepth()));
+    while (!queue.isEmpty() && queue.size() < MIN_SUBTREE_COUNT) {
+      placeTop(queue.remove(), queue::add);
+    }
+
     List<Subtree> subtrees = List.copyOf(queue);
     TaskForker.runRange(
-        threadCount,
-        0,
-        subtrees.size(),
-        index ->
-            hashSubtree(
-                subtrees.get(index).directory, subtrees.get(index).path.encode().toByteArray()));
+        threadCount, 0, subtrees.size(), index -> placeSubtree(subtrees.get(index)));
   }
 
   /** Returns the indexes of the directories of {@code partition}, in ascending order. */
@@ -73,24 +121,58 @@ final class DirectoryPlacement {
    */
   ToIntFunction<byte[]> createChildHasher(long directory) {
     Supplier<byte[]> path = Suppliers.memoize(() -> encodePath(directory));
-    return name -> Partitioning.hashEncodedDirectory(appendName(path.get(), name), partitionCount);
+    return name -> getPartition(appendName(path.get(), name));
   }
 
   /** Returns the partition of a linked file's inode, which is that of the file's first name. */
   int getInodePartition(long file) {
-    return Partitioning.hashEncodedDirectory(encodePath(file), partitionCount);
+    return getPartition(encodePath(file));
+  }
+
+  private int getPartition(byte[] path) {
+    int depth = 0;
+    for (int end = 1; end < path.length; end++) {
+      if (path[end] == '/'
+          && ++depth >= groupDepth
+          && !largeSubtrees.contains(ByteString.copyFrom(path, 0, end))) {
+        return Partitioning.hashEncodedDirectory(Arrays.copyOf(path, end), partitionCount);
+      }
+    }
+    return Partitioning.hashEncodedDirectory(path, partitionCount);
   }
 
   private byte[] encodePath(long directory) {
     return (destination + source.getDirectoryPath(directory)).getBytes(StandardCharsets.UTF_8);
   }
 
-  private void hashSubtree(long directory, byte[] path) {
-    addDirectory(directory, Partitioning.hashEncodedDirectory(path, partitionCount));
+  private void placeSubtree(Subtree subtree) {
+    placeTop(subtree, this::placeSubtree);
+  }
+
+  /** Places all of {@code subtree} if it is a group, and otherwise passes its children on. */
+  private void placeTop(Subtree subtree, Consumer<Subtree> childConsumer) {
+    int partition = Partitioning.hashEncodedDirectory(subtree.path, partitionCount);
+    if (subtree.depth >= groupDepth) {
+      LongList group = LongArrayList.of(subtree.directory);
+      for (int index = 0; index < group.size() && group.size() <= MAX_GROUP_SIZE; index++) {
+        source.visitSubdirectories(group.getLong(index), (_, child) -> group.add(child));
+      }
+      if (group.size() <= MAX_GROUP_SIZE) {
+        addDirectories(group, partition);
+        return;
+      }
+      largeSubtrees.add(ByteString.copyFrom(subtree.path));
+    }
+
+    addDirectories(LongList.of(subtree.directory), partition);
     source.visitSubdirectories(
-        directory,
+        subtree.directory,
         (name, index) ->
-            hashSubtree(index, appendName(path, name.getBytes(StandardCharsets.UTF_8))));
+            childConsumer.accept(
+                new Subtree(
+                    index,
+                    appendName(subtree.path, name.getBytes(StandardCharsets.UTF_8)),
+                    subtree.depth + 1)));
   }
 
   private static byte[] appendName(byte[] path, byte[] nameBytes) {
@@ -100,11 +182,11 @@ final class DirectoryPlacement {
     return childPath;
   }
 
-  private void addDirectory(long directory, int partition) {
+  private void addDirectories(LongList added, int partition) {
     if (partition >= firstPartition && partition - firstPartition < directories.size()) {
       LongArrayList list = directories.get(partition - firstPartition);
       synchronized (list) {
-        list.add(directory);
+        list.addAll(added);
       }
     }
   }

@@ -98,7 +98,8 @@ final class OnlineImport {
     // A directory keeps EntryRow.owner_removable only if its owner and mode never conflict.
     ClientRequest.Builder creation =
         switch (attributes.getType()) {
-          case DIRECTORY -> Requests.mkdir(path, attributes.getMode());
+          case DIRECTORY ->
+              Requests.mkdir(path, attributes.getMode(), options -> options.setStartGroup(true));
           case SYMLINK ->
               Requests.createSymlink(
                   path,

@@ -132,6 +132,8 @@ final class PartitionHints {
     Hint failedRule = findGroupRule(directory);
     if (failedRule != null) {
       failedRule.groupDepth = route.getGroupDepth();
+    } else if (route.getGroupDepth() < route.getDepth()) {
+      openHint(path.getPrefix(1)).groupDepth = route.getGroupDepth();
     }
     putGroup(path.getPrefix(route.getGroupDepth()), partition);
     putPartition(directory, partition);

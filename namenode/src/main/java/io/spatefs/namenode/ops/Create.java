@@ -119,7 +119,7 @@ final class Create extends UnlinkingOperation {
         parent, () -> DirectoryChecks.locateDirectory(transaction, path.getParent()));
     EntryRow.Builder entry = createAttributes(transaction, parent, 0);
     if (type == EntryType.DIRECTORY) {
-      PlacementPolicy.placeDirectory(transaction, parent, path, request.getSessionId(), entry);
+      PlacementPolicy.placeDirectory(transaction, parent, path, request, entry);
       transaction.recordPath(parent, path.getParent());
     }
     SubtreeGuard.prepareCreation(transaction, path, parent, entry);

@@ -46,7 +46,7 @@ final class MakeDirectories extends ClientOperation {
         parent, () -> DirectoryChecks.locateDirectory(transaction, firstPath.getParent()));
 
     EntryRow.Builder first = createLevel(transaction, parent, firstDepth);
-    PlacementPolicy.placeDirectory(transaction, parent, firstPath, request.getSessionId(), first);
+    PlacementPolicy.placeDirectory(transaction, parent, firstPath, request, first);
     // An announcement to a recursive delete describes one new entry (D2).
     int lastDepth =
         first.getPlacement().getInherited() && !transaction.hasPassedWatch()

@@ -4,6 +4,7 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
@@ -22,19 +23,20 @@ final class PlacementPolicy {
 
   private PlacementPolicy() {}
 
-  /** Sets the child partition of {@code entry}, which {@code sessionId} creates at {@code path}. */
+  /** Sets the child partition of {@code entry}, which {@code request} creates at {@code path}. */
   static void placeDirectory(
       Transaction transaction,
       EntryRow parent,
       SpatePath path,
-      long sessionId,
+      ClientRequest request,
       EntryRow.Builder entry) {
-    int creatorHash = Long.hashCode(sessionId) & 0xFFFF;
+    int creatorHash = Long.hashCode(request.getSessionId()) & 0xFFFF;
     int budget = 0;
     if (parent.getFragment()) {
       // The hash of the name has already spread the subdirectories.
       budget = GROUP_BUDGET;
-    } else if (parent.getPlacement().getCreatorHash() == creatorHash) {
+    } else if (parent.getPlacement().getCreatorHash() == creatorHash
+        && !request.getMkdir().getStartGroup()) {
       int shift = Math.min(transaction.getAddedSubdirectoryCount(parent) + 1, Integer.SIZE - 1);
       budget = parent.getPlacement().getBudget() >> shift;
     }
