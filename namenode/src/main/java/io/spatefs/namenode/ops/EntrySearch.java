@@ -103,7 +103,12 @@ final class EntrySearch {
     if (leaf != null) {
       return Result.INODE;
     }
-    adoptDeletedEntry(leafId, queryDeparture(partition, leafId).getRow());
+    // Without a departure, the file either had no contents or its last state is no longer stored.
+    PartitionReply reply = queryDeparture(partition, leafId);
+    if (!adoptDeletedEntry(leafId, reply.getRow())) {
+      historyStartMicros = reply.getHistoryStartMicros();
+      deletionInferred = true;
+    }
     return Result.DELETED;
   }
 
