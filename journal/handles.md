@@ -64,3 +64,5 @@ A replacing create, the reclamation of a deleted tree and the expiry of a tempor
 
 The simulator sent no `locate_entry`. Once it did, 1 of 1,500 seeds reported a live directory as deleted: a time repair had left its departure under a key ten days ahead, and the search took the missing record as proof.
 A handle now has its time epoch, and the answer across a repair is `UNKNOWN`.
+
+The search for an inode lacked that rule. One seed deleted a linked file just before a time repair, and its holder got `DELETED` without the last contents. That answer is now `UNKNOWN` too.
