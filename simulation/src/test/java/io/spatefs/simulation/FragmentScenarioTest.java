@@ -154,6 +154,8 @@ class FragmentScenarioTest {
 
   private void runTask(int index) {
     SpatePath task = directory.resolve("task" + index);
+    assertThat(scenario.first.runOperation(createFile(task.resolve("file"))).getStatus())
+        .isEqualTo(Status.NOT_FOUND);
     runSuccessfully(scenario.first, Requests.mkdir(task, 0755));
     runSuccessfully(scenario.first, createFile(task.resolve("file")));
     runSuccessfully(scenario.second, Requests.stat(task.resolve("file")));

@@ -74,7 +74,12 @@ final class PartitionHints {
   private void applyFragments(SpatePath path, RouteHint route, int redirectPartition) {
     List<Integer> fragmentPartitions = route.getFragmentPartitionsList();
     hasFragments |= !fragmentPartitions.isEmpty() || route.getParentFragmentPartitionsCount() > 0;
-    openHint(path.getPrefix(route.getDepth())).fragmentPartitions = fragmentPartitions;
+    Hint directory = openHint(path.getPrefix(route.getDepth()));
+    directory.fragmentPartitions = fragmentPartitions;
+    if (!fragmentPartitions.isEmpty()) {
+      // A request below an absent subdirectory fails without a redirect, which would set this rule.
+      directory.groupDepth = Math.max(directory.groupDepth, route.getDepth() + 1);
+    }
     if (route.getGroupDepth() > 0) {
       openHint(path.getPrefix(route.getGroupDepth() - 1)).fragmentPartitions =
           route.getParentFragmentPartitionsList();
