@@ -92,7 +92,7 @@ final class Assigner {
       // A resumed spare connects to its peers once a table lists it.
       partitions.reassignFailedPartitions();
     }
-    outliers.updateDelayScores(partitions::isRelievable);
+    outliers.updateDelayScores(partitions::isRelievable, partitions::getAssignedShare);
     if (outliers.ejectOutliers(autoscaler.getDesiredCount())) {
       lastFailureNanos = clock.getNanos();
       replaceLostInstances();

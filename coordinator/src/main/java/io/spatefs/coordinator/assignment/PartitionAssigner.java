@@ -79,6 +79,7 @@ public final class PartitionAssigner {
   private final OutlierDetector outliers;
   private RoutingView viewBeforeFailure;
   private long failureNanos;
+  private Map<Instance, Double> assignedShares = Map.of();
   private List<Instance> balancedInstances = List.of();
   private double[] balancedCapacities = {};
   private long capacityChangeNanos;
@@ -217,6 +218,24 @@ public final class PartitionAssigner {
         && !instance.getLoad().hasSaturatingPartition();
   }
 
+  /** Returns the load of the partitions of {@code instance}, over the mean of all members. */
+  public double getAssignedShare(Instance instance) {
+    return assignedShares.getOrDefault(instance, 0.0);
+  }
+
+  private Map<Instance, Double> computeShares(Assignment assignment) {
+    double[] costRates = new double[assignment.getInstances().size()];
+    for (int partition = 0; partition < partitionCount; partition++) {
+      costRates[assignment.getOwners()[partition]] += rates.getCostRate(partition);
+    }
+    double meanRate = Math.max(1, Arrays.stream(costRates).average().orElseThrow());
+    Map<Instance, Double> shares = new HashMap<>();
+    for (int index = 0; index < costRates.length; index++) {
+      shares.put(assignment.getInstances().get(index), costRates[index] / meanRate);
+    }
+    return shares;
+  }
+
   private void updateTable(Consumer<Assignment> change) {
     if (fleet.listInstances(InstanceState.ACTIVE).isEmpty()) {
       return;
@@ -224,6 +243,7 @@ public final class PartitionAssigner {
     Assignment assignment =
         new Assignment(publisher.getView(), partitionCount, fleet.listMembers());
     change.accept(assignment);
+    assignedShares = computeShares(assignment);
     RoutingDelta.Builder delta = assignment.computeDelta(publisher.isClientAhead());
     if (delta != null) {
       publisher.publishDelta(delta);

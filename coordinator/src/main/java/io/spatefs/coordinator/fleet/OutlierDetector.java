@@ -70,8 +70,11 @@ public final class OutlierDetector {
    * Adds the time since the previous call to the scores.
    *
    * @param relievable whether moving an instance's partitions would end their queueing delay
+   * @param assignedShare the load of an instance's partitions over the mean. Unlike its report,
+   *     this includes a hot partition from the moment that it moves there.
    */
-  public void updateDelayScores(Predicate<Instance> relievable) {
+  public void updateDelayScores(
+      Predicate<Instance> relievable, ToDoubleFunction<Instance> assignedShare) {
     double seconds = (clock.getNanos() - lastUpdateNanos) / 1e9;
     lastUpdateNanos = clock.getNanos();
     List<Instance> owners =
@@ -87,7 +90,10 @@ public final class OutlierDetector {
     delayScores = new HashMap<>();
     for (Instance owner : owners) {
       // More load explains more delay, and balancing is the remedy for that.
-      double loadFactor = Math.max(1, owner.getLoad().operationRate() / Math.max(1, meanRate));
+      double loadFactor =
+          Math.max(
+              Math.max(1, assignedShare.applyAsDouble(owner)),
+              owner.getLoad().operationRate() / Math.max(1, meanRate));
       double ratio =
           owner.getQueueingDelay().getCurrentMicros() / (thresholdMicros * loadFactor * loadFactor);
       double scorePerSecond =

@@ -189,6 +189,24 @@ class FleetTest {
   }
 
   @Test
+  void successorOfAHotPartitionIsNotEjectedForItsBacklog() {
+    plane.load = new LeaseHolder.Load(_ -> 10, partition -> partition == 9 ? 30_000 : 0);
+    plane.runForMillis(5_000);
+    long ownerId = plane.listOwnerIds().get(9);
+    plane.stopInstance(ownerId);
+    plane.assertWithinMillis(300, () -> plane.listOwnerIds().get(9) != ownerId);
+    long successorId = plane.listOwnerIds().get(9);
+
+    // During a takeover, the successor executes none of the partition's operations.
+    plane.load = new LeaseHolder.Load(_ -> 10, _ -> 0);
+    plane.holders.forEach(
+        holder -> holder.admissionDelayMillis = holder.id == successorId ? 100 : 0);
+    plane.runForMillis(1_000);
+
+    assertThat(plane.listProbationIds()).isEmpty();
+  }
+
+  @Test
   void delayThatMostInstancesShareEjectsNone() {
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
     plane.holders.subList(0, 3).forEach(holder -> holder.admissionDelayMillis = 500);
