@@ -43,3 +43,11 @@ With a 500 ms heartbeat timeout, a rehearsal at a load average of 180 had no ass
 now 1.5 s, and a closed connection counts at once. The next rehearsal, at a load average of 150, always had an assigner again within a few seconds, but changed it ten times.
 A coordinator is ineligible if it sees less than half of its peers' instances, which a short delay of its own could cause, so that count now
 covers the last second.
+
+## A steady fleet
+
+In bursts on separate machines, partitions moved every second. Compaction, shares that followed each instance's estimated speed, and a tolerance of 15% could each cause that. Now a share is fixed unless the instance is an
+[outlier](outliers.md), the tolerance is 40% in a settled fleet with idle time, and compaction waits a minute after the last change.
+
+A partition's weight first counted a peer's request as two reads, and half a share gave it an instance of its own. That isolated a partition of `pipeline` whose owner was then 9% busy. A request now counts as one read, and the limit is 60%.
+Timing each partition's operations was rejected on paper: a sample that includes 10 ms of steal outweighs a thousand others.

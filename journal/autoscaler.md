@@ -47,3 +47,26 @@ neither was reused. They kept their partitions, because nothing is reassigned wi
 | Start a process above the limit | Rejected: the partitions wait for its start, and a full platform still deadlocks |
 | Reuse an expired instance whenever there is no room | Rejected: it undoes the drain that makes room on a full platform |
 | **Reuse one expired or isolated instance if none is active** | Chosen. It is replaced as usual once the others have drained |
+
+## Queueing delay instead of CPU time
+
+On 4-core virtual machines the loop's CPU time is mostly a cost per packet, so it grew the fleet to 52 in about 20 steps, with two instances on twelve hosts. The median instance of fixed fleets of 34 and 24, during a `pipeline` burst:
+
+| Operations/s | 2,300 | 4,700 | 7,200 | 9,700 (of 24) |
+|---|---|---|---|---|
+| Loop CPU time | 0.54 | 0.57 | 0.59 | 0.79 |
+| [Queueing delay](outliers.md), ms | 2.9 | 4.9 | 4.6 | 9.3 |
+
+The fleet of 34 held 250,000 ops/s, and those of 24 and 16 collapsed, partly through ejections. The guess that a small fleet would be faster, because it sends fewer packets, was wrong.
+With later code, 28 and 40 instances had similar quiet seconds, and a fault's second had a read p99 of 193 to 309 ms with 28 for `pipeline`, against 41 to 56 ms with 35 to 40 for `cromwell`.
+
+The delay is flat until shortly before the limit, so it cannot be the early signal. The rate's slope is: a steep rise resumes the spares at once, and the delay corrects what remains.
+Going from 10 to 40 instances in one step at 20,000 ops/s cost one second with a p99 of 32 / 68 ms. The bursts took 1.2 to 1.5 times the ideal instance-seconds.
+
+| Observation | Cause | Change |
+|---|---|---|
+| The fleet shrank from 40 to 28 while the load still rose, and the worst seconds followed | The overshoot left the scale-in window after 20 s | No scale-in during a rise, or for three delays after it |
+| A step in 5 s was answered after 2.9 s, at 110,000 ops/s | The slope came from medians over 4.5 s | Three consecutive samples decide |
+| Replacements got the worst hosts | The overshoot had used all the others | It leaves 15% of the hosts |
+
+These three changes have not been timed on separate machines.
