@@ -125,7 +125,7 @@ final class AttemptMonitor {
   private boolean checkRelay(Link relay, double timeoutFactor, long nowNanos) {
     long ageNanos = nowNanos - attemptStartNanos;
     if (pingAgeNanos == 0) {
-      if (ageNanos >= timeoutFactor * RetryPolicy.PING_DELAY_NANOS) {
+      if (ageNanos >= timeoutFactor * core.timeouts.getPingDelayNanos()) {
         pingAgeNanos = ageNanos;
         relay.sendPing();
       }
@@ -135,11 +135,11 @@ final class AttemptMonitor {
     long sincePingNanos = ageNanos - pingAgeNanos;
     if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
       if (sincePingNanos
-          >= timeoutFactor * RetryPolicy.PING_TIMEOUT_NANOS * (relay.hasAnswered() ? 1 : 2)) {
+          >= timeoutFactor * core.timeouts.getPingTimeoutNanos() * (relay.hasAnswered() ? 1 : 2)) {
         return checkTimeout(relay, false, nowNanos);
       }
     } else if (relay.isLeaseLapsed()
-        || nowNanos - startNanos >= timeoutFactor * RetryPolicy.TAKEOVER_NANOS) {
+        || nowNanos - startNanos >= timeoutFactor * core.timeouts.getTakeoverNanos()) {
       return checkTimeout(relay, !relay.isLeaseLapsed(), nowNanos);
     }
     return false;
@@ -156,18 +156,21 @@ final class AttemptMonitor {
 
   private boolean checkTimeout(Link current, boolean liveRelay, long nowNanos) {
     long silenceNanos = current.getSilenceNanos(nowNanos);
-    boolean silent = !liveRelay && silenceNanos >= RetryPolicy.SILENCE_NANOS;
+    boolean silent = !liveRelay && silenceNanos >= core.timeouts.getSilenceNanos();
     boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
-    boolean overdue = nowNanos - attemptStartNanos >= RetryPolicy.SILENCE_NANOS;
+    boolean overdue = nowNanos - attemptStartNanos >= core.timeouts.getSilenceNanos();
     // A namenode that answers forwards the attempt to the new owner itself.
     boolean rerouted =
         hasNewOwner() && (!current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
     if (!rerouted) {
       long timeoutNanos =
           RetryPolicy.computeTimeoutNanos(
-              attemptStartNanos - startNanos, sentToOwner && !silent && !hasNewOwner());
+              core.timeouts,
+              attemptStartNanos - startNanos,
+              sentToOwner && !silent && !hasNewOwner());
       if (sentToOwner
-          && Math.min(silenceNanos, nowNanos - attemptStartNanos) >= RetryPolicy.PING_DELAY_NANOS) {
+          && Math.min(silenceNanos, nowNanos - attemptStartNanos)
+              >= core.timeouts.getPingDelayNanos()) {
         // Without other traffic, an owner that waits for a lost peer would look lost itself.
         current.sendPing();
       }

@@ -1,6 +1,7 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.Statuses;
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.ElapsedClock;
@@ -33,6 +34,7 @@ public final class ClientCore {
   final ElapsedClock elapsedClock;
   final RetryPolicy retryPolicy;
   final Discovery discovery;
+  Timeouts timeouts = Timeouts.DEFAULT;
   final PartitionSelector partitions = new PartitionSelector();
 
   private final DirectRouter directRouter = new DirectRouter(this);

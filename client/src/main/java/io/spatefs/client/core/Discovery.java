@@ -2,6 +2,7 @@ package io.spatefs.client.core;
 
 import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RoutingReply;
@@ -175,6 +176,11 @@ final class Discovery {
     lastReplyNanos = nowNanos;
     if (partitionCount == 0) {
       core.expediteCheck();
+    }
+    if (reply.getLeaseDurationNanos() > 0) {
+      // A short lease suits the servers' network, and this client's may be slower.
+      core.timeouts =
+          new Timeouts(Math.max(Timeouts.DEFAULT.leaseNanos(), reply.getLeaseDurationNanos()));
     }
     partitionCount = Math.max(partitionCount, reply.getPartitionCount());
 

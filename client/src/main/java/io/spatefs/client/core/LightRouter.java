@@ -77,7 +77,7 @@ final class LightRouter implements Router {
 
   @Override
   public void recordLatency(long startNanos, long endNanos) {
-    timeouts.recordLatency(startNanos, endNanos);
+    timeouts.recordLatency(startNanos, endNanos, core.timeouts.getPingDelayNanos());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spatefs.client.core;
 
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -9,15 +10,6 @@ import java.util.random.RandomGenerator;
  */
 final class RetryPolicy {
   private static final long MILLISECOND = 1_000_000;
-  static final long SILENCE_NANOS = 200 * MILLISECOND;
-
-  /** A light session pings its relay after this long without a reply. */
-  static final long PING_DELAY_NANOS = 100 * MILLISECOND;
-
-  static final long PING_TIMEOUT_NANOS = 150 * MILLISECOND;
-
-  /** A live relay normally reports a replaced owner sooner than this. */
-  static final long TAKEOVER_NANOS = 400 * MILLISECOND;
 
   /** How long a light session keeps an operation on a relay that answers. */
   static final long RELAY_TIMEOUT_NANOS = 1_500 * MILLISECOND;
@@ -70,8 +62,9 @@ final class RetryPolicy {
   }
 
   /** Returns the timeout of an attempt that was sent when its operation had {@code ageNanos}. */
-  static long computeTimeoutNanos(long ageNanos, boolean ownerResponsive) {
-    long timeoutNanos = Math.min(MAX_INTERVAL_NANOS, Math.max(SILENCE_NANOS, ageNanos / 2));
+  static long computeTimeoutNanos(Timeouts timeouts, long ageNanos, boolean ownerResponsive) {
+    long timeoutNanos =
+        Math.min(MAX_INTERVAL_NANOS, Math.max(timeouts.getSilenceNanos(), ageNanos / 2));
     // An owner that answers other requests has this one queued; a resend would only add load.
     return ownerResponsive ? timeoutNanos + MAX_INTERVAL_NANOS : timeoutNanos;
   }

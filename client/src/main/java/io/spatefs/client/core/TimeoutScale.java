@@ -23,8 +23,8 @@ final class TimeoutScale {
     return Math.max(1, getRecentFactor(startNanos) / INCREASE);
   }
 
-  void recordLatency(long startNanos, long endNanos) {
-    boolean slow = endNanos - startNanos > getFactor(startNanos) * RetryPolicy.PING_DELAY_NANOS;
+  void recordLatency(long startNanos, long endNanos, long pingDelayNanos) {
+    boolean slow = endNanos - startNanos > getFactor(startNanos) * pingDelayNanos;
     if (slow) {
       if (factor > 1 && startNanos - increaseNanos < 0) {
         // One failover stalls all operations in flight, so they count as one.

@@ -2,6 +2,7 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.lease.LeaseTable;
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceState;
@@ -53,9 +54,10 @@ public final class Fleet {
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
     this.clock = clock;
-    silenceTimeout = leaseDuration.minus(leaseDuration.dividedBy(10));
-    suspicionDelay = leaseDuration.dividedBy(2);
     starvationDelay = leaseDuration.dividedBy(5);
+    Timeouts timeouts = new Timeouts(leaseDuration.toNanos());
+    silenceTimeout = Duration.ofNanos(timeouts.getReassignmentNanos());
+    suspicionDelay = Duration.ofNanos(timeouts.getSuspicionNanos());
   }
 
   public void recordRenewal(Connection source, Renewal renewal) {

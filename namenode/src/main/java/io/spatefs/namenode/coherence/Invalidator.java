@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * a packet with each of hundreds of instances.
  */
 public final class Invalidator {
-  /** An earlier revocation would still wait for the lease, and costs a slow sharer its copies. */
-  private static final Duration ACK_TIMEOUT = Duration.ofMillis(180);
-
   /** An ACK still counts after the revocation has begun. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -161,6 +158,7 @@ public final class Invalidator {
     Invalidation.Builder builder = Invalidation.newBuilder();
     broadcasts.forEach(broadcast -> broadcast.content.accept(builder));
     Invalidation message = builder.build();
+    Duration ackTimeout = Duration.ofNanos(lease.getTimeouts().getInvalidationAckNanos());
     // Groups follow from the ids alone, so that successive messages reuse the same connections.
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
@@ -168,7 +166,7 @@ public final class Invalidator {
       boolean responsive =
           isListed(sharer) && health.getState(sharer.getAddress()).isReplyExpected();
       var delivery =
-          new Delivery(sharer, broadcasts, message, responsive ? ACK_TIMEOUT : Duration.ZERO);
+          new Delivery(sharer, broadcasts, message, responsive ? ackTimeout : Duration.ZERO);
       if (responsive && sharers.size() > maxDirectCount) {
         groups
             .computeIfAbsent(

@@ -62,6 +62,7 @@ public final class RoutingQueries {
                 environment.clock().readMicros(),
                 environment.loop().getRandom())
             .toBuilder()
+            .setLeaseDurationNanos(environment.lease().getTimeouts().leaseNanos())
             .setLeaseLapsed(!fleet.hasValidLease() || !fleet.isListed(fleet.getInstanceId()));
     connection.reply(query.callId, Envelope.newBuilder().setRoutingReply(reply));
   }

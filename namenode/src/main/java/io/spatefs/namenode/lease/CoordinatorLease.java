@@ -2,6 +2,7 @@ package io.spatefs.namenode.lease;
 
 import io.spatefs.namenode.load.RenewalTimer;
 import io.spatefs.protocol.RoutingTables;
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -56,6 +57,7 @@ public final class CoordinatorLease implements Lease {
   private Generation generation;
   private RoutingTable table = RoutingTable.getDefaultInstance();
   private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
+  private Timeouts timeouts = Timeouts.DEFAULT;
   private long lastRenewalNanos;
   private long nextReportNanos;
   private boolean extraRenewalScheduled;
@@ -142,6 +144,11 @@ public final class CoordinatorLease implements Lease {
   @Override
   public SendTimeVerifier getSendTimeVerifier() {
     return verifier;
+  }
+
+  @Override
+  public Timeouts getTimeouts() {
+    return timeouts;
   }
 
   @Override
@@ -236,6 +243,7 @@ public final class CoordinatorLease implements Lease {
       loop.setMedianWallClock(grant.getWallClockMicros());
     }
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
+    timeouts = new Timeouts(grant.getDurationMicros() * 1_000L);
     verifier.recordGrant(coordinatorIndex, renewal, grant);
     localMajority =
         links.stream().filter(CoordinatorLink::isSameMachine).count() > links.size() / 2;

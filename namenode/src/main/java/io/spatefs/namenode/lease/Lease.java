@@ -1,5 +1,6 @@
 package io.spatefs.namenode.lease;
 
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.RoutingTable;
@@ -57,6 +58,10 @@ public interface Lease {
   void requestRenewal();
 
   SendTimeVerifier getSendTimeVerifier();
+
+  default Timeouts getTimeouts() {
+    return Timeouts.DEFAULT;
+  }
 
   /** Returns whether a majority of the coordinators run on this instance's machine. */
   boolean hasLocalMajority();
