@@ -42,6 +42,11 @@ final class OperationRouter {
   /** Extends the reconnect timeout while a probe may be queued behind data, assuming 4 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 250;
 
+  /** With more reads in flight to a leader, its followers take some. */
+  private static final int MAX_UNSHARED_READ_COUNT = 8;
+
+  private static final long MAX_FOLLOWER_SILENCE_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final int MAX_BACKOFF_MILLIS = 50;
 
   /** Moving one replica takes longer, and a client that knows one live node finds every shard. */
@@ -94,7 +99,31 @@ final class OperationRouter {
   void submitOperation(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
     Objects.checkIndex(operation.getPartition(), partitionCount);
     lastPartition = operation.getPartition();
-    dispatchCall(new Call(operation, callback));
+    Call call = new Call(operation, callback);
+    if (operation.hasRead() && operation.getCutIndex() == 0) {
+      selectReadLink(getRoute(call)).sendCall(call);
+    } else {
+      dispatchCall(call);
+    }
+  }
+
+  /**
+   * Prefers the leader, whose cache has the shard's blocks, unless it is much busier than a
+   * follower. All reads after a takeover go to one shard. A follower that lags redirects them (S1).
+   */
+  private Link selectReadLink(Route route) {
+    Link selected = getLink(route.getTarget());
+    int maxReadCount = (selected.readCount - MAX_UNSHARED_READ_COUNT) / 2;
+    if (maxReadCount > 0) {
+      for (String replica : route.getReplicas()) {
+        Link link = links.get(replica);
+        if (link != null && link.readCount < maxReadCount && link.isResponsive()) {
+          selected = link;
+          maxReadCount = link.readCount;
+        }
+      }
+    }
+    return selected;
   }
 
   private void dispatchCall(Call call) {
@@ -160,10 +189,18 @@ final class OperationRouter {
     private long silentSinceNanos;
 
     private boolean awaitingMessage;
+    private boolean answered;
+    private int readCount;
 
     Link(String address) {
       this.address = address;
       this.connection = network.connect(address, this);
+    }
+
+    boolean isResponsive() {
+      return answered
+          && (!awaitingMessage
+              || loop.getMonotonicNanos() - silentSinceNanos < MAX_FOLLOWER_SILENCE_NANOS);
     }
 
     void sendCall(Call call) {
@@ -179,6 +216,7 @@ final class OperationRouter {
       call.partialResult = null;
       calls.put(operation.getId(), call);
       unansweredBytes += call.sentBytes;
+      readCount += call.operation.hasRead() ? 1 : 0;
       enqueueOperation(operation);
       // A leader that stays never redirects, so its followers could all be replaced unnoticed.
       Route route = getRoute(call);
@@ -280,11 +318,13 @@ final class OperationRouter {
     private void removeCall(Call call) {
       calls.remove(call.operation.getId());
       unansweredBytes -= call.sentBytes;
+      readCount -= call.operation.hasRead() ? 1 : 0;
     }
 
     @Override
     public void onMessage(Connection source, Envelope envelope) {
       awaitingMessage = false;
+      answered = true;
       for (StoreResult result : envelope.getStore().getReply().getResultsList()) {
         Call call = calls.get(result.getId());
         if (call != null) {

@@ -18,6 +18,9 @@ final class ReadWindow {
   static final int TARGET_QUEUE_DELAY_MICROS = 20_000;
   static final int MIN_SIZE = 16;
 
+  /** A successor starts with hundreds of misses, and each doubling takes a round trip. */
+  static final int INITIAL_SIZE = 64;
+
   private static final int MAX_SIZE = 4096;
   private static final int AVERAGED_READ_COUNT = 4096;
 
@@ -27,7 +30,7 @@ final class ReadWindow {
   private final EventLoop loop;
   private final BiConsumer<StoreOperation.Builder, Consumer<StoreResult>> sender;
   private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
-  private double size = MIN_SIZE;
+  private double size = INITIAL_SIZE;
   private int inFlightCount;
 
   /** The cost of the waiting reads and of those in flight. */

@@ -2,6 +2,8 @@ package io.spatefs.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Connection;
@@ -38,12 +40,67 @@ class RemoteStoreWindowTest {
 
     assertThat(sentOperations)
         .extracting(StoreOperation::getRead)
-        .hasSize(ReadWindow.MIN_SIZE + 2)
+        .hasSize(ReadWindow.INITIAL_SIZE + 2)
         .contains(urgent, ofOtherShard);
   }
 
+  @Test
+  void followersShareABurstOfReadsButNoLoneRead() {
+    VirtualTimeLoop loop = new VirtualTimeLoop();
+    Settings settings =
+        Settings.DEFAULTS
+            .with(Setting.STORE_ADDRESSES, "a:1,b:1,c:1")
+            .with(Setting.PARTITION_COUNT, 3)
+            .with(Setting.SHARD_COUNT, 3);
+    Multiset<String> readAddresses = HashMultiset.create();
+    MetadataStore store =
+        new RemoteStore(loop, new AnsweringNetwork(loop, readAddresses), settings);
+    for (int partition = 0; partition < 3; partition++) {
+      store.readState(partition, _ -> {});
+    }
+    for (int index = 0; index < 20; index++) {
+      store.read(Read.getDefaultInstance(), _ -> {});
+      loop.runUntil(() -> false, 1_000_000);
+    }
+    assertThat(readAddresses.elementSet()).hasSize(1);
+    String leader = readAddresses.iterator().next();
+    readAddresses.clear();
+
+    IntStream.range(0, 60).forEach(_ -> store.read(Read.getDefaultInstance(), _ -> {}));
+    loop.runUntil(() -> false, 1_000_000);
+
+    assertThat(readAddresses).hasSize(60).contains("a:1", "b:1", "c:1");
+    assertThat(readAddresses.count(leader)).isBetween(30, 40);
+  }
+
+  /** Answers every operation with an empty result, and records where the reads go. */
+  private class AnsweringNetwork extends SilentNetwork {
+    private final VirtualTimeLoop loop;
+    private final Multiset<String> readAddresses;
+
+    AnsweringNetwork(VirtualTimeLoop loop, Multiset<String> readAddresses) {
+      this.loop = loop;
+      this.readAddresses = readAddresses;
+    }
+
+    @Override
+    public Connection connect(String address, Handler handler) {
+      return new SilentNetwork() {
+        @Override
+        public void send(Envelope envelope) {
+          Envelope.Builder reply = Envelope.newBuilder();
+          for (StoreOperation operation : envelope.getStore().getRequest().getOperationsList()) {
+            readAddresses.add(address, operation.hasRead() ? 1 : 0);
+            reply.getStoreBuilder().getReplyBuilder().addResultsBuilder().setId(operation.getId());
+          }
+          loop.execute(() -> handler.onMessage(this, reply.build()));
+        }
+      };
+    }
+  }
+
   /** Records requests and answers none. */
-  private final class SilentNetwork implements Network, Connection {
+  private class SilentNetwork implements Network, Connection {
     @Override
     public Connection connect(String address, Handler handler) {
       return this;
