@@ -35,8 +35,10 @@ So one sample counts for nothing, and three or four eject.
 | In that run, three instances shared one host and lapsed | Steal counted twice in a host's rank | It counts once, and not for spreading spares |
 | One second of 688 / 770 | A spare took a full share on a slow host | A fifth first, and all within 2 s |
 | `snakemake`: 9,830 / 9,830 | One partition had 37,000 ops/s. Its owner was ejected, and so was each successor, 0.4 s later, before a report showed its new load | The relative load also comes from the assignment |
+| `spark-v1`: 9,568 / 9,503 | Three instances were activated on one slow host, and one kept 319 partitions for 10 s at a fifth of the median rate. Milder ejections had probably used up the headroom | Such an instance needs no headroom |
+| A saturated fleet of four ran on three | One missing instance was probably always allowed | A saturated fleet ejects none for delay |
 
-The last four changes have not been timed on separate machines.
+The changes from the step onwards have not been timed by themselves, and the last three not at all.
 
 ## Result
 

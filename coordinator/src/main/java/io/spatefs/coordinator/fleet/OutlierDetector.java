@@ -38,6 +38,7 @@ public final class OutlierDetector {
 
   private static final double SCORE_PER_LAPSE = 0.5;
   private static final double MAX_SUCCESSOR_UTILIZATION = 0.6;
+  private static final double COLLAPSED_DELAY_MICROS = 100_000;
   private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
   private static final int MAX_DOUBLING_COUNT = 3;
 
@@ -165,9 +166,20 @@ public final class OutlierDetector {
             .filter(instance -> !instance.equals(outlier) && !instance.isPreparing())
             .count();
     List<Instance> members = fleet.listMembers();
-    double busyCores = InstanceLoad.computeMedianUtilization(members) * members.size();
-    return desiredCount - readyCount <= Math.max(1, desiredCount / 10)
-        || busyCores < MAX_SUCCESSOR_UTILIZATION * readyCount;
+    double utilization = InstanceLoad.computeMedianUtilization(members);
+    return utilization <= InstanceLoad.SATURATED_UTILIZATION
+        && (desiredCount - readyCount <= Math.max(1, desiredCount / 10)
+            || utilization * members.size() < MAX_SUCCESSOR_UTILIZATION * readyCount
+            || hasCollapsed(outlier, members));
+  }
+
+  /** Returns whether {@code outlier} executes so little that its ejection costs little capacity. */
+  private static boolean hasCollapsed(Instance outlier, List<Instance> members) {
+    double medianRate =
+        InstanceLoad.computeMedian(
+            members.stream().mapToDouble(member -> member.getLoad().operationRate()));
+    return outlier.getQueueingDelay().getSmoothedMicros() > COLLAPSED_DELAY_MICROS
+        && outlier.getLoad().operationRate() < medianRate / 2;
   }
 
   private void ejectInstance(Instance instance, boolean serving) {

@@ -207,6 +207,25 @@ class FleetTest {
   }
 
   @Test
+  void collapsedInstanceIsEjectedWithoutHeadroom() {
+    plane.capacity = 5;
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.holders.forEach(holder -> holder.process.setReportedUtilization(0.6));
+    plane.runForMillis(2_000);
+    plane.holders.getFirst().admissionDelayMillis = 50;
+    plane.runForMillis(1_000);
+    LeaseHolder collapsed = plane.holders.getLast();
+
+    collapsed.admissionDelayMillis = 500;
+    plane.load =
+        new LeaseHolder.Load(
+            index -> collapsed.getOwnerId(index) == collapsed.id ? 10 : 100, _ -> 0);
+    plane.runForMillis(1_500);
+
+    assertThat(plane.listProbationIds()).hasSize(2).contains(collapsed.id);
+  }
+
+  @Test
   void delayThatMostInstancesShareEjectsNone() {
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
     plane.holders.subList(0, 3).forEach(holder -> holder.admissionDelayMillis = 500);
