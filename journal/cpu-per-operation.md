@@ -73,3 +73,22 @@ Every waiting client also queued another attempt after 250 ms. That limit protec
 | 4,000 light clients | not measured | 5.7 s |
 
 Each client still fetches its own routing table over its own connection.
+
+## Against release 0.1
+
+The target was 1.25 times release 0.1's saturated rates. **Both workloads miss it, and `pipeline` has fallen further.** The comparison covers every change since that release.
+It ran alternately on 32 cores that ran nothing else:
+
+```sh
+DURATION=5s WARMUP=4s JIT_WARMUP=20s bench/single-machine.sh 'pipeline|stat'
+```
+
+| | 7fcc23b | 65f9810 | Ratio of medians |
+|---|---|---|---|
+| `pipeline`, operations/s | 400k, 440k, 419k | 294k, 300k, 321k | 0.72 |
+| Its namenode CPU per operation | 28.2, 27.0, 28.3 µs | 43.1, 40.2, 35.0 µs | 1.43 |
+| `stat`, operations/s | 1,260k, 1,385k, 1,504k | 1,245k, 1,343k, 1,405k | 0.97 |
+| Its namenode CPU per operation | 5.7, 5.7, 5.5 µs | 5.6, 5.9, 5.3 µs | 0.98 |
+
+In all three `pipeline` runs only 10 of the 11 instances served, at a utilization above 0.85. The outlier policy probably ejects one from the saturated fleet, which would explain a third of the loss.
+The rest is unexplained. The flush scheduler did not change this rate in its own comparison.
