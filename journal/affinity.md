@@ -44,6 +44,16 @@ The second row alone, on 16 4-core virtual machines: 10 fixed instances, `pipeli
 | Before | 258 / 346 and 109 / 222 ms | 23.9 and 22.1 ms | 194 and 180 µs |
 | After | 43 / 95 and 57 / 128 ms | 17.5 and 16.8 ms | 177 and 159 µs |
 
+Closed loops on 2 instances, on one machine that other work shared. Each is a single run, and the later build has other changes too, splits and a new Raft among them.
+
+| Operations per second, and server CPU | Before | Later build |
+|---|---|---|
+| `deep-trees` | 3,800, 1,125 µs | 23,700, 238 µs |
+| `mkdirs` of three levels | 17,000, 298 µs | 28,100, 193 µs |
+| `spotify` | 301,000, 13.7 µs | 291,000, 14.2 µs |
+| `stat` | 452,000, 5.6 µs | 407,000, 6.5 µs |
+| `rename-directory` | 8,900, 461 µs | 6,400, 627 µs |
+
 ## Moves without confirmations
 
 A move of a directory confirms every ancestor between the two parents (L8), which was a third of the remaining messages. A directory without subdirectories cannot
