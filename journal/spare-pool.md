@@ -72,3 +72,6 @@ These runs precede the first two corrections above.
 | 125 instances and their spares killed at 10,000 operations/s, 10 machines | 7 s, 11 s and 19 s. This cold fleet had already stalled when its load began, before the kill |
 
 Starting JVMs limits the last run: a 4-core machine started about one a second.
+
+Two later steps to 62,500 operations/s gave 532 / 606 ms, and 2,032 / 2,040 ms with both trap limits at 0. Neither measures the training: every one had failed on a permission error in its own workload,
+which only the instances' logs showed. The threads beside the loop were back at 0.7 to 0.8 cores.

@@ -60,6 +60,8 @@ final class TrainingWorkload implements AutoCloseable {
   }
 
   void createInputs() throws SpateException {
+    // If a task of the superuser created it, the other tasks could not write there.
+    directClient.mkdirs("/training/shared");
     for (int directory = 0; directory < INPUT_DIRECTORY_COUNT; directory++) {
       directClient.mkdirs(getInputDirectory(directory));
       for (int file = 0; file < FILES_PER_DIRECTORY; file++) {
