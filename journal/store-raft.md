@@ -75,6 +75,11 @@ With forced campaigns it finds 10, each within 100 seeds. The eleventh, waiting 
 It then found a real fault, in 4 seeds. A recovering follower took its term floor from a peer that crashed before it synced that term. The follower then refused the leader for ever.
 A refusal now carries the floor, and 30,000 seeds pass, those four included. One earlier failure was the checker's: it counted a crashed replica with an old disk as recovered.
 
+A review found a stall that the simulation cannot, because it has no bandwidth. The transport replaced a connection after 1 s without a response, so an entry that
+takes longer to transmit never arrived: 6 MiB below about 50 Mbit/s. The timeout now grows with the largest request in flight. A leader still resigns if no follower answers within its lease of 1.6 s.
+
+A cluster of JRaft nodes was killed during `store replace`, with a joint configuration in the leader's log only. The own Raft completed that change, and fsck was clean.
+
 ## Takeovers and idle work
 
 A takeover's state reads and claims already share one message per node. They cannot be one round trip, because the recorded owner must be revoked between them.

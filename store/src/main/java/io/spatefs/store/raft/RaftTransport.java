@@ -7,8 +7,11 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.StoreMessage;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +20,9 @@ import java.util.function.Consumer;
  */
 public final class RaftTransport {
   private static final long RECONNECT_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The transmission time at 16 Mbit/s, by which a large request extends that timeout. */
+  private static final long MAX_NANOS_PER_BYTE = 500;
 
   /** A sender that was itself paused has made only a few requests during the silence. */
   private static final int MIN_UNANSWERED_COUNT = 5;
@@ -53,6 +59,10 @@ public final class RaftTransport {
   private final class Link implements Network.Handler {
     private final String address;
     private final Connection connection;
+
+    /** Requests arrive in order, so each response proves the arrival of the oldest one. */
+    private final Queue<Integer> inflightByteCounts = new ArrayDeque<>();
+
     private int unansweredCount;
     private long silentSinceNanos;
     private long lastRequestNanos;
@@ -63,8 +73,11 @@ public final class RaftTransport {
     }
 
     boolean isSilent() {
+      long silentNanos = lastRequestNanos - silentSinceNanos;
       return unansweredCount >= MIN_UNANSWERED_COUNT
-          && lastRequestNanos - silentSinceNanos > RECONNECT_AFTER_NANOS;
+          && silentNanos > RECONNECT_AFTER_NANOS
+          && silentNanos
+              > RECONNECT_AFTER_NANOS + MAX_NANOS_PER_BYTE * Collections.max(inflightByteCounts);
     }
 
     void sendRequest(RaftMessage.Builder request) {
@@ -72,12 +85,15 @@ public final class RaftTransport {
       if (unansweredCount++ == 0) {
         silentSinceNanos = lastRequestNanos;
       }
-      connection.send(wrapMessage(request).build());
+      Envelope envelope = wrapMessage(request).build();
+      inflightByteCounts.add(envelope.getSerializedSize());
+      connection.send(envelope);
     }
 
     @Override
     public void onMessage(Connection source, Envelope envelope) {
       unansweredCount = 0;
+      inflightByteCounts.poll();
       responseHandler.accept(envelope.getStore().getRaft());
     }
 
