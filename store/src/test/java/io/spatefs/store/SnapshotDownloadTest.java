@@ -48,7 +48,7 @@ class SnapshotDownloadTest {
                 Arrays.stream(snapshots.list())
                     .anyMatch(
                         name ->
-                            name.startsWith("snapshot_")
+                            name.matches("snapshot_\\d+")
                                 && Long.parseLong(name.replace("snapshot_", "")) > index));
       }
       cluster.stopNodes(JOINING_NODE);

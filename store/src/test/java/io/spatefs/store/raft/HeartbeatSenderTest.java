@@ -76,6 +76,19 @@ class HeartbeatSenderTest {
   }
 
   @Test
+  void deposedLeaderStopsAnnouncingItsTermAtOnce() {
+    RaftMessage.Builder leading = RaftMessage.newBuilder();
+    leading.getHeartbeatBuilder().putLedTerms(0, 3);
+    sender.renewHeartbeat(leading.build(), PEERS);
+    advanceTime(250);
+    renewHeartbeat();
+    advanceTime(500);
+    assertThat(requests)
+        .filteredOn(request -> request.getHeartbeat().containsLedTerms(0))
+        .hasSize(2);
+  }
+
+  @Test
   void reportsALastingDelayButNotOnePause() {
     loop.scheduleRepeating(Timing.TICK, this::renewHeartbeat);
     advanceTime(2000);
