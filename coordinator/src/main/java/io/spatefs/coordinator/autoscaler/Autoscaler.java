@@ -192,7 +192,13 @@ public final class Autoscaler {
       actionMicros = clockMicros.getAsLong();
       demand = new Demand(desiredCount, reason);
     }
-    int growthLimit = Math.max(coreCount / 2, desiredCount + MAX_GROWTH_PER_SAMPLE);
+    // A queue takes one step in several samples, so that step may use the growth of all of them.
+    int maxGrowth =
+        Math.clamp(
+            computeQueueDemand(resources).instanceCount - desiredCount,
+            MAX_GROWTH_PER_SAMPLE,
+            MAX_GROWTH_PER_SAMPLE * (WINDOW_SAMPLE_COUNT + 1));
+    int growthLimit = Math.max(coreCount / 2, desiredCount + maxGrowth);
     demand = new Demand(Math.min(demand.instanceCount, growthLimit), demand.cause);
     recentDemands.addFirst(demand);
     if (clampToLimits(demand.instanceCount) > desiredCount) {

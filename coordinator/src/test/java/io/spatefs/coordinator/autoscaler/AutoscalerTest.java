@@ -52,7 +52,8 @@ class AutoscalerTest {
 
   @Test
   void saturatedEventLoopsGrowTheFleetUpToTheCoreCount() {
-    addSamples(60, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0));
+    // Six steps of half the fleet, each of which waits four samples for the previous one's effect.
+    addSamples(24, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
     assertThat(getReason()).contains("a queueing delay of 50 ms");
