@@ -4,12 +4,10 @@
   <parent>
     <groupId>io.spatefs</groupId>
     <artifactId>spate-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>spate-integration</artifactId>
 
-  <properties>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>
