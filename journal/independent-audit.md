@@ -1,6 +1,6 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) has its own section.
+A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) and [its new Raft](#version-02-with-its-own-raft-and-split-directories) have their own sections.
 No answer was wrong and no acknowledged write was lost, in 29.4 million recorded operations on separate machines (up to `2336d6b`)
 and 13.8 million later ones **on one machine, in network namespaces**. In the latter, every stall and recovery target was met when faults did not overlap.
 At that commit a namenode host that was cut off from its peers during a resize stalled operations for up to 2.8 s (finding 17). Finding 16 is open.
@@ -251,3 +251,74 @@ Not covered: network partitions, power loss, stopped clocks, separate machines, 
 | `BenchIT` | A wrong answer exits with 3, not 1 | Stricter: 1 also means other failures. |
 | `mount_system_calls.py` | Closing a file that another mount deleted, and unlinking in a moved directory, no longer give `ESTALE` | As strict for the new behavior: the bytes and the directories are checked. |
 | `FaultIT`, `MembershipTest`, `NameFilterTest`, `PendingEditTest`, `ContentsIT` | Observed events replace sleeps; cases moved with their code or follow new limits | As strict. |
+
+## Version 0.2 with its own Raft and split directories
+
+A third model that wrote none of the product's code ran these passes, with a new recorder and checker that are not in the repository.
+No answer was wrong and no acknowledged write was lost. The last commit audited is `5e29e4e`, and the last on separate machines `d876d3d`.
+
+The recorder is a superuser with three direct and three light clients; two have `client.deadline=150ms`. Each operation uses a random client. Four closed-loop workers
+race on a few names in each of 12 or 16 subtrees, with create, mkdir, `mkdirs`, rename, link, delete, recursive delete, chmod, stat and list.
+
+| Promise | Check |
+|---|---|
+| Linearizable; atomic rename and recursive delete | Every status, id, type and mode fits one sequential order that respects real time. An error must be true at its point in that order. |
+| A page is atomic and ordered, also in a split directory (F3) | A listing is one read in that order. |
+| `mkdirs` is a sequence of atomic steps | It may create missing levels at any instants of the call, and returns the directory that is then at its path. |
+| Hard links (H1, H3, H4) | All names show one mode. The link count is the number of names; those below a deleted directory may still count. |
+| Exactly once; a retryable error has no effect | An unknown outcome is resumed through another client, and a success is resumed again with the same result. No id of a create or mkdir repeats. |
+| Durable (S1, S3); an outage never reads as "not found" | The load continues through each outage. Every directory is listed again after the last restart of all store nodes. |
+| The namespace is never corrupt | `spate fsck`. |
+
+The checker rejected 60 of 60 altered histories, ten for each of six defects: a lost entry, a repeated entry in a page, a successful create reported as
+`ALREADY_EXISTS`, one reported as retryable, a stat of a deleted file, and a wrong link count.
+
+All passes set `namenode.split.rate=2` and `store.snapshot.mib=1`, so that splits and snapshots are frequent. Writes are the successful mutations other than `mkdirs`.
+
+| Pass | Commit | Cluster | Faults | Operations | Writes | Links | Resumed | Violations | fsck |
+|---|---|---|---|---|---|---|---|---|---|
+| 14 | `d876d3d` | Four machines | The table below | 1,903,612 | 450,867 | 15,833 | 2,577 | 0 | clean |
+| 15 | `d876d3d` | One machine | 49 | 999,455 | 238,104 | 8,335 | 347 | 0 | clean |
+| 16 | `5e29e4e` | One machine | 33 | 606,602 | 142,970 | 5,080 | 357 | 0 | clean |
+
+### Pass 14: power losses and network partitions
+
+Three 4-core virtual machines each had a store node, a coordinator and an invoker, so every power loss and cut also hit a coordinator and any namenodes there. A fourth had the recorder and an invoker.
+There were 4 namenodes, 6 shards and 512 partitions, TLS was on, and the load was about 3,000 operations/s. A power loss dropped unsynced writes.
+Before a loss of all three, the store processes were stopped together. A stall is the longest operation of a client with the default deadline; between faults that reached 0.69 s.
+
+| Fault | Times | Result |
+|---|---|---|
+| One machine loses power. Once it returned with an empty disk, and lost power again 4 s later | 5 | stalls of at most 0.76 s |
+| A machine is cut off from the other two, from all three, in one direction, or from one peer | 6 | stalls of at most 0.89 s; once 0.95 s, 4 s after the cut had healed |
+| Two machines lose power | 1 | all waiting operations were answered 3.0 s after the restart |
+| Two lose power while the third has been cut off for 10 s, and return 8 s apart | 1 | 5.0 s after the second restart; the longest operation of the pass, 18.4 s |
+| All three lose power. Once, one lost it again 3 s after the restart, and its store node stayed down for 29 s | 3 | 3.3, 4.3 and 4.8 s after the restart |
+| One replica lags by 8 s, the second returns with a disk copy that is 20 s old, and the only current one is frozen | 1 | no write was acknowledged until it woke, as S3 requires; all were answered 2.7 s later |
+
+### Passes 15 and 16, and the chaos scenarios
+
+These ran on 10 cores of a shared machine, with an autoscaled fleet of 3 to 5, two spares, 3 shards, 256 partitions and `instance.lifetime=100s`.
+Namenodes were killed, frozen for 0.2 to 4 s, or slowed by repeated freezes of 100 ms. Meanwhile store nodes and coordinators were killed or frozen, two coordinators were frozen together,
+all store nodes were killed, and a store node returned with an old or an empty disk.
+Pass 15 did reach the new mechanisms: 1,971 of its 6,600 remaining directories were split, and its logs show 17 resumed spares and 12 ejections.
+
+`spate chaos run` ran at `d876d3d` on the same cores, with 4 to 8 instances, two spares and `namenode.split.rate=2`. All three scenarios passed, and fsck found no damage afterwards.
+
+| Scenario | Faults | Linearized operations | Longest stalls |
+|---|---|---|---|
+| `random --duration 100s --rate 1500 --seed 1` | 40 | 281,290 | **816 ms** after a killed and **702 ms** after a frozen instance; 432 ms for a store node; 849 ms around a killed coordinator; 1.3 s during a resize |
+| `zombie --duration 40s --rate 1000` | 1 | 135,942 | 494 ms |
+| `storm --duration 40s --rate 1000 --frozen 2` | 10 | 173,057 | 311 ms for the shared write; 421 ms for other operations |
+
+The two bold stalls exceed the bound of 600 ms. Faults overlapped in that run, and new instances had no AOT cache (finding 18). The cause was not isolated.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 18 | The training run failed with a correct `PERMISSION_DENIED` if its superuser was the first to create the shared directory. Instances then started without an AOT cache. | Addressed in `24b9ca0`. |
+| 19 | fsck rereads the fragments of one split directory at a time, and its progress line stands still meanwhile. It took 45 s for the 31,000 entries of pass 14, and 10 s for those of pass 15. | Open. The default split rate splits far fewer directories. |
+
+Not covered: permissions, timestamps (also F4), listings of several pages, handles, file contents and locks, stopped or skewed clocks, slow or full disks, torn writes, `store add`, `replace` and `salvage`,
+upgrades, large trees and fleets, overload, mounts, the adapters and PostgreSQL. Power losses and network partitions were not repeated after the Raft changes in `f98e092` and `0fa1fdf`.
