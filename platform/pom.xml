@@ -28,4 +28,16 @@
       <optional>true</optional>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../bin</directory>
+        <includes>
+          <include>*.jvm-options</include>
+        </includes>
+        <targetPath>io/spatefs/platform/local</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

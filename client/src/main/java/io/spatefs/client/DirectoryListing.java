@@ -17,11 +17,12 @@ public final class DirectoryListing implements Iterable<DirectoryEntry> {
   private final int pageSize;
   private final ListingPage firstPage;
 
-  DirectoryListing(SpateClient client, String directory, int pageSize) throws SpateException {
+  DirectoryListing(SpateClient client, String directory, int firstPageSize, int pageSize)
+      throws SpateException {
     this.client = client;
     this.directory = directory;
     this.pageSize = pageSize;
-    firstPage = client.listPage(directory, pageSize, null);
+    firstPage = client.listPage(directory, firstPageSize, null);
   }
 
   public Stream<DirectoryEntry> stream() {

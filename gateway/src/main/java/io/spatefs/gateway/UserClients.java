@@ -74,7 +74,8 @@ final class UserClients implements AutoCloseable {
   }
 
   UserClients(Settings settings) {
-    this.settings = settings;
+    // A cache for each token would multiply its bound by the number of clients.
+    this.settings = settings.with(Setting.CLIENT_CACHE, false);
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
     blobStore = new DirectoryBlobStore(settings);
     // Every connection has a user's token, so these credentials are never presented.

@@ -70,6 +70,7 @@ class ModuleBoundaryTest {
             "cache",
             "commit",
             "coherence",
+            "grant",
             "fragment",
             "instance",
             "isolation",
@@ -149,7 +150,10 @@ class ModuleBoundaryTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.spatefs.namenode..", "io.spatefs.coordinator..", "io.spatefs.client.core..")
+            "io.spatefs.namenode..",
+            "io.spatefs.coordinator..",
+            "io.spatefs.client.core..",
+            "io.spatefs.client.cache..")
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -160,6 +160,7 @@ public final class InvokerPool implements FunctionPlatform {
           address,
           state.getCoreCount(),
           state.getStealPercent(),
+          state.getBusyPercent(),
           instanceIds,
           instanceIds.size() < (discovering ? 1 : state.getCapacity()));
     }

@@ -172,15 +172,13 @@ final class RequestGenerator {
     }
     ContentReply content = reply.getContent();
     if (content.hasLocator()) {
-      boolean moved = content.getResult() == ContentReply.Result.MOVED;
+
       ClientRequest.Builder append =
-          ClientRequest.newBuilder()
-              .setPath(request.getPath())
-              .setExpectedId(moved ? request.getExpectedId() : id);
+          ClientRequest.newBuilder().setPath(request.getPath()).setExpectedId(id);
       append
           .setLocator(content.getLocator())
           .getCommitContentBuilder()
-          .setWriter(moved ? ClientRequests.getWriter(request) : content.getContent().getWriters(0))
+          .setWriter(content.getContent().getWriters(0))
           .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1))
           .setClose(scheduler.drawBoolean(0.1));
       appends.add(append);

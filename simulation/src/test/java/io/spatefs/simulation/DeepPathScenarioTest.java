@@ -62,7 +62,7 @@ class DeepPathScenarioTest {
     scenario
         .cluster
         .getNetwork()
-        .setInterceptor((_, envelope) -> envelope.getPeer().getRequest().hasShareEntryWith());
+        .setInterceptor((_, envelope) -> envelope.getPeer().getRequest().getFetch().hasEntry());
     ClientRequest.Builder stat =
         Requests.stat(directory.resolve("file"))
             .setPartition(

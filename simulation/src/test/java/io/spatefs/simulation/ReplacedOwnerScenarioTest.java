@@ -31,13 +31,11 @@ class ReplacedOwnerScenarioTest {
   private final PartitionState replaced =
       scenario.cluster.getStore().getContents().getState(partition);
   private final PartitionRequest.Builder request =
-      PartitionRequest.newBuilder()
-          .setPartition(partition)
-          .setTimeoutMillis(1_000)
-          .setTransactionId(
-              TransactionId.newBuilder()
-                  .setSourcePartition(partition)
-                  .setSourceEpoch(replaced.getEpoch() + 1));
+      PartitionRequest.newBuilder().setPartition(partition).setTimeoutMillis(1_000);
+  private final TransactionId.Builder laterTransaction =
+      TransactionId.newBuilder()
+          .setSourcePartition(partition)
+          .setSourceEpoch(replaced.getEpoch() + 1);
 
   private Status askReplacedOwner() {
     scenario
@@ -58,21 +56,27 @@ class ReplacedOwnerScenarioTest {
 
   @Test
   void doesNotAbortARenameOfALaterEpoch() {
-    request.setQueryOutcome(true);
+    request.setQueryOutcome(laterTransaction);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
   void doesNotAcknowledgeADecisionWhoseIntentItLacks() {
-    request.setResolve(Resolution.newBuilder().setCommittedIntentId(1));
+    request
+        .getResolveBuilder()
+        .setTransactionId(laterTransaction)
+        .setResolution(Resolution.newBuilder().setCommittedIntentId(1));
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
   void doesNotReportADirectoryAsEmpty() {
-    request.setDirectory(EntryRows.fromAttributes(directory)).setInspectDirectory(true).setLimit(1);
+    request
+        .setDirectory(EntryRows.fromAttributes(directory))
+        .getInspectDirectoryBuilder()
+        .setLimit(1);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }

@@ -1,10 +1,12 @@
 package io.spatefs.store;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
+import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -12,12 +14,14 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.MetadataStore.CommitResult;
 import io.spatefs.store.PartitionRules.CommitAction;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -62,6 +66,16 @@ public final class InMemoryStore {
         submitCall(() -> applyCommit(commit), callback);
       }
 
+      @Override
+      public List<Integer> listShardStarts() {
+        return List.of(0);
+      }
+
+      @Override
+      public void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback) {
+        submitCall(() -> applyFence(_ -> true, owners), callback);
+      }
+
       private <T> void submitCall(Supplier<T> call, Consumer<T> callback) {
         requestExecutor.execute(
             () -> {
@@ -88,6 +102,11 @@ public final class InMemoryStore {
     return state;
   }
 
+  public synchronized Owners applyFence(IntPredicate partitions, Owners owners) {
+    return PartitionRules.applyFence(
+        new TreeMap<>(Maps.filterKeys(states, partitions::test)), owners, states::put);
+  }
+
   public synchronized CommitResult applyCommit(Commit commit) {
     PartitionState state = getState(commit.getPartition());
     CommitAction action = PartitionRules.checkCommit(state, commit);
@@ -102,7 +121,8 @@ public final class InMemoryStore {
     return switch (PartitionRules.checkRead(getState(read.getPartition()), read)) {
       case FENCE -> PartitionRules.FENCED_READ;
       case RETRY -> throw new IllegalArgumentException("read is ahead of the store: " + read);
-      case SERVE -> KeyFilter.summarizeIfRequested(read, collectRows(read));
+      case SERVE ->
+          KeyFilter.summarizeIfRequested(read, PathRead.readRows(read, this::collectRows));
     };
   }
 
@@ -117,8 +137,7 @@ public final class InMemoryStore {
         if (filter.skipRow(row.getValue().toByteArray())) {
           continue;
         }
-        result.addKeys(row.getKey()).addValues(row.getValue());
-        if (result.getKeysCount() == read.getLimit()) {
+        if (!filter.addRow(result, row.getKey(), row.getValue())) {
           break;
         }
       }

@@ -1,6 +1,5 @@
 package io.spatefs.admin.content;
 
-import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.content.ContentException;
@@ -22,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +68,6 @@ public final class FileScanner {
   private final StorageTask task;
   private final Consumer<List<UnreadableFile>> reporter;
 
-  /** During a rename, two rows describe one file. */
-  private final Striped<Lock> fileLocks = Striped.lazyWeakLock(1 << 16);
-
   public FileScanner(
       int threadCount, PageRows pages, StorageTask task, Consumer<List<UnreadableFile>> reporter) {
     forker = new TaskForker(threadCount, Thread.ofPlatform().factory());
@@ -88,13 +83,7 @@ public final class FileScanner {
   private void processBatch(List<EntryRow> files, LongAdder adoptedCount) {
     List<UnreadableFile> failures = new ArrayList<>();
     for (EntryRow file : files) {
-      Lock lock = fileLocks.get(file.getId());
-      lock.lock();
-      try {
-        processFile(file, failures, adoptedCount);
-      } finally {
-        lock.unlock();
-      }
+      processFile(file, failures, adoptedCount);
     }
     if (!failures.isEmpty()) {
       reporter.accept(failures);
@@ -108,10 +97,13 @@ public final class FileScanner {
       StoredContents.visitExtents(
           file.getContent().getExtentsList(),
           pages::loadPage,
-          extent ->
+          extent -> {
+            if (!ExtentMap.isInline(extent)) {
               extentsByKey
                   .computeIfAbsent(StorageKeys.getKey(extent), _ -> new ArrayList<>())
-                  .add(extent));
+                  .add(extent);
+            }
+          });
       task.checkFile(file, pages::loadPage);
     } catch (IOException e) {
       failure = e;
@@ -127,7 +119,7 @@ public final class FileScanner {
       }
     }
     if (failure != null) {
-      failures.add(createFailure(file, classifyFailure(failure), describeFailure(failure)));
+      failures.add(createFailure(file.getId(), failure));
     }
   }
 
@@ -146,11 +138,11 @@ public final class FileScanner {
         + FileErrors.getReason(failure);
   }
 
-  private static UnreadableFile createFailure(EntryRow file, ProblemKind kind, String cause) {
+  public static UnreadableFile createFailure(long fileId, IOException failure) {
     return UnreadableFile.newBuilder()
-        .setKind(kind)
-        .setFileId(file.getId())
-        .setCause(cause)
+        .setKind(classifyFailure(failure))
+        .setFileId(fileId)
+        .setCause(describeFailure(failure))
         .build();
   }
 

@@ -3,6 +3,7 @@ package io.spatefs.admin.fsck;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentCheck;
 import io.spatefs.admin.content.ContentDirectory;
+import io.spatefs.admin.content.ContentHold;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.content.UnreadableFiles;
@@ -19,7 +20,6 @@ import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,10 +38,11 @@ public final class Fsck {
     int threadCount = new ThreadOption().getThreadCount();
     ContentDirectory contents = new ContentDirectory(settings);
     try (StoreAdmin store = new StoreAdmin(settings);
-        Closeable _ = contents.suspendCollection();
+        ContentHold hold = contents.acquireHold();
         StoreCut cut = store.openCut();
         UnreadableFiles unreadable = new UnreadableFiles()) {
       NamespaceRows rows = new CutRows(cut);
+      hold.narrowTo(rows);
       SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
       var files =
           new FileScanner(

@@ -88,7 +88,9 @@ final class ClusterObserver implements AutoCloseable {
               "resident_bytes",
               spares.stream().mapToLong(InstanceProcess::getResidentBytes).sum(),
               "training_cpu_seconds",
-              fleet.getTotals().getTrainingCpuMicros() / 1_000_000);
+              fleet.getTotals().getTrainingCpuMicros() / 1_000_000,
+              "failed_training_count",
+              (long) fleet.getTotals().getFailedTrainingCount());
     }
     for (CoordinatorStatus coordinator : fleet.getCoordinatorsList()) {
       cpuMicros.put(

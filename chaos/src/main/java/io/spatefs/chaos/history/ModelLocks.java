@@ -25,22 +25,24 @@ import org.jspecify.annotations.Nullable;
 final class ModelLocks {
   static final ModelLocks EMPTY = new ModelLocks(Map.of(), Map.of());
 
+  private record LockSession(String user, long clientSessionId) {}
+
   private record Owner(long fileId, long sessionId, long ownerId, boolean flock) {
     Owner(long fileId, FileLock lock) {
       this(fileId, lock.getSessionId(), lock.getOwnerId(), lock.getFlock());
     }
   }
 
-  private final Map<Long, String> usersBySession;
+  private final Map<Long, LockSession> sessionsById;
   private final Map<Owner, RangeMap<Long, Mode>> modesByOwner;
   private final long fingerprint;
 
   private ModelLocks(
-      Map<Long, String> usersBySession, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
-    this.usersBySession = usersBySession;
+      Map<Long, LockSession> sessionsById, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
+    this.sessionsById = sessionsById;
     this.modesByOwner = modesByOwner;
     fingerprint =
-        Stream.concat(usersBySession.keySet().stream(), modesByOwner.entrySet().stream())
+        Stream.concat(sessionsById.keySet().stream(), modesByOwner.entrySet().stream())
             .mapToLong(item -> Hashing.murmur3_128().hashUnencodedChars(item.toString()).asLong())
             .sum();
   }
@@ -54,14 +56,14 @@ final class ModelLocks {
   }
 
   boolean hasSessions(List<Long> sessionIds) {
-    return usersBySession.keySet().containsAll(sessionIds);
+    return sessionsById.keySet().containsAll(sessionIds);
   }
 
   /** Returns the state after {@code operation}, or null if this one cannot yield its reply. */
-  @Nullable ModelLocks applyOperation(Operation operation) {
+  @Nullable ModelLocks applyOperation(Operation operation, ModelSessions clientSessions) {
     ClientRequest request = operation.request();
     ClientReply reply = operation.reply();
-    Status status = computeStatus(request, operation.caller().user());
+    Status status = computeStatus(request, operation.caller().user(), clientSessions);
     if (reply != null && reply.getStatus() != status) {
       return null;
     }
@@ -74,35 +76,51 @@ final class ModelLocks {
         : requestLock(request, result);
   }
 
-  private Status computeStatus(ClientRequest request, String user) {
+  /** Ends the lock sessions whose client sessions have ended. */
+  ModelLocks retainSessions(ModelSessions clientSessions) {
+    ModelLocks retained = this;
+    for (var session : sessionsById.entrySet()) {
+      if (!clientSessions.isLive(session.getValue().clientSessionId())) {
+        retained = retained.removeSession(session.getKey());
+      }
+    }
+    return retained;
+  }
+
+  private Status computeStatus(ClientRequest request, String user, ModelSessions clientSessions) {
     LockSessionRequest change = request.getChangeLockSession();
-    if (!request.hasSetLock()
-        && change.getAction() != LockSessionRequest.Action.RENEW
-        && change.getAction() != LockSessionRequest.Action.CLOSE) {
+    if (change.hasClientSession() && !clientSessions.isLive(change.getClientSession().getId())) {
+      return Status.SESSION_ENDED;
+    }
+    if (!request.hasSetLock() && change.getAction() != LockSessionRequest.Action.CLOSE) {
       return Status.OK;
     }
-    String owner =
-        usersBySession.get(
+    LockSession session =
+        sessionsById.get(
             request.hasSetLock()
                 ? request.getSetLock().getLock().getSessionId()
                 : change.getSessionId());
-    if (owner == null) {
+    if (session == null) {
       return Status.LOCK_LOST;
     }
-    return owner.equals(user) ? Status.OK : Status.PERMISSION_DENIED;
+    return session.user().equals(user) ? Status.OK : Status.PERMISSION_DENIED;
   }
 
   private @Nullable ModelLocks changeSession(
       LockSessionRequest change, String user, @Nullable LockReply result) {
     long id = change.getSessionId();
     return switch (change.getAction()) {
-      case OPEN -> result == null ? this : addSession(result.getSessionId(), user);
+      case OPEN ->
+          result == null
+              ? this
+              : addSession(
+                  result.getSessionId(), new LockSession(user, change.getClientSession().getId()));
       case CLOSE -> removeSession(id);
       case EXPIRE -> {
-        if (!usersBySession.containsKey(id)) {
-          yield result != null && result.getExpired() ? null : this;
+        if (!sessionsById.containsKey(id)) {
+          yield result != null && !result.getOverdue() ? null : this;
         }
-        yield result == null || result.getExpired() ? removeSession(id) : this;
+        yield result == null || result.getOverdue() ? removeSession(id) : this;
       }
       default -> this;
     };
@@ -147,20 +165,20 @@ final class ModelLocks {
     }
     Map<Owner, RangeMap<Long, Mode>> changed = new HashMap<>(modesByOwner);
     changed.compute(owner, (_, _) -> modes.asMapOfRanges().isEmpty() ? null : modes);
-    return changed.equals(modesByOwner) ? this : new ModelLocks(usersBySession, changed);
+    return changed.equals(modesByOwner) ? this : new ModelLocks(sessionsById, changed);
   }
 
-  private @Nullable ModelLocks addSession(long id, String user) {
-    Map<Long, String> users = new HashMap<>(usersBySession);
-    return users.put(id, user) != null ? null : new ModelLocks(users, modesByOwner);
+  private @Nullable ModelLocks addSession(long id, LockSession session) {
+    Map<Long, LockSession> sessions = new HashMap<>(sessionsById);
+    return sessions.put(id, session) != null ? null : new ModelLocks(sessions, modesByOwner);
   }
 
   private ModelLocks removeSession(long id) {
-    Map<Long, String> users = new HashMap<>(usersBySession);
-    users.remove(id);
+    Map<Long, LockSession> sessions = new HashMap<>(sessionsById);
+    sessions.remove(id);
     Map<Owner, RangeMap<Long, Mode>> remaining = new HashMap<>(modesByOwner);
     remaining.keySet().removeIf(owner -> owner.sessionId == id);
-    return new ModelLocks(users, remaining);
+    return new ModelLocks(sessions, remaining);
   }
 
   private RangeMap<Long, Mode> copyModes(Owner owner) {
@@ -177,6 +195,6 @@ final class ModelLocks {
 
   @Override
   public String toString() {
-    return "lock sessions " + usersBySession + ", locks " + modesByOwner;
+    return "lock sessions " + sessionsById + ", locks " + modesByOwner;
   }
 }

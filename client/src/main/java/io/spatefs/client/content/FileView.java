@@ -2,6 +2,7 @@ package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.SpateException;
+import io.spatefs.client.core.LruMap;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -28,7 +29,7 @@ final class FileView {
     this.contents = contents;
     this.blobs = blobs;
     this.base = base;
-    contents.getLeases().pinFile(this, base);
+    pinBase();
   }
 
   FileSnapshot getBase() {
@@ -47,6 +48,10 @@ final class FileView {
     return pendingEdit.getSize(getBaseSize());
   }
 
+  boolean canInline() {
+    return contents.canInline(getSize());
+  }
+
   PublishedExtents getPublishedExtents() {
     return new PublishedExtents(base.getExtents(), this::loadPage);
   }
@@ -54,7 +59,7 @@ final class FileView {
   /** Continues from {@code snapshot}, with the same unpublished changes. */
   void rebase(FileSnapshot snapshot) throws IOException {
     base = snapshot;
-    contents.getLeases().pinFile(this, snapshot);
+    pinBase();
     if (!snapshot.hasPages()) {
       blobs.retainReaders(snapshot.getExtents());
     }
@@ -67,7 +72,7 @@ final class FileView {
   }
 
   void close() throws IOException {
-    contents.getLeases().unpinFile(this);
+    contents.getSession().unpinFile(this);
     blobs.retainReaders(List.of());
   }
 
@@ -110,10 +115,14 @@ final class FileView {
     }
   }
 
+  private void pinBase() {
+    contents.getSession().pinFile(this, base.attributes().getId(), base.getVersion());
+  }
+
   private ExtentPage loadPage(PageReference reference) throws SpateException {
     ExtentPage page = cachedPages.get(reference.getKey());
     if (page == null) {
-      page = ContentCalls.readPage(contents.getClient(), reference);
+      page = contents.readPage(reference);
       cachedPages.put(reference.getKey(), page);
     }
     return page;

@@ -3,6 +3,7 @@ package io.spatefs.client.core;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
@@ -37,9 +38,18 @@ public final class Session {
    * @throws IllegalArgumentException if the request's path is not valid and canonical
    */
   public Call execute(ClientRequest.Builder request, Consumer<ClientReply> callback) {
+    return execute(request, connection -> {}, callback);
+  }
+
+  /** {@code attemptListener} receives the connection of each attempt, just before that is sent. */
+  public Call execute(
+      ClientRequest.Builder request,
+      Consumer<Connection> attemptListener,
+      Consumer<ClientReply> callback) {
     return startCall(
         request.setSessionId(sessionId).setSequence(++lastSequence).setAttempt(0),
         Call.Origin.NEW,
+        attemptListener,
         callback);
   }
 
@@ -49,8 +59,9 @@ public final class Session {
    */
   public Call resume(ClientRequest request, Consumer<ClientReply> callback) {
     return startCall(
-        request.toBuilder(),
+        request.toBuilder().clearCache(),
         request.getAttempt() == 0 ? Call.Origin.CALLER_ID : Call.Origin.RESUMED,
+        connection -> {},
         callback);
   }
 
@@ -93,7 +104,10 @@ public final class Session {
   }
 
   private Call startCall(
-      ClientRequest.Builder request, Call.Origin origin, Consumer<ClientReply> callback) {
+      ClientRequest.Builder request,
+      Call.Origin origin,
+      Consumer<Connection> attemptListener,
+      Consumer<ClientReply> callback) {
     Call call = new Call(core, router, request, origin, callback);
     if (core.isClosed()) {
       Status status = origin == Call.Origin.NEW ? Status.UNAVAILABLE : Status.OUTCOME_UNKNOWN;
@@ -105,7 +119,7 @@ public final class Session {
                       .setMessage("the client is closed")
                       .build()));
     } else {
-      call.start();
+      call.start(attemptListener);
     }
     return call;
   }

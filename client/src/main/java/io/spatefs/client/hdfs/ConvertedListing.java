@@ -72,7 +72,10 @@ final class ConvertedListing<T> implements Iterator<T> {
 
   private void fetchPages() throws SpateException {
     while (lastPage.getHasMore() && pendingPages.size() < MAX_PENDING_PAGES) {
-      ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
+      // Each subdirectory costs a request for its times, and those of all pending pages overlap.
+      int limit =
+          lastPage.getHasSubdirectory() ? Requests.DEFAULT_PAGE_SIZE : Requests.MAX_PAGE_SIZE;
+      ListingPage page = client.listPage(directory, limit, lastPage);
       pendingPages.add(
           CompletableFuture.completedFuture(page)
               .thenComposeAsync(

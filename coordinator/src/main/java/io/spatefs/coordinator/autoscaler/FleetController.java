@@ -4,6 +4,7 @@ import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.Isolation;
+import io.spatefs.coordinator.fleet.OutlierDetector;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.ConfigurationException;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * SILENT            -> ACTIVE    it renews, for the first time or again
+ * SILENT            -> PROBATION the same, before the end of its probation
  * ACTIVE, DRAINING  -> PROBATION the {@code OutlierDetector} ejects it
  * PROBATION         -> ACTIVE    its probation has ended
  * PROBATION         -> STOPPING  the same, but it has been replaced
@@ -61,10 +62,14 @@ public final class FleetController {
   private static final double MAX_LIFETIME_FRACTION = 0.95;
   private static final double MAX_REPLACED_FRACTION = 0.1;
 
+  /** In a fleet this small a join is cheap, because it opens few connections. */
+  private static final int MIN_CONCURRENT_JOIN_COUNT = 10;
+
   private final RunningClock clock;
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
+  private final OutlierDetector outliers;
   private final SparePool pool;
   private final Duration lifetime;
   private Set<Long> expiredIds = Set.of();
@@ -75,13 +80,21 @@ public final class FleetController {
       Settings settings,
       Fleet fleet,
       FunctionPlatform platform,
-      Supplier<Set<String>> avoidedHosts) {
+      OutlierDetector outliers) {
+    this.outliers = outliers;
     this.clock = clock;
     this.fleet = fleet;
     this.platform = platform;
     processes = new ProcessTracker(loop, clock, fleet, platform);
     pool =
-        new SparePool(clock, settings, fleet, platform, processes, this::isExpired, avoidedHosts);
+        new SparePool(
+            clock,
+            settings,
+            fleet,
+            platform,
+            processes,
+            this::isExpired,
+            outliers::listAvoidedHosts);
     lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
     if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
       throw new ConfigurationException(
@@ -115,6 +128,23 @@ public final class FleetController {
     return processes.countStartingInstances() + fleet.listInstances(InstanceState.RESUMING).size();
   }
 
+  /** Returns whether further active instances would only compete with the present ones. */
+  public boolean hasEnoughInstancesForAllCores() {
+    return fleet.listInstances(InstanceState.ACTIVE).size()
+        >= platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE;
+  }
+
+  /** {@code settled} tells whether every instance has had its present share for some seconds. */
+  public FleetResources measureResources(boolean settled) {
+    return new FleetResources(
+        fleet.listMembers().size(),
+        fleet.listInstances(InstanceState.SUSPENDED, InstanceState.RESUMING).size(),
+        platform.getCoreCount(),
+        HostUsage.estimateSaturatedCapacity(pool.measureHosts()),
+        outliers.isFleetStarved(),
+        settled);
+  }
+
   /** Activates the resumed spares that have renewed, and returns whether there was one. */
   public boolean completeResumptions() {
     return pool.completeResumptions();
@@ -139,7 +169,11 @@ public final class FleetController {
         liveCount++;
         if (instance.getState() == InstanceState.SILENT) {
           changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
-          fleet.changeState(instance, InstanceState.ACTIVE);
+          fleet.changeState(
+              instance,
+              instance.hasCompletedProbation(clock.getNanos())
+                  ? InstanceState.ACTIVE
+                  : InstanceState.PROBATION);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
         expired.add(instance);
@@ -169,7 +203,7 @@ public final class FleetController {
     boolean hasFreeCore =
         platform.listInstances().stream().filter(process -> !process.getSuspended()).count()
                 < platform.getCoreCount()
-            && !fleet.isStarved()
+            && !outliers.isFleetStarved()
             && !pool.isContended();
     return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
         + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
@@ -183,9 +217,10 @@ public final class FleetController {
   /**
    * Starts, drains and stops instances. {@code ownerIds} are those that are assigned a partition.
    * No process starts while the maximum of {@code limits} exists, plus the allowance for
-   * replacements.
+   * replacements. Before the first routing table, {@code inService} is false.
    */
-  public void resizeFleet(int desiredCount, FleetLimits limits, Set<Long> ownerIds) {
+  public void resizeFleet(
+      int desiredCount, FleetLimits limits, Set<Long> ownerIds, boolean inService) {
     processes.checkProcesses();
     pool.updateStates();
     pool.updateSize(desiredCount, limits);
@@ -208,7 +243,8 @@ public final class FleetController {
         limits.getMaxInstances()
             + (int) Math.ceil(MAX_REPLACED_FRACTION * limits.getMaxInstances());
     long missingCount = (long) desiredCount - active.size() - countStartingInstances();
-    boolean satisfied = addInstances(missingCount, replacedCount, maxProcessCount);
+    long joinCount = inService ? Math.min(missingCount, countAllowedJoins()) : missingCount;
+    boolean satisfied = addInstances(joinCount, replacedCount, maxProcessCount);
     if (!satisfied
         && replacedCount > 0
         && active.size() > 1
@@ -217,7 +253,25 @@ public final class FleetController {
       fleet.changeState(active.getFirst(), InstanceState.DRAINING);
     }
     fleet.getInstances().forEach(instance -> advanceShutdown(instance, ownerIds));
-    pool.refillPool(maxProcessCount);
+    if (joinCount == missingCount) {
+      pool.refillPool(maxProcessCount);
+    }
+  }
+
+  /**
+   * A joining instance compiles and connects to every peer. More than one for every four cores
+   * starve the instances that serve, as after the loss of a large fleet.
+   */
+  private long countAllowedJoins() {
+    long joiningCount =
+        countStartingInstances()
+            + fleet.listInstances(InstanceState.ACTIVE).stream()
+                .filter(Instance::isPreparing)
+                .count();
+    int maxJoiningCount =
+        Math.max(
+            MIN_CONCURRENT_JOIN_COUNT, platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE);
+    return Math.max(0, maxJoiningCount - joiningCount) + listReusableInstances().size();
   }
 
   /**
@@ -237,7 +291,7 @@ public final class FleetController {
       Predicate<Instance> eligible = spare -> !replacement || !isExpired(spare);
       if (addedCount >= requiredCount) {
         // A resumption compiles nothing, so it need not wait until an instance is known to be lost.
-        if (fleet.isStarved() || !pool.activateSpare(eligible.and(Instance::isSuspended), true)) {
+        if (outliers.isFleetStarved() || !pool.resumeUncontendedSpare(eligible)) {
           break;
         }
       } else if (reusable.hasNext()) {

@@ -31,6 +31,7 @@ public final class Instance {
   private boolean exited;
   private boolean revoked;
   private boolean suspended;
+  private boolean adopted;
 
   private boolean formerSpare;
   private long activationNanos;
@@ -44,8 +45,7 @@ public final class Instance {
   private int recentLapseCount;
   private long lastLapseNanos;
   private boolean lapsedSinceEjection;
-  private long probationEndNanos;
-  private boolean handoffAllowed;
+  private long probationEndNanos = Long.MIN_VALUE;
   private OptionalLong rejoinNanos = OptionalLong.empty();
 
   Instance(LeaseId leaseId, long nowNanos) {
@@ -97,10 +97,17 @@ public final class Instance {
   }
 
   /**
-   * Returns the time since it started. Unlike the reported uptime, this grows during a suspension.
+   * Returns how much of its lifetime it has used. A suspension uses none, unless its invoker has
+   * been restarted, as in an upgrade.
    */
   public Duration getAge(long nowNanos) {
-    return getUptime().plusNanos(nowNanos - lastRenewalNanos);
+    return adopted
+        ? getUptime().plusNanos(nowNanos - lastRenewalNanos)
+        : getUptime().minusNanos(reportingRenewal.getPausedMicros() * 1_000);
+  }
+
+  void recordAdoption() {
+    adopted = true;
   }
 
   /** Returns whether it belongs to the pool of spares, whose silence is no fault. */
@@ -184,19 +191,13 @@ public final class Instance {
         : 0;
   }
 
-  /** Unless {@code allowHandoff} is set, successors take its partitions over without its help. */
-  void startProbation(long endNanos, boolean allowHandoff) {
+  void startProbation(long endNanos) {
     probationEndNanos = endNanos;
-    handoffAllowed = allowHandoff;
     lapsedSinceEjection = false;
   }
 
   public boolean hasCompletedProbation(long nowNanos) {
     return nowNanos >= probationEndNanos;
-  }
-
-  boolean isHandoffAllowed() {
-    return handoffAllowed;
   }
 
   void setState(InstanceState newState, long nowNanos) {

@@ -2,7 +2,6 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.protocol.RoutingView;
-import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +32,7 @@ public final class Isolation {
    * peer.
    */
   public List<Instance> listIsolatedInstances(Fleet fleet) {
-    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    List<Instance> members = fleet.listMembers();
     int monitorCount =
         Math.clamp(members.size() - 1L, MIN_REPORT_COUNT, RoutingView.MONITORED_PEER_COUNT);
     // A member that reaches none of its peers is no evidence against any of them.

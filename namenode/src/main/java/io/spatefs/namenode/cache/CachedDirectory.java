@@ -16,10 +16,10 @@ public final class CachedDirectory {
   public static final long UNKNOWN_TIME = -1;
 
   /** Heap bytes besides names and attributes, with compact object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 76;
+  private static final int ENTRY_OVERHEAD_BYTES = 84;
 
-  /** Includes the parsed attributes of the directory's own entry. */
-  private static final int DIRECTORY_OVERHEAD_BYTES = 640;
+  /** Includes the slots in the partition's maps, and the first node of the index. */
+  private static final int DIRECTORY_OVERHEAD_BYTES = 336;
 
   /** Links of the {@link DirectoryRing}. */
   CachedDirectory nextInRing = this;
@@ -29,7 +29,7 @@ public final class CachedDirectory {
   private final PartitionCache partition;
   private final long id;
   private final EntryIndex entries = new EntryIndex();
-  private final Coverage coverage = new Coverage();
+  private Coverage coverage;
 
   /** Null until the store has answered a lookup with "absent". */
   private @Nullable DirectoryFilter filter;
@@ -43,13 +43,14 @@ public final class CachedDirectory {
   private int encodedEntryCount;
   private Name trimCursor = Name.MIN;
   private long creationTimeMicros;
-  private long childChangeMicros = UNKNOWN_TIME;
+  private long childChangeMicros;
   private long requiredSequence;
   private long storedSequence;
   private long byteCount;
   private int reportedEntryCount;
   private int pathHash;
   private int lastUseSeconds;
+  private int writeCount;
   private int pinCount;
   private int missCount;
   private int addedSubdirectoryCount;
@@ -61,14 +62,17 @@ public final class CachedDirectory {
   CachedDirectory(PartitionCache partition, long id, boolean empty) {
     this.partition = partition;
     this.id = id;
-    if (empty) {
-      coverage.add(Name.MIN, Name.MAX);
-    }
+    this.coverage = empty ? Coverage.COMPLETE : Coverage.EMPTY;
+    this.childChangeMicros = empty ? 0 : UNKNOWN_TIME;
     addBytes(DIRECTORY_OVERHEAD_BYTES);
   }
 
   public long getId() {
     return id;
+  }
+
+  public PartitionCache getPartition() {
+    return partition;
   }
 
   public long getCreationTimeMicros() {
@@ -205,21 +209,14 @@ public final class CachedDirectory {
   public Page readPage(Name start, int limit) {
     Name end = coverage.findEnd(start);
 
-    List<CachedEntry> pageEntries = new ArrayList<>();
+    PageBuilder page = new PageBuilder(id, limit);
     for (var iterator = entries.iterateFrom(start); iterator.hasNext(); ) {
       CachedEntry entry = iterator.next();
-      if (entry.compareName(end) >= 0) {
+      if (entry.compareName(end) >= 0 || (entry.exists() && !page.addEntry(entry))) {
         break;
       }
-      if (entry.exists()) {
-        if (pageEntries.size() == limit) {
-          end = pageEntries.getLast().getName().getSuccessor();
-          break;
-        }
-        pageEntries.add(entry);
-      }
     }
-    return new Page(id, pageEntries, end);
+    return page.build(end);
   }
 
   /** Returns the encoded whole listing if it is cached and fits {@code limit}; else no bytes. */
@@ -233,8 +230,14 @@ public final class CachedDirectory {
     encodedEntryCount = entryCount;
   }
 
+  /** Returns a number that changes with each {@link #write}. */
+  public int getWriteCount() {
+    return writeCount;
+  }
+
   /** Applies the owner's write. */
   public void write(Name name, CachedEntry entry) {
+    writeCount++;
     CachedEntry previous = entries.put(name, entry);
     if (previous != null) {
       onRemove(previous);
@@ -279,14 +282,14 @@ public final class CachedDirectory {
   /** Records that every existing name of {@code [start, end)} has been filled. */
   public void cover(Name start, Name end) {
     if (start.isBefore(end)) {
-      coverage.add(start, end);
+      coverage = coverage.add(start, end);
     }
   }
 
   /** Drops the shared copy of {@code name} and voids its fetch (C3). */
   void invalidate(Name name) {
     remove(name);
-    coverage.clear();
+    coverage = Coverage.EMPTY;
     setEncodedListing(ByteString.EMPTY, 0);
     voidFetch(name, 0);
     voidFetch(name, Fetch.OPTIONAL_COPY_LIMIT);
@@ -363,6 +366,10 @@ public final class CachedDirectory {
     return lastUseSeconds;
   }
 
+  long getStoredSequence() {
+    return storedSequence;
+  }
+
   boolean isEvictable() {
     return pinCount == 0 && fetches == null && storedSequence <= partition.getDurableSequence();
   }
@@ -407,7 +414,7 @@ public final class CachedDirectory {
         candidates.stream().filter(CachedEntry::exists).map(CachedEntry::getName).toList();
     // Removing the last entry of a leaf moves no other.
     candidates.reversed().forEach(entry -> remove(entry.getName()));
-    coverage.evict(evicted);
+    coverage = coverage.evict(evicted);
   }
 
   /** Removes the directory from the cache and voids its fetches. */
@@ -456,7 +463,7 @@ public final class CachedDirectory {
   }
 
   private void onAdd(CachedEntry entry) {
-    entry.markAdded(partition);
+    entry.markAdded(this);
     addBytes(measureEntry(entry));
   }
 

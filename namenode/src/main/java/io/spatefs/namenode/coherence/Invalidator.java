@@ -4,6 +4,7 @@ import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -31,11 +33,6 @@ import org.jspecify.annotations.Nullable;
  * a packet with each of hundreds of instances.
  */
 public final class Invalidator {
-  /** An ACK still counts after the revocation has begun. */
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration GROUP_TIMEOUT = InvalidationRelay.TIMEOUT.plusMillis(30);
-
   private final EventLoop loop;
   private final RpcClient rpc;
   private final PeerHealth health;
@@ -82,6 +79,10 @@ public final class Invalidator {
     this.maxDirectCount = maxDirectCount;
   }
 
+  Timeouts getTimeouts() {
+    return lease.getTimeouts();
+  }
+
   boolean isListed(LeaseId sharer) {
     return listedInstances.test(sharer.getInstanceId());
   }
@@ -115,17 +116,28 @@ public final class Invalidator {
    * this call, except for the copies that are passed to it.
    */
   void invalidateEverywhere(
-      int partition, @Nullable LeaseId omitted, Consumer<Map<LeaseId, RetainedCopies>> callback) {
+      int partition,
+      long claimedEpoch,
+      @Nullable LeaseId omitted,
+      SharerFence fence,
+      Consumer<Map<LeaseId, RetainedCopies>> callback) {
     lease.listHolders(
-        holders ->
-            broadcast(
-                holders.stream()
-                    .filter(
-                        holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
-                    .toList(),
-                partition,
-                result -> callback.accept(result.retained),
-                message -> message.addWholePartitions(partition)));
+        holders -> {
+          Set<LeaseId> reached = Set.copyOf(holders);
+          fence.fenceUnreachedOwners(
+              partition,
+              owner ->
+                  owner.getInstanceId() == instanceId
+                      || owner.equals(omitted)
+                      || reached.contains(owner));
+          broadcast(
+              holders.stream()
+                  .filter(holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
+                  .toList(),
+              partition,
+              result -> callback.accept(result.retained),
+              message -> message.addWholePartitions(partition).addClaimedEpochs(claimedEpoch));
+        });
   }
 
   private void broadcast(
@@ -158,7 +170,7 @@ public final class Invalidator {
     Invalidation.Builder builder = Invalidation.newBuilder();
     broadcasts.forEach(broadcast -> broadcast.content.accept(builder));
     Invalidation message = builder.build();
-    Duration ackTimeout = Duration.ofNanos(lease.getTimeouts().getInvalidationAckNanos());
+    Duration ackTimeout = Duration.ofNanos(getTimeouts().getInvalidationAckNanos());
     // Groups follow from the ids alone, so that successive messages reuse the same connections.
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
@@ -188,7 +200,7 @@ public final class Invalidator {
     rpc.call(
         group.getFirst().sharer.getAddress(),
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setGroupInvalidation(request)),
-        GROUP_TIMEOUT,
+        Duration.ofNanos(getTimeouts().getRelayBypassNanos()),
         reply -> {
           PeerMessage response = reply == null ? PeerMessage.getDefaultInstance() : reply.getPeer();
           List<Long> acknowledgedIds = response.getGroupAcknowledgement().getInstanceIdsList();
@@ -222,7 +234,7 @@ public final class Invalidator {
       rpc.call(
           sharer.getAddress(),
           Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setInvalidation(message)),
-          CALL_TIMEOUT,
+          Duration.ofNanos(getTimeouts().getLateAckNanos()),
           reply -> {
             if (reply != null && reply.getPeer().getAcknowledgedBy() == sharer.getInstanceId()) {
               acknowledge(reply.getPeer());

@@ -16,9 +16,12 @@ public final class SharedCopies {
 
   private final long instanceId;
   private final MetadataCache cache;
+  private final FetchGuard fetchGuard;
   private final IntPredicate isOwned;
 
-  public SharedCopies(long instanceId, MetadataCache cache, IntPredicate isOwned) {
+  public SharedCopies(
+      long instanceId, MetadataCache cache, FetchGuard fetchGuard, IntPredicate isOwned) {
+    this.fetchGuard = fetchGuard;
     this.instanceId = instanceId;
     this.cache = cache;
     this.isOwned = isOwned;
@@ -42,7 +45,9 @@ public final class SharedCopies {
       }
     }
     int remainingCount = MAX_RETAINED_ENTRY_COUNT;
-    for (int partition : invalidation.getWholePartitionsList()) {
+    for (int index = 0; index < invalidation.getWholePartitionsCount(); index++) {
+      int partition = invalidation.getWholePartitions(index);
+      fetchGuard.recordEpoch(partition, invalidation.getClaimedEpochs(index));
       List<EntryKey> keys =
           isOwned.test(partition) ? List.of() : cache.retainRecentCopies(partition, remainingCount);
       if (!keys.isEmpty()) {

@@ -22,6 +22,8 @@ public final class SharerRegistry {
 
   private final EventLoop loop;
   private final Invalidator invalidator;
+  private final SharerFence fence;
+  private final FetchGuard fetchGuard;
   private final LoadMeter meter;
   private final long maxBytes;
   private final Interner<LeaseId> holders = Interners.newWeakInterner();
@@ -29,7 +31,15 @@ public final class SharerRegistry {
   private long byteCount;
   private boolean evictionScheduled;
 
-  public SharerRegistry(EventLoop loop, Invalidator invalidator, LoadMeter meter, long maxBytes) {
+  public SharerRegistry(
+      EventLoop loop,
+      Invalidator invalidator,
+      SharerFence fence,
+      FetchGuard fetchGuard,
+      LoadMeter meter,
+      long maxBytes) {
+    this.fence = fence;
+    this.fetchGuard = fetchGuard;
     this.loop = loop;
     this.invalidator = invalidator;
     this.meter = meter;
@@ -42,6 +52,14 @@ public final class SharerRegistry {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  public SharerFence getFence() {
+    return fence;
+  }
+
+  public FetchGuard getFetchGuard() {
+    return fetchGuard;
   }
 
   Invalidator getInvalidator() {

@@ -45,9 +45,12 @@ public final class ContentChange {
             content.getDetachedPagesList(),
             content.getReferenceCountsList())) {
       for (Extent extent : root) {
-        if (extent.hasPage()) {
+        if (extent.getPage().getHeight() == 1 && ExtentMap.isFullyInline(List.of(extent))) {
+          // The page references nothing, so the collector need not read it.
+          garbage.addPages(extent.getPage());
+        } else if (extent.hasPage()) {
           garbage.addSubtrees(extent.getPage());
-        } else if (!ExtentMap.isHole(extent)) {
+        } else if (!ExtentMap.isHole(extent) && !ExtentMap.isInline(extent)) {
           ReferenceCounts.addGarbage(extent, garbage);
         }
       }
@@ -88,6 +91,13 @@ public final class ContentChange {
     }
   }
 
+  /** Like {@link #abortStagedPublication()}, if the writer with {@code token} has staged it. */
+  public void abortStagedPublication(ByteString token) {
+    if (StagedPublications.isStagedBy(file.getContent(), token)) {
+      abortStagedPublication();
+    }
+  }
+
   /** Makes garbage of unpublished blobs. */
   public void discardBlobs(Collection<ByteString> keys) {
     // A registration of format 1 can still name a key that it has published.
@@ -113,6 +123,11 @@ public final class ContentChange {
     }
     long retainedSize = edit.hasTruncatedSize() ? Math.min(size, edit.getTruncatedSize()) : size;
     long shift = edit.getAppend() ? retainedSize : 0;
+    long newSize = Math.max(retainedSize, shift + edit.getMinSize());
+    if (newSize > ExtentMap.MAX_INLINE_FILE_SIZE
+        && ExtentMap.countInlineBytes(edit.getExtentsList()) > 0) {
+      return false;
+    }
     List<Extent> added =
         edit.getExtentsList().stream().map(extent -> ExtentMap.shift(extent, shift)).toList();
     replaceExtents(retainedSize, added);
@@ -126,7 +141,7 @@ public final class ContentChange {
       }
       content.setOverwriteVersion(content.getVersion());
     }
-    file.setSize(Math.max(retainedSize, shift + edit.getMinSize()));
+    file.setSize(newSize);
     releaseDetachedPages();
     return true;
   }

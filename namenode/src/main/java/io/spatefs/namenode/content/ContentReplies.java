@@ -5,7 +5,6 @@ import io.spatefs.protocol.BlobCipher;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
-import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
@@ -21,7 +20,7 @@ public final class ContentReplies {
     if (file.hasContent()) {
       FileContent content = file.getContent();
       reply
-          .setDataBytes(ExtentMap.countDataBytes(content.getExtentsList()))
+          .setDataBytes(countDataBytes(content))
           .getContentBuilder()
           .setVersion(content.getVersion())
           .setUnusedBytes(content.getUnusedBytes())
@@ -30,16 +29,26 @@ public final class ContentReplies {
     return reply;
   }
 
-  /** Returns the reply to {@code writer}, whose request has reserved {@code addedKeys}. */
+  public static long countDataBytes(FileContent content) {
+    return ExtentMap.countDataBytes(content.getExtentsList());
+  }
+
+  /**
+   * Returns the reply to {@code writer} of {@code partition}, which has reserved {@code addedKeys}.
+   */
   public static ContentReply.Builder createWriterReply(
-      EntryRowOrBuilder file,
-      ContentWriter writer,
-      List<ByteString> addedKeys,
-      EntryLocator locator) {
-    ContentReply.Builder reply = createReply(file, writer.getReadable()).setLocator(locator);
+      EntryRowOrBuilder file, ContentWriter writer, List<ByteString> addedKeys, int partition) {
+    ContentReply.Builder reply =
+        createReply(file, writer.getReadable())
+            .setLocator(writer.getLocator().toBuilder().setPartition(partition));
     reply
         .getContentBuilder()
-        .addWriters(writer.toBuilder().clearReservedKeys().addAllReservedKeys(addedKeys));
+        .addWriters(
+            writer.toBuilder()
+                .clearFileId()
+                .clearLocator()
+                .clearReservedKeys()
+                .addAllReservedKeys(addedKeys));
     return reply;
   }
 

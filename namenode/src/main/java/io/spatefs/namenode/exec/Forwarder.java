@@ -73,13 +73,19 @@ final class Forwarder {
     } else {
       request.setTimeoutMillis((int) timeout.toMillis());
     }
-    pendingCounts.merge(address, 1, Integer::sum);
     request.setHopCount(request.getHopCount() + 1);
+    Envelope.Builder message =
+        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request));
+    if (request.hasPrefetchPath()) {
+      environment.rpc().send(address, message);
+      return;
+    }
+    pendingCounts.merge(address, 1, Integer::sum);
     environment
         .rpc()
         .call(
             address,
-            Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request)),
+            message,
             timeout,
             reply -> {
               pendingCounts.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);

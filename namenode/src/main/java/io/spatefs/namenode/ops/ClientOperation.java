@@ -118,9 +118,12 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   }
 
   /** Returns whether the caller may read {@code file}, or could when it opened the file. */
-  final boolean isReadable(EntryRow file) {
+  final boolean isReadable(Transaction transaction, EntryRow file) {
+    EntryHandle handle = file.getId() == request.getExpectedId() ? findHandle(file.getId()) : null;
     return principal.hasAccess(file, Permissions.READ)
-        || (file.getId() == request.getExpectedId() && getHeldRights() == Rights.READ);
+        || (handle != null
+            && handle.getRights() == Rights.READ
+            && Sessions.isLive(transaction, handle.getSession()));
   }
 
   private static LocatedFile loadFile(
@@ -208,6 +211,13 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     return directory;
   }
 
+  /** Applies {@code fragment_only} to the result of {@link #resolveDirectory}. */
+  final EntryRow selectRequestedPart(EntryRow directory) {
+    return request.getCache().getFragmentOnly()
+        ? Fragments.getFragment(directory, request.getPartition())
+        : directory;
+  }
+
   /** Applies {@code follow_symlink} to {@code entry}, which is at {@link #path}. */
   final void stopAtFollowedSymlink(EntryRow parent, EntryRow entry) {
     if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
@@ -244,6 +254,6 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
       }
       throw new OperationException(redirect);
     }
-    transaction.recordLoad(path, depth);
+    transaction.recordLoad(directory, path, depth);
   }
 }

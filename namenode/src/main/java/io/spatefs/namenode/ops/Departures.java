@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Departure;
+import io.spatefs.protocol.wire.DepartureResult;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -40,12 +42,12 @@ final class Departures {
     return result;
   }
 
-  static void recordMove(Transaction transaction, long id, EntryPath destination) {
-    putRecord(
-        transaction.getWrites(),
-        id,
-        transaction.getTimeMicros(),
-        Departure.newBuilder().setDestination(destination));
+  static void recordMove(Transaction transaction, EntryRow entry, EntryPath destination) {
+    Departure.Builder departure = Departure.newBuilder().setDestination(destination);
+    if (HardLinks.isLink(entry)) {
+      departure.setInodePartition(entry.getInodePartition());
+    }
+    putRecord(transaction.getWrites(), entry.getId(), transaction.getTimeMicros(), departure);
   }
 
   /** Keeps the last state of {@code entry}, if it has more than a stat shows. */
@@ -60,10 +62,10 @@ final class Departures {
     long nowMicros = transaction.getTimeMicros();
     long startMicros =
         Math.max(transaction.getHeader().getOutcomeHorizonMicros(), nowMicros - MAX_HISTORY_MICROS);
-    PartitionReply.Builder reply =
-        PartitionReply.newBuilder().setStatus(Status.OK).setHistoryStartMicros(startMicros);
+    DepartureResult.Builder result =
+        DepartureResult.newBuilder().setHistoryStartMicros(startMicros);
     for (long endMicros = getIntervalEnd(nowMicros);
-        endMicros >= startMicros && reply.getRow().isEmpty();
+        endMicros >= startMicros && result.getRow().isEmpty();
         endMicros -= INTERVAL_MICROS) {
       transaction
           .readRows(
@@ -71,9 +73,9 @@ final class Departures {
                   .setTable(Table.OUTCOMES)
                   .setKey(RecordKeys.encodeDepartureKey(endMicros, id)))
           .getValuesList()
-          .forEach(reply::setRow);
+          .forEach(result::setRow);
     }
-    return reply;
+    return PartitionReply.newBuilder().setStatus(Status.OK).setDeparture(result);
   }
 
   private static void putRecord(

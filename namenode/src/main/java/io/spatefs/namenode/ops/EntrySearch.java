@@ -10,6 +10,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Departure;
 import io.spatefs.protocol.wire.DepartureQuery;
+import io.spatefs.protocol.wire.DepartureResult;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -104,7 +105,7 @@ final class EntrySearch {
       return Result.INODE;
     }
     // Without a departure, the file either had no contents or its last state is no longer stored.
-    PartitionReply reply = queryDeparture(partition, leafId);
+    DepartureResult reply = queryDeparture(partition, leafId).getDeparture();
     if (!adoptDeletedEntry(leafId, reply.getRow())) {
       historyStartMicros = reply.getHistoryStartMicros();
       deletionInferred = true;
@@ -139,7 +140,7 @@ final class EntrySearch {
       if (queryCount == MAX_QUERY_COUNT) {
         return Result.PARTIAL;
       }
-      PartitionReply reply = queryDeparture(partition, id);
+      DepartureResult reply = queryDeparture(partition, id).getDeparture();
       if (reply.getRow().isEmpty()) {
         historyStartMicros = reply.getHistoryStartMicros();
         deletionInferred = true;
@@ -148,12 +149,16 @@ final class EntrySearch {
       if (adoptDeletedEntry(id, reply.getRow())) {
         return Result.DELETED;
       }
+      Departure departure = Messages.parse(Departure.parser(), reply.getRow());
+      if (acceptInode && departure.hasInodePartition()) {
+        return findInode(departure.getInodePartition());
+      }
       // A record that is still the last one after it was followed leads to where the entry ended.
       if (!followedRecords.add(reply.getRow())) {
         deletionInferred = true;
         return Result.DELETED;
       }
-      addLocators(id, Messages.parse(Departure.parser(), reply.getRow()).getDestination());
+      addLocators(id, departure.getDestination());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -15,12 +16,8 @@ final class GetChildChangeTime extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryRow directory = resolveDirectory(transaction);
-    long micros = transaction.readChildChangeMicros(directory);
-    long creationMicros =
-        directory.getCreationTimeMicros() != 0
-            ? directory.getCreationTimeMicros()
-            : directory.getMtimeMicros();
+    long micros = transaction.readChildChangeMicros(selectRequestedPart(directory));
     return createReply(directory.toBuilder().clearBaseFilter().build().toByteString())
-        .setChildChangeMicros(micros != 0 ? micros : creationMicros);
+        .setChildChangeMicros(EntryRows.getChildChangeMicros(directory, micros));
   }
 }

@@ -36,6 +36,7 @@ final class InlineReclamation {
       Disposal.disposeEntry(transaction, unlinked);
       return;
     }
+    transaction.recordPossibleRemoval(unlinked);
     WriteSet writes = transaction.getWrites();
     removedCount += children.entries().size();
     for (CachedEntry child : children.entries()) {
@@ -53,7 +54,7 @@ final class InlineReclamation {
         || removedCount == limit) {
       return null;
     }
-    Page children = transaction.findReclaimableChildren(entry, limit - removedCount);
+    Page children = transaction.findUnlockedChildren(entry, limit - removedCount);
     // A link's inode may be elsewhere, or have copies to invalidate.
     return children == null
             || children.entries().stream().anyMatch(child -> HardLinks.isLink(child.getEncoded()))

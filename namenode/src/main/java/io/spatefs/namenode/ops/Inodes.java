@@ -101,7 +101,7 @@ final class Inodes {
     conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
     return Steps.runStep(
             transaction, Steps.createStep(locateInode(link)).setUnlink(conditions).build())
-        .getAttributes();
+        .getPreviousRow();
   }
 
   /**
@@ -132,7 +132,7 @@ final class Inodes {
             inode,
             Permissions.WRITE);
       }
-      reply.setAttributes(inode.toByteString());
+      reply.getStepBuilder().setPreviousRow(inode.toByteString());
       if (inode.getLinkCount() == 1) {
         writes.removeEntry(location.directory(), location.name());
         Disposal.disposeEntry(transaction, inode);

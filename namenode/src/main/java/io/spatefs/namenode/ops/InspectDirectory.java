@@ -9,6 +9,8 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.DirectoryInspection;
+import io.spatefs.protocol.wire.DirectorySummary;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
@@ -35,36 +37,42 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     Name start = Name.decode(request.getName());
-    PartitionReply.Builder summary =
+    DirectoryInspection inspection = request.getInspectDirectory();
+    DirectorySummary.Builder summary =
         start.equals(Name.MIN)
             ? summarizePage(
-                transaction.readPage(request.getDirectory(), start, request.getLimit()),
-                request.getRequiredOwner())
+                transaction.readPage(request.getDirectory(), start, inspection.getLimit()),
+                inspection.getRequiredOwner())
             : scanStore(transaction, start);
-    if (request.getFencedEpoch() != transaction.getEpoch()) {
+    if (inspection.getFencedEpoch() != transaction.getEpoch()) {
       // The answer may let the caller remove the directory (L7).
       transaction.requireLatestEpoch();
     }
-    return summary.setEpoch(transaction.getEpoch());
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setSummary(summary.setEpoch(transaction.getEpoch()));
   }
 
-  private PartitionReply.Builder scanStore(Transaction transaction, Name start) {
+  private DirectorySummary.Builder scanStore(Transaction transaction, Name start) {
+    DirectoryInspection inspection = request.getInspectDirectory();
     ReadResult rows =
         transaction.scanEntries(
             request.getDirectory(),
             start,
+            Name.MAX,
             Read.newBuilder()
-                .setLimit(request.getLimit())
+                .setLimit(inspection.getLimit())
                 .setValuePattern(DIRECTORY_PATTERN)
                 // Under the sticky bit the owner of every file matters.
-                .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
+                .setMaxSkippedCount(
+                    inspection.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
     List<Name> names =
         Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
-    Name end = names.size() < request.getLimit() ? Name.MAX : names.getLast().getSuccessor();
-    return summarizeEntries(names, rows.getValuesList(), request.getRequiredOwner(), end);
+    Name end = names.size() < inspection.getLimit() ? Name.MAX : names.getLast().getSuccessor();
+    return summarizeEntries(names, rows.getValuesList(), inspection.getRequiredOwner(), end);
   }
 
-  static PartitionReply.Builder summarizePage(Page page, String requiredOwner) {
+  static DirectorySummary.Builder summarizePage(Page page, String requiredOwner) {
     return summarizeEntries(
         Lists.transform(page.entries(), CachedEntry::getName),
         Lists.transform(page.entries(), CachedEntry::getEncoded),
@@ -72,14 +80,12 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
         page.end());
   }
 
-  private static PartitionReply.Builder summarizeEntries(
+  private static DirectorySummary.Builder summarizeEntries(
       List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
-    PartitionReply.Builder summary =
-        PartitionReply.newBuilder()
-            .setStatus(Status.OK)
-            .setEndName(end.encode())
-            .setEntryCount(entries.size());
-    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
+    DirectorySummary.Builder summary =
+        DirectorySummary.newBuilder().setEndName(end.encode()).setEntryCount(entries.size());
+    ListingPage.Builder subdirectories =
+        summary.getSubdirectoriesBuilder().setHasMore(!end.equals(Name.MAX));
     for (int index = 0; index < entries.size(); index++) {
       EntryRow attributes = Messages.parse(EntryRow.parser(), entries.get(index));
       if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {

@@ -39,9 +39,12 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
             Fragments.getFragment(directory, transaction.getPartitionIndex()),
             Name.decode(request.getName()),
             Page.MAX_ENTRY_COUNT);
-    return InspectDirectory.summarizePage(page, request.getRequiredOwner())
-        .clearPage()
-        .setAttributes(directory.toByteString());
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setSummary(
+            InspectDirectory.summarizePage(page, proof.getRequiredOwner())
+                .clearSubdirectories()
+                .setDirectory(directory));
   }
 
   /** If the top has moved, the proof says nothing about the obstacle. */

@@ -35,11 +35,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     EntryRow replaced = location.findEntry(transaction);
-    if (step.getEntry().getType() == EntryType.DIRECTORY) {
-      DirectoryChecks.requireLocalEntry(
-          transaction, location.directory(), step.getDirectoryLocator());
-    }
-    transaction.confirmDirectory(location.directory(), step::getDirectoryLocator);
+    DirectoryChecks.prepareAddition(transaction, location.directory(), step::getDirectoryLocator);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());
@@ -50,7 +46,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
         if (step.hasRequiredInodePartition()) {
           Inodes.requireInodePartition(replaced, step.getRequiredInodePartition());
         }
-        reply.setAttributes(replaced.toByteString());
+        reply.getStepBuilder().setPreviousRow(replaced.toByteString());
       } else {
         Permissions.requireOwner(step.getRequiredOwnersList(), replaced);
       }

@@ -41,9 +41,8 @@ final class Rename extends UnlinkingOperation {
     Step.Builder removal = Steps.createStep(source);
     removal
         .getRemoveEntryBuilder()
-        .setDestinationPath(destination.encode())
         .setDestination(Departures.resolvePath(transaction, destination));
-    ByteString removed = Steps.runStep(transaction, removal.build()).getAttributes();
+    ByteString removed = Steps.runStep(transaction, removal.build()).getPreviousRow();
     return moveEntry(transaction, source, Messages.parse(EntryRow.parser(), removed), target);
   }
 
@@ -74,11 +73,17 @@ final class Rename extends UnlinkingOperation {
     EntryRow moved =
         HardLinks.isLink(entry)
             ? entry
-            : PlacementPolicy.keepChecksum(transaction, path, entry)
+            : Writers.markForwarded(PlacementPolicy.keepChecksum(transaction, path, entry))
                 .clearWatchId()
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
+    boolean reparentsDirectory =
+        entry.getType() == EntryType.DIRECTORY
+            && source.directory().getId() != target.directory().getId();
+    if (reparentsDirectory) {
+      DirectoryRanks.prepareMove(transaction, source, entry, target, destination);
+    }
     if (HardLinks.isLink(entry)) {
       if (Permissions.getRequiredOwners(principal, source.directory()).isEmpty()) {
         Inodes.ignoreChanges(transaction, entry);
@@ -89,17 +94,11 @@ final class Rename extends UnlinkingOperation {
     }
     if (source.isLocal(transaction)) {
       source.removeEntry(transaction.getWrites());
-      RemoveEntry.recordMove(
-          transaction,
-          source,
-          entry,
-          destination,
-          Departures.resolvePath(transaction, destination).build());
+      Departures.recordMove(
+          transaction, entry, Departures.resolvePath(transaction, destination).build());
     }
     try {
-      if (entry.getType() == EntryType.DIRECTORY
-          && source.directory().getId() != target.directory().getId()
-          && !DirectoryChecks.isLocalLeaf(transaction, source, entry)) {
+      if (reparentsDirectory && !DirectoryRanks.isRanked(entry)) {
         transaction.awaitStepCapacity(target.directory().getChildPartition());
         transaction.lockEntry(source.directory(), source.name());
         transaction.<Runnable>forEachInParallel(
@@ -114,9 +113,16 @@ final class Rename extends UnlinkingOperation {
       if (e.getStatus() != Status.SAME_FILE || !source.isLocal(transaction)) {
         throw e;
       }
+      // The step's answer may be older than the inode in the reply.
+      EntryRow other = target.findEntry(transaction);
+      if (other == null || other.getId() != entry.getId()) {
+        throw new OperationException(Status.UNAVAILABLE, "the destination has just changed");
+      }
       // POSIX: both names stay.
       transaction.discardWrites();
     }
+    Writers.forwardWriters(
+        transaction, entry, () -> Departures.resolvePath(transaction, destination));
     return createReply((HardLinks.isLink(entry) ? file : moved).toByteString());
   }
 
@@ -131,7 +137,7 @@ final class Rename extends UnlinkingOperation {
     }
     ByteString replacedLink =
         Steps.runStep(transaction, Steps.createStep(target).setPutEntry(put).build())
-            .getAttributes();
+            .getPreviousRow();
     if (!replacedLink.isEmpty()) {
       Inodes.unlink(
           transaction,

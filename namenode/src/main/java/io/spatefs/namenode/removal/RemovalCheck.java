@@ -67,8 +67,7 @@ public final class RemovalCheck {
     ObstacleProof.Builder proof = ObstacleProof.newBuilder();
     traceAncestors(obstacle.node).reversed().forEach(node -> proof.addNames(node.name));
     return PeerClient.createRequest(obstacle.fragment, obstacle.start)
-        .setRequiredOwner(rules.remover().user())
-        .setProveObstacle(proof);
+        .setProveObstacle(proof.setRequiredOwner(rules.remover().user()));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Resolution;
 import io.spatefs.protocol.wire.Status;
@@ -156,7 +157,7 @@ public final class StoredIntent implements LockHolder {
     }
     TransactionId id = record.getIntent().getTransactionId();
     peers.call(
-        TransactionCoordinator.createRequest(id.getSourcePartition(), id).setQueryOutcome(true),
+        PartitionRequest.newBuilder().setPartition(id.getSourcePartition()).setQueryOutcome(id),
         reply -> {
           if (reply.getStatus() == Status.OK) {
             resolve(reply.getResolution());

@@ -3,46 +3,32 @@ package io.spatefs.namenode.txn;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.commit.WriteSet;
-import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
-import io.spatefs.namenode.peer.PeerClient;
-import io.spatefs.namenode.resolve.ReadSet;
-import io.spatefs.namenode.resolve.Reader;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.wait.Suspension;
-import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
-import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Fragments;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.CacheRequest;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +37,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most transactions are one cached read, so the parts that others need are created on demand.
  */
-public final class OwnerTransaction implements Transaction, Reader {
-  private final TransactionServices services;
+public final class OwnerTransaction extends PartitionTransaction {
   private final Procedure<?> procedure;
   private final Runnable resume;
-  private final ReadSet reads = new ReadSet();
+
   private @Nullable OwnedPartition partition;
   private @Nullable WriteSet writes;
   private @Nullable LockSet locks;
@@ -63,28 +48,27 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable PreparedSteps steps;
   private PrepareLimiter.@Nullable Permit preparePermit;
   private @Nullable SubtreePermission subtreePermission;
-  private @Nullable FragmentListing fragmentListing;
-  private FragmentTimes.@Nullable Query timeQuery;
+  private @Nullable FragmentReads fragmentReads;
   private @Nullable Runnable commitAction;
-  private @Nullable Waiter waiter;
+  private @Nullable Resumption resumption;
   private long[] ids = LongArrays.EMPTY_ARRAY;
   private int usedIdCount;
   private long timeMicros;
-  private int woundCount;
-  private boolean loadRecorded;
-  private boolean additionRecorded;
+
   private boolean progressed;
 
   /** {@code resume} schedules the next run of {@code procedure}. */
   public OwnerTransaction(TransactionServices services, Procedure<?> procedure, Runnable resume) {
-    this.services = services;
+    super(services);
     this.procedure = procedure;
     this.resume = resume;
   }
 
   /** Moves to {@code next}, or to no partition, and releases all that the transaction holds. */
   public void bind(@Nullable OwnedPartition next) {
-    cancelWaiter();
+    if (resumption != null) {
+      resumption.cancelWaiter();
+    }
     reads.unpinDirectories();
     if (partition != null) {
       releaseLocks();
@@ -98,7 +82,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     partition = next;
     locks = null;
     results = null;
-    fragmentListing = null;
+    fragmentReads = null;
     ids = LongArrays.EMPTY_ARRAY;
   }
 
@@ -125,6 +109,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     boolean distributed = steps != null && !steps.isEmpty();
     if (writes != null || distributed) {
       WriteSet decided = getWrites();
+      awaitIfPresent(getPartition().findClaimQueue());
       prepareWrites();
       if (steps != null) {
         steps.commit(decided);
@@ -140,32 +125,9 @@ public final class OwnerTransaction implements Transaction, Reader {
   /** Returns only if the buffered writes may be applied in this run (C1). */
   public void prepareWrites() {
     if (writes != null && !writes.getEntries().isEmpty()) {
-      awaitRangeLocks(writes);
       getLocks().prepareWrites(writes, null);
+      getPartition().getGrants().recordWrites(writes, getCacheRequest().getCacheId());
     }
-  }
-
-  /**
-   * Suspends while a listing has locked one of {@code buffered}. The listing may wait for entry
-   * locks.
-   */
-  private void awaitRangeLocks(WriteSet buffered) {
-    for (WriteSet.EntryWrite write : buffered.getEntries()) {
-      WaitList queue =
-          getPartition().getRangeReads().findWriterQueue(write.directory().getId(), write.name());
-      if (queue != null) {
-        releaseLocks();
-        throw suspendOn(queue);
-      }
-    }
-  }
-
-  FragmentTimes.@Nullable Query getTimeQuery() {
-    return timeQuery;
-  }
-
-  void setTimeQuery(FragmentTimes.Query query) {
-    timeQuery = query;
   }
 
   /** Runs {@code action} right after the writes of this run are applied, if they are. */
@@ -187,13 +149,13 @@ public final class OwnerTransaction implements Transaction, Reader {
     progressed = true;
   }
 
-  public OwnedPartition getPartition() {
-    checkState(partition != null, "a read replica has no partition to lock or write");
-    return Objects.requireNonNull(partition);
+  /** Returns false only if the transaction has never asked for a lock or a permit. */
+  public boolean mayBlockOthers() {
+    return locks != null || preparePermit != null;
   }
 
   public boolean wasWounded() {
-    return woundCount > 0;
+    return resumption != null && resumption.wasWounded();
   }
 
   /** Like {@link #readRows}, for several reads at once. */
@@ -203,8 +165,24 @@ public final class OwnerTransaction implements Transaction, Reader {
 
   /** Resumes after a short random delay, in which the winner of a conflict can proceed. */
   Suspension backOff() {
-    resumeAfterRandomDelay(1);
+    return backOff(/* overloaded= */ false);
+  }
+
+  /** Like {@link #backOff()}. The delay doubles with each refusal by an overloaded peer. */
+  Suspension backOff(boolean overloaded) {
+    getResumption().scheduleAfterBackoff(overloaded);
     return new Suspension();
+  }
+
+  /** Resumes once the loop has written to its sockets. */
+  Suspension yieldToNetwork() {
+    // A timer, unlike a task, runs after the buffered sends are flushed.
+    services.environment().loop().schedule(Duration.ofNanos(1), createWaiter()::wake);
+    return new Suspension();
+  }
+
+  CacheRequest getCacheRequest() {
+    return procedure.getCacheRequest();
   }
 
   boolean holdsLocks() {
@@ -233,6 +211,13 @@ public final class OwnerTransaction implements Transaction, Reader {
     return results;
   }
 
+  private Resumption getResumption() {
+    if (resumption == null) {
+      resumption = new Resumption(services.environment().loop(), resume);
+    }
+    return resumption;
+  }
+
   private LockSet getLocks() {
     if (locks == null) {
       locks = new LockSet(this, getPartition());
@@ -240,28 +225,17 @@ public final class OwnerTransaction implements Transaction, Reader {
     return locks;
   }
 
+  private FragmentReads getFragmentReads() {
+    if (fragmentReads == null) {
+      fragmentReads = new FragmentReads(services.fragmentTimes(), this);
+    }
+    return fragmentReads;
+  }
+
   private void endRun() {
     if (locks != null) {
       locks.endRun();
     }
-  }
-
-  private void resumeAfterRandomDelay(int delayFactor) {
-    EventLoop loop = services.environment().loop();
-    loop.schedule(
-        Duration.ofMillis(2 + loop.getRandom().nextInt(10 * delayFactor)), createWaiter()::wake);
-  }
-
-  private void cancelWaiter() {
-    if (waiter != null) {
-      waiter.cancel();
-      waiter = null;
-    }
-  }
-
-  @Override
-  public ReadSet getReadSet() {
-    return reads;
   }
 
   @Override
@@ -288,36 +262,17 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public void wound() {
     releaseLocks();
-    // Repeated wounds mean that the winner needs longer, for example to fetch the rest of its path.
-    resumeAfterRandomDelay(1 << Math.clamp(woundCount++ - 1L, 0, 6));
+    getResumption().scheduleAfterWound();
   }
 
   @Override
   public Waiter createWaiter() {
-    cancelWaiter();
-    Waiter created = new Waiter(resume);
-    waiter = created;
-    return created;
+    return getResumption().createWaiter();
   }
 
   @Override
   public int getPartitionIndex() {
     return procedure.getPartitionIndex();
-  }
-
-  @Override
-  public int getPartitionCount() {
-    return services.environment().options().partitionCount();
-  }
-
-  @Override
-  public PartitionHeaderOrBuilder getHeader() {
-    return getPartition().getLog().getHeader();
-  }
-
-  @Override
-  public long getEpoch() {
-    return getPartition().getLog().getEpoch();
   }
 
   @Override
@@ -346,46 +301,13 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  @Nullable WriteSet findWrites() {
+    return writes;
+  }
+
+  @Override
   public void discardWrites() {
     writes = null;
-  }
-
-  @Override
-  public <T> void forEachInParallel(List<T> items, Consumer<T> reader) {
-    Suspension last = null;
-    for (T item : items) {
-      try {
-        reader.accept(item);
-      } catch (Suspension suspension) {
-        last = suspension;
-      } catch (OperationException e) {
-        // This operation's own reads may fill the bound, so it continues when they have returned.
-        throw last != null && e.getStatus() == Status.OVERLOADED ? last : e;
-      }
-    }
-    if (last != null) {
-      throw last;
-    }
-  }
-
-  @Override
-  public EntryRow resolveParent(Principal principal, SpatePath path) {
-    return services.resolver().resolveParent(this, principal, path);
-  }
-
-  @Override
-  public EntryRow resolveDirectory(Principal principal, SpatePath path) {
-    return services.resolver().resolveDirectory(this, principal, path);
-  }
-
-  @Override
-  public List<EntryRow> resolveAncestors(SpatePath path) {
-    return services.resolver().resolveAncestors(this, path);
-  }
-
-  @Override
-  public boolean hasPassedWatch() {
-    return reads.hasPassedWatch();
   }
 
   @Override
@@ -401,82 +323,28 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public ByteString readInodeSnapshot(EntryRow directory, Name name) {
-    checkState(getRequestClass() == RequestClass.CLIENT_READ, "only a read may use a snapshot");
-    return services.resolver().readInodeSnapshot(this, directory, name);
-  }
-
-  @Override
   public boolean hasDiscardedStepError() {
     return steps != null && steps.hasDiscardedError();
   }
 
   @Override
-  public void ignoreVersion(CachedEntry entry) {
-    reads.getEntries().removeIf(entry::equals);
-  }
-
-  @Override
-  public Page readPage(EntryRow directory, Name start, int limit) {
-    return services.resolver().readPage(this, directory, start, limit);
-  }
-
-  @Override
   public ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
-    if (Fragments.isSplit(directory)) {
-      if (fragmentListing == null || fragmentListing.getDirectoryId() != directory.getId()) {
-        fragmentListing = new FragmentListing(this, directory.getId());
-      }
-      return fragmentListing.readEncodedPage(directory, start, limit, encoder);
-    }
-    return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
-  }
-
-  @Override
-  public @Nullable Page findReclaimableChildren(EntryRow directory, int limit) {
-    OwnedPartition owned = getPartition();
-    Page page = owned.openDirectory(directory).readPage(Name.MIN, limit);
-    if (page.hasMore()
-        || owned.getLocks().findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE)
-            != null) {
-      return null;
-    }
-    owned.recordPossibleRemoval(directory);
-    return page;
+    return Fragments.isSplit(directory)
+        ? getFragmentReads().readEncodedPage(directory, start, limit, encoder)
+        : services.resolver().readEncodedPage(this, directory, start, limit, encoder);
   }
 
   @Override
   public long readChildChangeMicros(EntryRow directory) {
-    if (Fragments.isSplit(directory)) {
-      return services.fragmentTimes().readChildChangeMicros(this, directory);
-    }
-    return services.resolver().readChildChangeMicros(this, directory);
+    return Fragments.isSplit(directory)
+        ? getFragmentReads().readChildChangeMicros(directory)
+        : services.resolver().readChildChangeMicros(this, directory);
   }
 
   @Override
   public ReadResult readRows(Read.Builder read) {
     return readAllRows(List.of(read.build())).getFirst();
-  }
-
-  @Override
-  public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
-    services.resolver().requireListable(this, directory, start);
-    return readRows(
-        filter
-            .setKey(RecordKeys.encodeEntryKey(directory.getId(), start.bytes()))
-            .setEndKey(RecordKeys.encodeEntryKey(directory.getId(), Name.MAX.bytes())));
-  }
-
-  @Override
-  public @Nullable ByteString findImmutableRow(ByteString key) {
-    return services.immutableRows().getIfPresent(key);
-  }
-
-  @Override
-  public void putImmutableRow(ByteString key, ByteString value) {
-    getWrites().writeRow(key, value);
-    services.immutableRows().put(key, value);
   }
 
   @Override
@@ -530,7 +398,6 @@ public final class OwnerTransaction implements Transaction, Reader {
     checkState(
         otherPartition != getPartitionIndex(), "a step in the own partition needs no intent");
     awaitStepCapacity(otherPartition);
-    awaitRangeLocks(getWrites());
     getLocks().prepareWrites(getWrites(), Lock.Mode.WRITE);
     if (steps == null) {
       steps = new PreparedSteps(services.coordinator(), this);
@@ -545,64 +412,5 @@ public final class OwnerTransaction implements Transaction, Reader {
       subtreePermission = new SubtreePermission(services.watches(), this);
     }
     subtreePermission.requireRemovable(remover, path, parent, entry);
-  }
-
-  @Override
-  public void requireLatestEpoch() {
-    reads.requireDurable(getPartition().getLog().appendFence());
-  }
-
-  @Override
-  public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {
-    CachedDirectory cached = getPartition().openDirectory(directory);
-    if (!cached.isConfirmed(directory.getFragment()) && getPartition().mayBeRemoved(directory)) {
-      PartitionRequest.Builder request =
-          PeerClient.createConfirmation(
-              locator.get(), directory.getId(), cached.getConfirmationSequence());
-      request.getConfirmDirectoryBuilder().setExpectedSplit(directory.getFragment());
-      if (call(request.setPriority(getWaitPriority()).build()).getStatus() != Status.OK) {
-        throw new OperationException(
-            Status.UNAVAILABLE, "directory " + directory.getId() + " was just moved or removed");
-      }
-    }
-    cached.markConfirmed(directory.getFragment());
-    if (!additionRecorded) {
-      additionRecorded = true;
-      boolean internalRename = writes != null && writes.removesChildOf(directory.getId());
-      services.splitter().recordAddition(getPartition(), directory, internalRename, locator);
-    }
-  }
-
-  @Override
-  public void recordLoad(SpatePath path, int depth) {
-    if (!loadRecorded) {
-      loadRecorded = true;
-      services
-          .environment()
-          .meter()
-          .recordOperation(
-              getPartitionIndex(), getRequestClass() == RequestClass.CLIENT_MUTATION, path, depth);
-    }
-  }
-
-  @Override
-  public int getAddedSubdirectoryCount(EntryRow directory) {
-    return getPartition().openDirectory(directory).getAddedSubdirectoryCount();
-  }
-
-  @Override
-  public boolean isKnownLeaf(EntryRow directory) {
-    Page page = getPartition().openDirectory(directory).readPage(Name.MIN, Page.MAX_ENTRY_COUNT);
-    return !page.hasMore()
-        && page.entries().stream().noneMatch(entry -> EntryRows.isDirectory(entry.getEncoded()))
-        && getPartition()
-                .getLocks()
-                .findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE)
-            == null;
-  }
-
-  @Override
-  public void recordPath(EntryRow directory, SpatePath path) {
-    getPartition().openDirectory(directory).setPathHash(path.hashCode());
   }
 }

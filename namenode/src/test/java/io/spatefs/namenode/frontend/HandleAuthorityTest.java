@@ -30,9 +30,9 @@ class HandleAuthorityTest {
   }
 
   @Test
-  void handleExpiresAfterOneDay() {
-    nowMicros += TimeUnit.DAYS.toMicros(1);
-    assertThat(isAccepted(handle, "alice")).isFalse();
+  void handleNeedsNoRenewal() {
+    nowMicros += TimeUnit.DAYS.toMicros(100);
+    assertThat(isAccepted(handle, "alice")).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.spatefs.platform.invoker;
 
+import io.spatefs.platform.local.Processes;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
@@ -33,6 +34,14 @@ public final class InvokerCommand implements Callable<Integer> {
       description = "Directory for the namenodes' logs and process records.")
   private Path directory = Path.of("");
 
+  // Outside a CPU cgroup, Linux divides the cores equally among sessions, so all namenodes together
+  // would get the share of one store node. `cluster up` sets this; see journal/cold-fleet.md. It is
+  // off by default, because a terminal's signals then miss the namenodes.
+  @Option(
+      names = "--detach-instances",
+      description = "Starts each namenode in a session of its own, with " + Processes.SETSID + ".")
+  private boolean detachInstances;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Settings settings = config.loadSettings();
@@ -41,7 +50,8 @@ public final class InvokerCommand implements Callable<Integer> {
         PrivateFiles.createDirectory(directory).toAbsolutePath().resolve("namenode.properties");
     restrictExistingFiles(settings);
     NamenodeCommand command =
-        new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
+        new NamenodeCommand(
+            settings, configFile, NettyRuntime.mayUseTls(settings, address), detachInstances);
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
         Invoker invoker = new Invoker(runtime, runtime, settings, address, directory, command)) {
       // A copy, because it includes the --set overrides.

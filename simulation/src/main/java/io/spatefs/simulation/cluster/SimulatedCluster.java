@@ -43,7 +43,11 @@ public final class SimulatedCluster {
     this.scheduler = scheduler;
     this.options = options;
     network = new SimulatedNetwork(scheduler, LinkFaults.createReliable(options.latencyNanos()));
-    store = new SimulatedStore(scheduler, LinkFaults.createReliable(options.storeLatencyNanos()));
+    store =
+        new SimulatedStore(
+            scheduler,
+            LinkFaults.createReliable(options.storeLatencyNanos()),
+            options.getNamenodeOptions().partitionCount());
     platform = new SimulatedPlatform(this);
     for (int index = 0; index < getCoordinatorAddresses().size(); index++) {
       startCoordinator(index);

@@ -22,7 +22,12 @@ import java.util.function.Supplier;
  */
 final class LeaseHolder implements Lease.Listener {
   /** Operations per second, by partition. */
-  record Load(IntToDoubleFunction readRates, IntToDoubleFunction writeRates) {}
+  record Load(
+      IntToDoubleFunction readRates, IntToDoubleFunction writeRates, int relaysPerOperation) {
+    Load(IntToDoubleFunction readRates, IntToDoubleFunction writeRates) {
+      this(readRates, writeRates, 0);
+    }
+  }
 
   private record Obligation(LeaseId generation, BooleanSupplier fulfilled, String description) {}
 
@@ -151,7 +156,10 @@ final class LeaseHolder implements Lease.Listener {
         report.setOwnedPartitionCount(report.getOwnedPartitionCount() + (owned ? 1 : 0));
       }
     }
-    return report.setPreparing(preparing).setReadCount(operationCount);
+    return report
+        .setPreparing(preparing)
+        .setReadCount(operationCount)
+        .setRelayedCount(load.get().relaysPerOperation * operationCount);
   }
 
   @Override

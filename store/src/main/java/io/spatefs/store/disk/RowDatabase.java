@@ -162,10 +162,8 @@ public final class RowDatabase implements AutoCloseable {
             if (filter.skipRow(value)) {
               continue;
             }
-            result
-                .addKeys(RowKeys.decodeKey(rows.key()))
-                .addValues(UnsafeByteOperations.unsafeWrap(value));
-            if (result.getKeysCount() == read.getLimit()) {
+            if (!filter.addRow(
+                result, RowKeys.decodeKey(rows.key()), UnsafeByteOperations.unsafeWrap(value))) {
               break;
             }
           }

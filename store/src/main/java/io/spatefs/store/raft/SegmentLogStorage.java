@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentLogStorage implements LogStorage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLogStorage.class);
   private static final int MAX_SPARE_FILES = 8;
+  private static final int SCRATCH_BYTES = 256 << 10;
 
   /**
    * Precedes the {@link RaftEntry} of a record: a magic number, a version and three spare bytes.
@@ -39,6 +40,7 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   private final Deque<Path> spareFiles = new ArrayDeque<>();
   private final List<RaftEntry> boundaryEntries = new ArrayList<>();
+  private final ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
 
   SegmentLogStorage(Path directory, int segmentBytes) throws IOException {
     this.directory = directory;
@@ -127,11 +129,12 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
     if (getLastSegment().getUsedBytes() >= segmentBytes) {
       addSegment(firstIndex);
     }
-    getLastSegment().appendRecords(entries.stream().map(SegmentLogStorage::encodeEntry).toList());
+    getLastSegment()
+        .appendRecords(entries.stream().map(SegmentLogStorage::encodeEntry).toList(), scratch);
   }
 
-  private static byte[] encodeEntry(RaftEntry entry) {
-    return ENTRY_HEADER.concat(entry.toByteString()).toByteArray();
+  private static ByteString encodeEntry(RaftEntry entry) {
+    return ENTRY_HEADER.concat(entry.toByteString());
   }
 
   @Override

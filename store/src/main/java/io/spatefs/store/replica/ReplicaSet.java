@@ -2,6 +2,7 @@ package io.spatefs.store.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.raft.NodeContext;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,11 +36,19 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private final NodeContext context;
+  private final ProposalPacer pacer;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
+  private volatile Consumer<ShardRoute> routeListener = _ -> {};
 
   public ReplicaSet(NodeContext context) {
     this.context = context;
+    pacer = new ProposalPacer(context.tuning().batchInterval());
+  }
+
+  /** Applies to the replicas that are opened afterwards. */
+  void setRouteListener(Consumer<ShardRoute> listener) {
+    routeListener = listener;
   }
 
   @Nullable ShardReplica findReplica(int shard) {
@@ -113,7 +123,9 @@ public final class ReplicaSet implements AutoCloseable {
       return;
     }
     try {
-      replicas.put(shard, new ShardReplica(context, shard, () -> yieldToNewLeaders(shard)));
+      replicas.put(
+          shard,
+          new ShardReplica(context, shard, pacer, () -> yieldToNewLeaders(shard), routeListener));
       failures.remove(shard);
     } catch (IOException | RuntimeException e) {
       recordFailure(shard, "cannot open the replica: " + e);

@@ -1,6 +1,9 @@
 package io.spatefs.store.replica;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Maps;
 import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -10,6 +13,7 @@ import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.protocol.wire.StoreSnapshot;
 import io.spatefs.store.PartitionRules;
 import io.spatefs.store.PartitionRules.CommitAction;
+import io.spatefs.store.PathRead;
 import io.spatefs.store.disk.RowDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,10 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -40,7 +42,7 @@ final class ShardState implements AutoCloseable {
   private final RowDatabase database;
   private final int firstPartition;
 
-  private final AtomicReferenceArray<PartitionState> states;
+  private final List<MutablePartitionState> states;
   private final Map<Long, Cut> cuts = new ConcurrentHashMap<>();
 
   /** Readers hold it shared, so that native objects are not freed under them. */
@@ -55,8 +57,7 @@ final class ShardState implements AutoCloseable {
   ShardState(RowDatabase database, int firstPartition, StoreSnapshot snapshot, long snapshotIndex) {
     this.database = database;
     this.firstPartition = firstPartition;
-    this.states =
-        new AtomicReferenceArray<>(snapshot.getStatesList().toArray(PartitionState[]::new));
+    this.states = snapshot.getStatesList().stream().map(MutablePartitionState::new).toList();
     this.readableIndex = snapshot.getReadableIndex();
     this.readable = snapshotIndex >= readableIndex;
   }
@@ -76,6 +77,7 @@ final class ShardState implements AutoCloseable {
                 result.setDurable(applyIngest(operation.getIngest()) != CommitAction.FENCE);
             case CLAIM ->
                 result.setState(applyClaim(operation.getPartition(), operation.getClaim()));
+            case FENCE -> result.setUnfenced(applyFence(operation.getFence()));
             case CUT_STEP ->
                 applyCutStep(operation)
                     ? result.setCutIndex(index)
@@ -88,11 +90,11 @@ final class ShardState implements AutoCloseable {
   }
 
   private CommitAction applyCommit(Commit commit) throws RocksDBException {
-    PartitionState state = getState(commit.getPartition());
-    CommitAction action = PartitionRules.checkCommit(state, commit);
+    MutablePartitionState state = getMutableState(commit.getPartition());
+    CommitAction action = state.checkCommit(commit, 0);
     if (action == CommitAction.APPLY) {
       database.applyCommit(commit);
-      states.set(commit.getPartition() - firstPartition, PartitionRules.applyCommit(state, commit));
+      state.applyCommit(commit);
       writeCount++;
     }
     return action;
@@ -111,8 +113,16 @@ final class ShardState implements AutoCloseable {
     PartitionState state =
         PartitionRules.applyClaim(
             getState(partition), claim.getExpectedEpoch(), claim.getClaimant());
-    states.set(partition - firstPartition, state);
+    getMutableState(partition).setState(state);
     return state;
+  }
+
+  private Owners applyFence(Owners owners) {
+    return PartitionRules.applyFence(
+        Maps.asMap(
+            ContiguousSet.closedOpen(0, states.size()), index -> states.get(index).getState()),
+        owners,
+        (index, state) -> states.get(index).setState(state));
   }
 
   /** Returns whether the step succeeded on this replica. Cuts are not part of a snapshot. */
@@ -156,6 +166,10 @@ final class ShardState implements AutoCloseable {
   }
 
   PartitionState getState(int partition) {
+    return getMutableState(partition).getState();
+  }
+
+  MutablePartitionState getMutableState(int partition) {
     return states.get(partition - firstPartition);
   }
 
@@ -177,7 +191,7 @@ final class ShardState implements AutoCloseable {
         == PartitionRules.ReadAction.RETRY) {
       return null;
     }
-    ReadResult rows = database.readRows(read, null);
+    ReadResult rows = PathRead.readRows(read, get -> database.readRows(get, null));
     // Checked afterwards, because a later epoch may have written during the read.
     boolean fenced =
         PartitionRules.checkRead(getState(read.getPartition()), read)
@@ -204,7 +218,7 @@ final class ShardState implements AutoCloseable {
 
   /** Must be called on the thread that applies the log. */
   List<PartitionState> copyStates() {
-    return IntStream.range(0, states.length()).mapToObj(states::get).toList();
+    return states.stream().map(MutablePartitionState::getState).toList();
   }
 
   /** Saves the rows while the log is being applied. Returns the last index they may include. */
