@@ -2,8 +2,7 @@
 """Runs a series of bursts on separate machines and merges their reports. See docs/benchmarking.md.
 
 Every machine runs the same schedule by its own wall clock, so the script needs no connection between them.
-Each build has one store for the whole series. Each run gets new coordinators, invokers and namenodes,
-unless the previous one has keep_fleet.
+Each build has one store for the whole series. Each run gets new coordinators, invokers and namenodes.
 """
 
 import argparse
@@ -15,7 +14,6 @@ import shutil
 import signal
 import subprocess
 import tarfile
-import threading
 import time
 import tomllib
 from pathlib import Path
@@ -24,25 +22,18 @@ RUN_DEFAULTS = {
     "workload": "pipeline",
     "profile": "3000:5s,3000-250000:30s,250000:30s",
     "workers": 40000,
-    "threads": 1,
     "options": "--fault-interval 10s",
     "settings": [],
-    "store_faults": [],
-    "mounts": 0,
-    "mount_faults": [],
     "start_seconds": 25,
     "warmup_seconds": 20,
     "drain_seconds": 6,
     "repeats": 1,
-    "keep_fleet": False,
-    "chaos": "",
 }
 FIRST_START_SECONDS = 15
 STOP_SECONDS = 3
 FIRST_PORT = 7000
 ECHO_PORT = 6990
 ECHO_SERVER_COUNT = 3
-FAULT_SIGNALS = {"KILL": signal.SIGKILL, "STOP": signal.SIGSTOP}
 
 
 def read_series(file):
@@ -67,51 +58,27 @@ def compute_run_seconds(run):
     return sum(run[f"{phase}_seconds"] for phase in ("start", "warmup", "drain")) + compute_load_seconds(run) + STOP_SECONDS
 
 
-def compute_base_port(series, build):
-    return FIRST_PORT + 1000 * list(series["builds"]).index(build)
-
-
-def compute_setup_seconds(series):
-    return FIRST_START_SECONDS + series.get("import", {}).get("seconds", 0)
-
-
 def format_settings(settings):
     return [f"--set={setting}" for setting in settings]
 
 
-def check_faults(run, kind, index_key, host_count):
-    expected_values = {
-        "signal": list(FAULT_SIGNALS),
-        index_key: range(host_count),
-        "second": range(compute_load_seconds(run)),
-    }
-    for fault in run[f"{kind}_faults"]:
-        remaining_seconds = compute_load_seconds(run) - fault.get("second", 0)
-        for key, values in (expected_values | {"duration_seconds": range(remaining_seconds + 1)}).items():
-            if fault.get(key) not in values:
-                raise SystemExit(f"run {run['name']}: {key} of a {kind} fault is {fault.get(key)!r}; expected one of {values}")
-
-
 def prepare_series(arguments):
     series = read_series(arguments.series)
-    for run in series["runs"]:
-        check_faults(run, "store", "store_index", len(series["hosts"]["stores"]))
-        check_faults(run, "mount", "generator_index", len(series["hosts"]["generators"]) if run["mounts"] else 0)
     arguments.directory.mkdir(parents=True)
     shutil.copy(arguments.series, arguments.directory / "series.toml")
-    for name, build in series["builds"].items():
+    for index, (name, build) in enumerate(series["builds"].items()):
         home = arguments.directory / name
         shutil.copytree(Path(build["checkout"], "bin"), home / "bin")
         shutil.copytree(Path(build["checkout"], "cli/target/lib"), home / "lib")
         hosts = [f"--{role}={','.join(series['hosts'][role])}" for role in ("stores", "coordinators", "invokers")]
         subprocess.run(
-            [home / "bin/spate", "cluster", "init", f"--dir={home / 'config'}", f"--base-port={compute_base_port(series, name)}"]
+            [home / "bin/spate", "cluster", "init", f"--dir={home / 'config'}", f"--base-port={FIRST_PORT + 1000 * index}"]
             + hosts
             + format_settings(build.get("settings", [])),
             check=True,
             stdout=subprocess.DEVNULL,
         )
-    print(f"The series takes {compute_setup_seconds(series) + sum(map(compute_run_seconds, series['runs']))} s.")
+    print(f"The series takes {FIRST_START_SECONDS + sum(map(compute_run_seconds, series['runs']))} s.")
 
 
 def sleep_until(epoch_seconds):
@@ -133,33 +100,6 @@ def kill_process_tree(pid):
         pass
 
 
-def read_machine_counters():
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-    ticks_per_second = os.sysconf("SC_CLK_TCK")
-    return {"busy_cores": (user + nice + system + irq + softirq) / ticks_per_second, "steal_cores": steal / ticks_per_second}
-
-
-def record_machine_usage(file, load_time, second_count):
-    """Writes the machine's CPU use and steal in each second of a load."""
-    sleep_until(load_time)
-    previous = read_machine_counters()
-    series = {key: [] for key in previous}
-    for second in range(second_count):
-        sleep_until(load_time + second + 1)
-        current = read_machine_counters()
-        for key, values in series.items():
-            values.append(round(current[key] - previous[key], 2))
-        previous = current
-    file.write_text(json.dumps(series))
-
-
-def inject_fault(process, fault, load_time):
-    sleep_until(load_time + fault["second"])
-    process.send_signal(FAULT_SIGNALS[fault["signal"]])
-    time.sleep(fault["duration_seconds"])
-    process.send_signal(signal.SIGCONT)
-
-
 class Machine:
     """One machine's processes in a series."""
 
@@ -170,11 +110,6 @@ class Machine:
             role: hosts.index(arguments.host) for role, hosts in self.series["hosts"].items() if arguments.host in hosts
         }
         self.processes = []
-        self.stores = {}
-        self.mounts = {}
-        # The runs that have used the present fleet, and the index of its first process.
-        self.fleet_directories = []
-        self.fleet_process_index = 0
 
     def start_spate(self, build, log_file, *command, config="cluster", java_options=""):
         home = self.arguments.directory.resolve() / build
@@ -185,132 +120,56 @@ class Machine:
         self.processes.append(process)
         return process
 
-    def kill_processes(self, processes):
-        for process in reversed(processes):
+    def kill_processes(self, retained_count):
+        while len(self.processes) > retained_count:
+            process = self.processes.pop()
             if process.poll() is None:
                 kill_process_tree(process.pid)
                 process.wait()
 
-    def kill_processes_from(self, first_index):
-        """Keeps the stores, which a fault may have restarted since."""
-        self.kill_processes([process for process in self.processes[first_index:] if process not in self.stores.values()])
-
-    def start_store(self, build):
-        port = compute_base_port(self.series, build)
-        command = ["store", "run", f"--address={self.arguments.host}:{port}", f"--dir={self.arguments.data / build}"]
-        java_options = self.series["builds"][build].get("store_java_options", "")
-        self.stores[build] = self.start_spate(build, self.arguments.output / f"store-{build}.log", *command, java_options=java_options)
-
-    def inject_store_fault(self, build, fault, load_time):
-        inject_fault(self.stores[build], fault, load_time)
-        if fault["signal"] == "KILL":
-            self.stores[build].wait()
-            self.start_store(build)
-
-    def start_mounts(self, run, directory, deadline):
-        """Root acts as nobody on these mounts. Their content directory is local, which suits empty files."""
-        home = self.arguments.data.resolve() / "mounts" / run["name"]
-        (home / "contents").mkdir(parents=True)
-        log_file = directory / "mount.log"
-        content_option = f"--set=content.directory={home / 'contents'}"
-        token_file = home / "node.token"
-        for command in (["token", "issue", "node", "--mount", f"--output={token_file}"], ["collector", "--init", content_option]):
-            self.start_spate(run["build"], log_file, *command, config="client").wait()
-        for index in range(run["mounts"]):
-            mount_point = home / str(index)
-            mount_point.mkdir()
-            command = ["mount", mount_point, content_option, f"--set=token.file={token_file}"]
-            self.mounts[mount_point] = self.start_spate(run["build"], log_file, *command, config="client")
-        while not all(map(os.path.ismount, self.mounts)):
-            if time.time() > deadline:
-                raise SystemExit(f"a mount did not start; see {log_file}")
-            time.sleep(0.1)
-
-    def detach_mounts(self):
-        while self.mounts:
-            subprocess.run(["umount", "--lazy", self.mounts.popitem()[0]], check=False)
-
     def run_series(self):
+        output, data = self.arguments.output, self.arguments.data
         if "stores" in self.indexes:
-            for build in self.series["builds"]:
-                self.start_store(build)
+            for index, (name, build) in enumerate(self.series["builds"].items()):
+                address = f"{self.arguments.host}:{FIRST_PORT + 1000 * index}"
+                command = ["store", "run", f"--address={address}", f"--dir={data / name}"]
+                self.start_spate(name, output / f"store-{name}.log", *command, java_options=build.get("store_java_options", ""))
         if self.indexes.get("invokers", ECHO_SERVER_COUNT) < ECHO_SERVER_COUNT:
             command = ["bench", "probe", "echo-server", f"{self.arguments.host}:{ECHO_PORT}"]
-            self.start_spate(self.series["runs"][0]["build"], self.arguments.output / "echo.log", *command)
-        load_time = self.arguments.start_at + compute_setup_seconds(self.series)
-        if "import" in self.series:
-            self.import_namespace(self.series["import"], load_time)
+            self.start_spate(self.series["runs"][0]["build"], output / "echo.log", *command)
+        load_time = self.arguments.start_at + FIRST_START_SECONDS
         for run in self.series["runs"]:
             self.run_burst(run, load_time + run["start_seconds"] + run["warmup_seconds"])
             load_time += compute_run_seconds(run)
             sleep_until(load_time)
 
-    def import_namespace(self, options, end_time):
-        """Each store machine imports one share. No coordinator may start before end_time."""
-        if "stores" in self.indexes:
-            share = f"--shard={self.indexes['stores']}/{len(self.series['hosts']['stores'])}"
-            command = ["import", "--bulk", f"--synthetic={options['synthetic']}", share, "/archive"]
-            sleep_until(self.arguments.start_at)
-            importer = self.start_spate(options["build"], self.arguments.output / "import.log", *command)
-            sleep_until(end_time)
-            if importer.poll() != 0:
-                raise SystemExit(f"the import failed, or took longer than seconds = {options['seconds']}; see import.log")
-        sleep_until(end_time)
-
-    def start_fleet(self, run, directory):
-        self.fleet_process_index = len(self.processes)
+    def run_burst(self, run, load_time):
+        retained_count = len(self.processes)
+        directory = self.arguments.data / "runs" / run["name"]
+        directory.mkdir(parents=True)
         for role, options in (("coordinator", []), ("invoker", [f"--dir={directory / 'invoker'}"])):
             if role + "s" in self.indexes:
                 options += [f"--index={self.indexes[role + 's']}", *format_settings(run["settings"])]
                 self.start_spate(run["build"], directory / f"{role}.log", role, *options)
-
-    def run_burst(self, run, load_time):
-        directory = self.arguments.data / "runs" / run["name"]
-        directory.mkdir(parents=True)
-        if not self.fleet_directories:
-            self.start_fleet(run, directory)
-        self.fleet_directories.append(directory)
-        retained_count = len(self.processes)
-        usage_arguments = (directory / "machine.json", load_time, compute_load_seconds(run))
-        threading.Thread(target=record_machine_usage, args=usage_arguments, daemon=True).start()
         generator = self.start_generator(run, directory, load_time) if "generators" in self.indexes else None
-        for fault in sorted(run["store_faults"], key=lambda fault: fault["second"]):
-            if fault["store_index"] == self.indexes.get("stores"):
-                self.inject_store_fault(run["build"], fault, load_time)
-        for fault in sorted(run["mount_faults"], key=lambda fault: fault["second"]):
-            if fault["generator_index"] == self.indexes.get("generators"):
-                inject_fault(next(iter(self.mounts.values())), fault, load_time)
         end_time = load_time + compute_load_seconds(run) + run["drain_seconds"]
         sleep_until(end_time)
         if generator:
             # A generator that is still running counts its remaining operations as unfinished.
             generator.terminate()
         sleep_until(end_time + STOP_SECONDS - 0.5)
-        if run["keep_fleet"] and run is not self.series["runs"][-1]:
-            self.kill_processes_from(retained_count)
-        else:
-            self.stop_fleet()
-        self.detach_mounts()
-
-    def stop_fleet(self):
-        self.kill_processes_from(self.fleet_process_index)
-        while self.fleet_directories:
-            directory = self.fleet_directories.pop()
-            with tarfile.open(self.arguments.output / f"{directory.name}.tar.gz", "w:gz", compresslevel=3) as archive:
-                archive.add(directory, f"{directory.name}/{self.arguments.host}")
+        self.kill_processes(retained_count)
+        with tarfile.open(self.arguments.output / f"{run['name']}.tar.gz", "w:gz", compresslevel=3) as archive:
+            archive.add(directory, f"{run['name']}/{self.arguments.host}")
 
     def start_generator(self, run, directory, load_time):
         index = self.indexes["generators"]
-        if run["mounts"]:
-            self.start_mounts(run, directory, load_time)
         generator = self.start_spate(
             run["build"],
             directory / "generator.log",
-            *["bench", "run", *shlex.split(run["workload"]), *shlex.split(run["options"]), f"--threads={run['threads']}"],
+            *["bench", "run", *shlex.split(run["workload"]), *shlex.split(run["options"]), "--threads=1"],
             *[f"--profile={run['profile']}", f"--workers={run['workers']}", f"--warmup={run['warmup_seconds']}s"],
             *[f"--shard={index}/{len(self.series['hosts']['generators'])}", f"--start-at={load_time}"],
-            *[f"--mount={mount_point}" for mount_point in self.mounts],
-            *([f"--call-report={directory / 'calls.json'}"] if self.mounts else []),
             f"--report={directory / 'shard.json'}",
             config="client",
             java_options="-Xms3g -Xmx8g",
@@ -321,10 +180,6 @@ class Machine:
             servers = [f"{host}:{ECHO_PORT}" for host in self.series["hosts"]["invokers"][:ECHO_SERVER_COUNT]]
             options = ["--rate=100", f"--duration={compute_load_seconds(run)}s", f"--report={directory / 'probe.json'}"]
             self.start_spate(run["build"], directory / "probe.log", "bench", "probe", "round-trip", *servers, *options)
-        if run["chaos"] and index == len(self.series["hosts"]["generators"]) - 1:
-            sleep_until(load_time - run["warmup_seconds"])
-            options = [*shlex.split(run["chaos"]), f"--report={directory / 'chaos.json'}"]
-            self.start_spate(run["build"], directory / "chaos.log", "chaos", "run", *options, config="client")
         return generator
 
 
@@ -335,49 +190,27 @@ def run_series(arguments):
     try:
         machine.run_series()
     finally:
-        machine.kill_processes(machine.processes)
-        machine.detach_mounts()
-
-
-def format_generators(shard_files, machines):
-    """Returns the median and the slowest generator's read p99, and that one's steal in its worst 10 s."""
-    ranking = sorted((json.loads(file.read_text())["worst_window_read_p99_ms"], file.parent.name) for file in shard_files)
-    slowest_p99_ms, slowest_host = ranking[-1]
-    steal = machines.get(slowest_host, {}).get("steal_cores", [float("nan")])
-    window_steal = max(sum(steal[second : second + 10]) / min(10, len(steal)) for second in range(len(steal)))
-    return f"{ranking[len(ranking) // 2][0]:.0f} / {slowest_p99_ms:.0f}; {window_steal:.2f}"
+        machine.kill_processes(0)
 
 
 def merge_run(arguments, series, run):
-    """Writes the run's report, with the probe's and the machines' figures, and returns its row of the table."""
+    """Writes the run's report, with the probe's figures, and returns its row of the table."""
     directory = arguments.results / run["name"]
     shard_files = sorted(directory.glob("*/shard.json"))
     if len(shard_files) != len(series["hosts"]["generators"]):
         return f"{len(shard_files)} of {len(series['hosts']['generators'])} generators wrote a report"
-    # The workers of a killed or frozen mount must stall, so only their wrong answers count.
-    faulted_files = {directory / series["hosts"]["generators"][fault["generator_index"]] / "shard.json" for fault in run["mount_faults"]}
-    shard_files = [file for file in shard_files if file not in faulted_files]
     report_file = arguments.results / f"{run['name']}.json"
     with (arguments.results / f"{run['name']}.txt").open("w") as summary:
-        command = [arguments.directory / run["build"] / "bin/spate", "bench", "merge"]
-        subprocess.run([*command, f"--report={report_file}", *shard_files], stdout=summary, check=False)
-        if run["mounts"]:
-            call_files = [file.with_name("calls.json") for file in shard_files]
-            call_option = f"--report={arguments.results / run['name']}-calls.json"
-            subprocess.run([*command, call_option, *call_files], stdout=summary, check=False)
+        command = [arguments.directory / run["build"] / "bin/spate", "bench", "merge", f"--report={report_file}"]
+        subprocess.run(command + shard_files, stdout=summary, check=False)
     report = json.loads(report_file.read_text())
-    report["wrong_answer_count"] += sum(json.loads(file.read_text())["wrong_answer_count"] for file in faulted_files)
-    machines = {file.parent.name: json.loads(file.read_text()) for file in sorted(directory.glob("*/machine.json"))}
-    report["conditions"]["machines"] = machines
     probe_text = "-"
     for probe_file in directory.glob("*/probe.json"):
         probe = json.loads(probe_file.read_text())
         figures = {"p50_ms": probe["reads"]["p50_ms"], "worst_window_p99_ms": probe["worst_window_read_p99_ms"]}
         report["conditions"]["round_trip_probe"] = figures
+        report_file.write_text(json.dumps(report).replace(": Infinity", ": 1E+999"))
         probe_text = "{:.1f} / {:.1f}".format(*figures.values())
-    report_file.write_text(json.dumps(report).replace(": Infinity", ": 1E+999"))
-    if any(json.loads(file.read_text())["conditions"].get("pool", {}).get("failed_training_count") for file in shard_files):
-        probe_text += "; TRAININGS FAILED"
     fleet = report["fleet"] or {}
     return " | ".join(
         [
@@ -388,7 +221,6 @@ def merge_run(arguments, series, run):
             f"{report['server_cpu_us_per_operation'] or 0:.0f}",
             f"{fleet.get('max_instance_count')} / {fleet.get('ratio_to_ideal')}",
             probe_text,
-            format_generators(shard_files, machines),
         ]
     )
 
@@ -398,9 +230,8 @@ def merge_series(arguments):
     for output in arguments.outputs:
         for archive in output.rglob("*.tar.gz"):
             shutil.unpack_archive(archive, arguments.results, filter="data")
-    print("| Run | Worst-window p99, ms | p50, ms | Longest, ms | Wrong / unfinished | CPU, µs | Instances / of ideal | Probe p50 / p99, ms "
-          "| Median / slowest generator, ms; its steal, cores |")
-    print("|---" * 9 + "|")
+    print("| Run | Worst-window p99, ms | p50, ms | Longest, ms | Wrong / unfinished | CPU, µs | Instances / of ideal | Probe p50 / p99, ms |")
+    print("|---" * 8 + "|")
     for run in series["runs"]:
         print(f"| {run['name']} | {merge_run(arguments, series, run)} |")
 

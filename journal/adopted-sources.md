@@ -18,21 +18,6 @@ a reader verify only its range, but needs a blob per file. So a reader verifies 
 the holes too. Retrying until the ctime is stable would never end for a large file that is linked every second; instead the read is answered from the bytes that were hashed.
 An edit within the same timestamp tick as a verification goes unnoticed until `fsck --checksums`.
 
-A file that an earlier release adopted has no checksum. After `cp -al`, and after an edit whose mtime was restored followed by `cp -al`, its source has the same size, mtime,
-inode and link count, and a new ctime. Nothing stored tells the two apart, so the read is refused. An operator who trusts the source recovers the file with `spate fs put -f`.
-
-So the checksums have to be recorded while the ctimes still match.
-
-| Who records them | Verdict |
-|---|---|
-| A command in the upgrade steps | An operator who skips it loses files later |
-| Each reader | A file that is never read stays exposed, and a user could vouch for other bytes |
-| The collector, in the background | Chosen. It runs on every cluster, with a superuser's token |
-
-`collector --init` marks a new `content.directory` as migrated, so only a cluster of the preview walks its namespace. Passes repeat at doubling intervals until one finds no work, because
-a rename can hide a file from a pass, and a source's file system may be unmounted. The change requires the file's exact version: a compaction's rule, that nothing was overwritten, would
-let it bring back an owned source that `spate fs rewrite` had just made garbage. The pass has one thread, and its speed was not measured.
-
 Reading petabytes is not always possible, so `--skip-checksums` keeps the earlier behavior, which refuses and never answers wrongly.
 
 `spate import --dry-run --threads 4 --tree`, three alternating runs from the page cache on a busy, shared 32-core machine, in seconds:
@@ -68,5 +53,3 @@ Sparse blobs would have saved the space with no change of extents, but `du` and 
 import and a restore write pages of extents themselves. Page keys follow from the seed, the partition and a counter, so a repeated command overwrites its pages and
 `--abandon` finds them. A restore builds a new tree for each file whose source it replaces. It omits the old pages, which nothing would ever collect.
 The rows of an unfinished transaction may share them, so one more pass over the entries first finds the pages that a restored row still references.
-Each such row at first got its own new tree, so the pages of the row that a rename dropped were never collected. Page keys now follow from the file's id and extents,
-and the lowest partition with such a row stores them. The first partition to arrive would differ when a restore is repeated.

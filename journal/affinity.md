@@ -19,7 +19,7 @@ output, the prepare and the resolution of that publication, and one invalidation
 | **A budget, and the same creating session** | Chosen. Another session's directory starts a group with a full budget. The budget bounds what one session puts together, such as a Python environment. |
 | Move the rows of an inherited directory that turns out to be shared | Not built. Writers and handles address entries by partition, so each child needs forwarding records. A [split](fragments.md) moves no row and is needed anyway. |
 
-Inherited directories that are hot only together are [split too](hot-groups.md), which spreads them better than a move would.
+The price of having only splits is that several inherited directories, each below `namenode.split.rate`, can load one owner together.
 
 The count of a directory's subdirectories is only in its owner's cache. After an eviction or a change of owner it restarts, so the budget is not a strict bound.
 
@@ -62,7 +62,7 @@ be moved into its own subtree, but another move into it may already have its con
 - Revoking the leaf's confirmed state fails, because any later creation in the leaf confirms it again.
 - Checking the leaf's entry in the other move's step fails if the entry was in another partition when that move resolved it.
 
-The rule therefore had that check, and applied only to a directory that was never renamed. [Ranks](directory-ranks.md) have replaced it.
+L9 therefore has that check, and applies only to a directory that was never renamed. `models/leaf.pml` fails without each of its rules.
 
 ## Route hints
 
@@ -78,17 +78,6 @@ With the import rule below, these updates after a redirect gave:
 | Add a rule one level below the one that failed | 0.174 |
 | Both | 0.096 |
 
-## A change near the root
-
-`AffinityScenarioTest` lists 200 tasks on 4 instances, changes their common ancestor, and lists them again.
-
-| Change | Peer requests | Redirects |
-|---|---|---|
-| A new mode | 3, one for each other instance | 0 |
-| A rename | 5; the misrouted request fetches its path | 1 |
-
-Copies are keyed by their parent's id, so those below the changed entry stay valid. The rename needed 8 requests while every miss [prefetched](path-prefetch.md), by hashes that the rename had made wrong.
-
 ## Imports
 
 A model with the client's real hints counted the round trips of a million uniform stats in the synthetic namespace of 2 billion files, with 40 instances, 24 clients and unbounded caches.
@@ -103,5 +92,6 @@ Every rule needs 4.43 store reads per stat.
 | The same, with up to 1,024 directories | 0.000 | 1.82 | 6.25 |
 
 It was a wrong guess that an import should use the rule of `mkdir`: groups that a reader cannot predict are worse than none. An online import therefore hashes its directories.
-A large tree that one session copies in by other means still gets the budget's groups. The limit of 1,024 first lost, because a whole Python environment fits in it.
-It now grows with the source, and the store follows a path within a group; see [cold paths](cold-paths.md).
+A large tree that one session copies in by other means still gets the budget's groups. The limit of 1,024 lost because a whole Python environment fits in it.
+
+Two round trips per cold stat were not reached. Each level's key needs the id in the level above, so the store itself would have to follow the path within a group.

@@ -70,39 +70,3 @@ Going from 10 to 40 instances in one step at 20,000 ops/s cost one second with a
 | Replacements got the worst hosts | The overshoot had used all the others | It leaves 15% of the hosts |
 
 These three changes have not been timed on separate machines.
-
-## Hundreds of instances, and their loss
-
-These single runs have `autoscaler.target.rate=417`, `pipeline` and 4-core virtual machines. They rehearse 600 and 500 instances on fewer machines; the full sizes have not run on this design.
-
-| Burst with a fault every 10 s | Worst-window p99, ms | Probe p99, ms | Machines' CPU time |
-|---|---|---|---|
-| To 75 instances on 10 machines, at 31,250 ops/s; 10 spares | 58 / 102 | 18 | 70 to 94% in the rise, 65% at the peak |
-| To 240 on 40, at 100,000 ops/s; 230 spares | 99 / 158 | 72 | Up to 87% in the rise, 50 to 80% at the peak |
-
-The default fleet on 40 machines has 42 to 60 / 72 to 121 ms, on other days. An operation costs a namenode 870 to 940 µs here, idle time included, against about 100 in the default fleet.
-In the first run, p99 was about 55 / 100 ms while cold instances joined, and 25 / 50 afterwards. With 600 simulated instances, the assigner's tick takes 1.7 ms of every 20, and its longest 130 ms, when all are lost.
-
-| All instances killed | Result |
-|---|---|
-| 63 on 10 machines, at 5,000 ops/s | p99 below 110 ms after 4 s; the longest operation took 3.0 s |
-| 200 on 40, at 16,000 ops/s | Still below the offered rate after 17 s, when a second kill ended the run |
-| 175 on 35, at 14,000 ops/s, with **one join per four cores** | p99 32 / 63 ms after 4 s; the longest operation took 1.5 s; all 175 were back after 15 s |
-
-In the failed run the replacements all started within 10 s, and each compiled and connected to every peer. The machines were 97% busy, and the median loop got a quarter of a core.
-After 9 s, only 45 instances had finished preparing and owned partitions, and about four leases lapsed each second. The invoker's limit had not helped, because it ends when a JVM listens.
-The autoscaler's limit on growth did not apply, because the desired size had not changed. Applying it to the actual size would have allowed the same 10 s, so the limit counts the instances that are still joining.
-
-## The cost of a day
-
-The estimate was 1,030 core-hours: 576 for the store, 298 for namenodes, 85 for trainings and 72 for coordinators. [The manual](../docs/autoscaling.md#cost-of-a-day) has the present calculation.
-
-| Part | Measurement | Change |
-|---|---|---|
-| Trainings | 1,017 core-seconds for 20; [91 starts in two hours](spare-pool.md#lifetime) instead of 455 | 85 to 19 |
-| Coordinators | 0.54 cores for all three at 3,000 ops/s on one machine, and 0.43 in a burst to 62,500 on the store's machines | They need no machines. At 250,000 ops/s they have only run on their own |
-| Namenodes at night | At 3,000 ops/s on one machine, ten use 2.1 cores and three use 0.84. Two bursts from three to 62,500 ops/s had no second above a read p99 of 29 ms before their first fault | A minimum of 3 saves 164. The default stays 10, the size that the requirements name; a burst from 3 to 250,000 ops/s has not run |
-| Namenodes at the peak | 36 in the last standard burst | |
-| Store | Three nodes collapsed at 250,000 ops/s, and six is the smallest size that has carried it | None |
-
-The goal of 700 is missed by the store, which takes 576 because it is sized for the peak all day. With the default fleet it would have to fit in 16 cores.

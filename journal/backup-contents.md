@@ -19,8 +19,6 @@ since the CRC would also cover damaged bytes.
 At first a backup only tested that a copy existed. A copy that was damaged later then spoiled every further generation, each of which was reported as complete while
 the cluster still had the bytes. A backup now reads each copy that it relies on. Comparing sizes or times would miss flipped bits, and sampling would make "complete" a guess.
 
-Packs and a narrower hold came later: see [backup-shares.md](backup-shares.md).
-
 Blobs are found by reading the new segments back, so the store's cut is open for minutes even if the copy takes days.
 
 ## Keeping the collector away

@@ -1,7 +1,5 @@
 # Knowing who still uses a blob
 
-[One client session](client-sessions.md) has since replaced the rows and renewals that this entry describes.
-
 **Problem.** A killed `put` or gateway left its entry and blobs for good. A deleted file became unreadable on NFS after `content.retention`, although it was open.
 The 257th writer evicted the first. A collector that started before its directory was mounted prepared the mount point, and consumed garbage records there.
 The rejected options were rejected on paper.

@@ -92,64 +92,3 @@ DURATION=5s WARMUP=4s JIT_WARMUP=20s bench/single-machine.sh 'pipeline|stat'
 
 In all three `pipeline` runs only 10 of the 11 instances served, at a utilization above 0.85. The outlier policy probably ejects one from the saturated fleet, which would explain a third of the loss.
 The rest is unexplained. The flush scheduler did not change this rate in its own comparison.
-
-## Where the cores go at saturation
-
-The same workload on a machine that ran nothing else, with each thread's CPU time from `/proc`, and AOT caches that were recorded beforehand. With those caches e81f73c6 had 0.95 times
-the release's rate (400k, 391k, 387k against 324k, 411k, 451k), so the 0.72 above did not repeat. Cores, as medians of those three runs:
-
-| `pipeline` | 7fcc23b | e81f73c6 |
-|---|---|---|
-| 11 namenode loops; of that in the kernel | 10.6; 2.6 | 10.3; 1.8 |
-| Their compilers | 0.4 | 1.3 |
-| Their collectors | 0.8 | 0.7 |
-| Store | 5.0 | 4.9 |
-| 6 generator loops | 4.0 | 4.1 |
-| Idle | 9.4 | 9.1 |
-| Packets per second | 274,000 | 177,000 |
-
-**The namenodes' loops are the limit**, at 90 to 99%. They take 26 µs per operation, and the target needs 20.5. Fewer packets saved 2 µs in the kernel, and the Java code has grown by 3.
-The fleet ejected at least three serving instances per run, and cold ones replaced them. [The new outlier policy](outliers.md) ejected 0 to 2, but the compilers still used 0.7 to 1.0 cores.
-
-A loop allocates about 4 KB per operation. Its profile, from one saturated instance on a busy machine, has no large part:
-
-| Part | Share of the samples |
-|---|---|
-| Protocol Buffers: parsing, builders and encoding, of messages and of rows | 27% |
-| First loads in the path memo, the map of directories and the entry index | 16% |
-| Kernel | 14% |
-| `HashMap` and `LinkedHashMap` | 5% |
-| Streams; interface dispatch; the collector's runtime calls; clocks | 3%; 2%; 2%; 2% |
-| Exceptions, which include every suspension | 1% |
-
-### Attempts
-
-One run each, on 11 instances. The last two rows are from a later build, and the host withheld 1.2 and 2.0 cores from their `pipeline`. `stat` ran for 3 s, so it compares only within this table.
-
-| Option | `pipeline`, operations/s | Its loops, µs | `stat`, operations/s | Its loops, µs |
-|---|---|---|---|---|
-| **Defaults** | 381k | 26.4 | 1,300k | 5.9 |
-| The JVM's default inlining limits | 344k | 28.2 | 1,325k | 5.4 |
-| Local packets charged like remote ones: 30% fewer in `pipeline` | 386k | 26.4 | 1,141k | 6.1 |
-| Allocation prefetch of 512 bytes, and no uncommit | 395k | 26.5 | 1,441k | 4.5 |
-| That prefetch alone, in all processes | 355k | 28.2 | 1,239k | 6.4 |
-| A second thread for inbound connections: system calls and codec (8a9a1c77) | 348k | 33.3 | 751k | 15.4 |
-
-- **Inlining.** After 20 s the compilers still used 4.8 cores, and had taken 273 core-seconds against 124. In two alternating pairs of bursts on 16 virtual machines,
-  an operation cost 228 and 209 µs against 203 and 175, and the worst windows were 52 / 89 and 30 / 56 ms against 39 / 81 and 19 / 40. The first pair's spares were probably still training. The limits stay.
-- **The second thread** was meant to use the nine idle cores for the 30% of a loop that is not namespace logic. The prototype hands over single messages. The threads woke 30,000 times a second
-  instead of 3,000, waited for 7 cores' time in run queues, and neither was above 76% busy. A hand-off in batches was not built.
-- **No uncommit** may help `stat`. It was not repeated, and it would keep an idle instance above 150 MiB.
-- **Pipelined commits** cost 4 to 5% here: 404k and 393k with one in flight, against 388k and 375k. They stay for [their latency](commit-pipelining.md).
-- The fair queue no longer boxes its keys, and row keys are not copied. Those were about 4% and 1% of the samples; their gain is below the noise of a run.
-
-`stat` is limited by the generator's six loops, at 85 to 95% against about 65% for the namenodes. In single profiles on a busy machine, starting a call was 16% of such a loop in release 0.1 and is 28% now.
-Seven points of that are the partition hints, and two the client's clock for the lease gate.
-
-What is left would take codecs without message objects, and lookups that overlap their cache misses across a batch. Neither was built.
-
-### Result
-
-[The manual](../docs/speed.md#against-release-01) has 699db8c9: 0.98 times the release's `pipeline` and 0.82 times its `stat`. 8a9a1c77, on another machine, had 0.92 (389k, 394k, 382k against 424k, 435k, 422k)
-and 0.83 (1,366k, 1,529k, 1,500k against 1,808k, 1,872k, 1,814k). The difference between those two series is probably the machines'.
-With [ten generator threads](load-generator.md) `stat` had 0.89, so the generator is not its whole loss: a namenode takes 5.0 µs against 4.7.

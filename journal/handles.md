@@ -22,9 +22,6 @@ The search goes from the entry upwards. From the root downwards it would lose an
 and a forged path would reveal where any directory went. Most deletions leave no record, so a missing record means
 "deleted" only if the handle is newer than the partition's history. Otherwise the answer is "unknown", and the mount says `ESTALE`.
 
-All names of a hard-linked file have one id, so the rename of a later name could replace the record that led to the inode's partition. Once that name was deleted, the search
-reported the file as deleted. The simulator found it in one of 1,200 seeds. A link's record now names the inode's partition.
-
 A file with contents or extended attributes leaves its last row. Without that, a reader missed what another mount wrote
 in the second before it deleted the file. Reclamation writes no such rows, because it removes 10,000 entries per second.
 

@@ -64,6 +64,7 @@ Batching calls by partition was rejected: the subdirectories of a hot directory 
 
 ## Not built
 
-- **One phase at a hot destination.** An unsafe prototype saved that owner a third of its CPU time. The source's paths must be valid when the destination decides, which needs a new protocol, and a split now [spreads that load](random-shapes.md#one-jobs-scaling).
+- **One phase at a hot destination.** An unsafe prototype saved that owner a third of its CPU time. The source's paths must be valid when the destination decides, which needs a new protocol, and a split now spreads that load.
 - **No sharer for an absent entry.** An unsafe prototype saved 15%. `spark-v1` still makes about two fetches and two invalidations per task while its directories are not split.
+- **Shared confirmations,** one in flight per ancestor. They would add up to a commit to a rename's latency.
 - Reclaiming a directory that its owner never cached takes a store read, because a time repair does not adjust the creation time inside an intent.

@@ -1,6 +1,6 @@
 # Independent audit
 
-A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02), [its new Raft](#version-02-with-its-own-raft-and-split-directories), [ranks and fences](#ranks-fences-and-pipelined-commits) and [mounts](#mounts-client-caches-sessions-and-the-collector) have their own sections.
+A model that wrote none of Spate's code did this audit. The last commit audited for version 0.1 is `2c143f8`; [version 0.2](#version-02) and [its new Raft](#version-02-with-its-own-raft-and-split-directories) have their own sections.
 No answer was wrong and no acknowledged write was lost, in 29.4 million recorded operations on separate machines (up to `2336d6b`)
 and 13.8 million later ones **on one machine, in network namespaces**. In the latter, every stall and recovery target was met when faults did not overlap.
 At that commit a namenode host that was cut off from its peers during a resize stalled operations for up to 2.8 s (finding 17). Finding 16 is open.
@@ -322,147 +322,3 @@ The two bold stalls exceed the bound of 600 ms. Faults overlapped in that run, a
 
 Not covered: permissions, timestamps (also F4), listings of several pages, handles, file contents and locks, stopped or skewed clocks, slow or full disks, torn writes, `store add`, `replace` and `salvage`,
 upgrades, large trees and fleets, overload, mounts, the adapters and PostgreSQL. Power losses and network partitions were not repeated after the Raft changes in `f98e092` and `0fa1fdf`.
-
-## Ranks, fences and pipelined commits
-
-The last commit audited is `736bf06f`. No answer was wrong and no acknowledged write was lost in 7.8 million operations under 463 faults. Racing renames livelocked in two ways (findings 20 and 21).
-
-### Method
-
-A new recorder uses the Java client as an ordinary user: four direct and two light clients, and two with `client.deadline=300ms`, whose unknown outcomes a random client resumes.
-It and the checker share no code with `chaos`, and are not in the repository. Each pass ends with `kill -9` of every process under load, a restart, a listing of every directory as part of its history, and fsck.
-
-| Load | Check |
-|---|---|
-| Twelve subtrees at a time, with four workers each: create, mkdir, mkdirs, rename, link, delete, chmod, stat and list. Half of their bursts try to start with 2 or 3 moves that together would form a cycle. A third of the subtrees are imported, and so unranked. | One sequential order explains every status, id, mode and listing. Ids are not reused. |
-| Twelve writers in imported directories of 15,000 to 300,000 files, beside listings in pages of 300 and 10,000 | Each page equals the state of all writers at one instant of its call. |
-
-The checker was given 110 altered histories per pass, ten for each of 11 defects, such as a lost create, a subtree at both paths or neither, a cycle and a torn page. It rejected all, except four in pass 20.
-Two alterations could by chance yield a valid history, for example by omitting a name that was deleted during the listing. With those cases excluded, it rejected all 110 of that pass.
-
-Nine network namespaces held 3 store nodes, 3 coordinators and 3 invokers, with 6 to 9 namenodes, 2 spares and 4 shards. The 32 cores were shared with other work, at a load average of 13 to 114, so **the stalls are no measurement of the bounds**.
-The faults were kills and freezes of each role, a throttled namenode, kills of all namenodes or all store nodes, and silent cuts of a host from its peers, the coordinators, the store or the clients.
-"Small" means 24 to 64 partitions, a cache of 1 or 4 MiB, a split rate of 2 to 10, relayed invalidations, and overlapping faults.
-
-| Pass | Commit | Settings | Faults | Operations | Writes | Directory renames | Resumed | Violations | fsck |
-|---|---|---|---|---|---|---|---|---|---|
-| 17 | `2c647525` | Small | 69 | 472,859 | 203,063 | 18,547 | 454 | 0 | clean |
-| 18 | `2c647525` | Default | 48 | 1,765,272 | 773,957 | 66,789 | 195 | 0 | clean |
-| 19 | `620b6191` | Small | 91 | 655,788 | 288,906 | 24,937 | 390 | 0 | clean |
-| 20 | `ecf77e05` | Default | 44 | 1,367,597 | 595,772 | 52,056 | 291 | 0 | clean |
-| 21 | `fd283c80` | Default | 1 | 595,279 | 263,302 | 22,249 | 155 | 0 | clean |
-| 22 | `95cc3fa0` | Small | 99 | 1,002,724 | 435,947 | 38,571 | 410 | 0 | clean |
-| 23 | `95cc3fa0` | Default | 44 | 1,409,552 | 620,248 | 53,158 | 289 | 0 | clean |
-| 24 | `736bf06f` | Small | 67 | 534,182 | 229,550 | 21,180 | 422 | 0 | clean |
-
-The simulator passed 3,000 seeds from 8,100,000 at `95cc3fa0`, and 3,000 from 8,200,000 at `736bf06f`.
-
-The longest operations were 49 s (finding 20), 47 s (the restart of pass 19, at a load average of 114, while leases kept lapsing) and 26 s (finding 21).
-In pass 23 a killed namenode stalled operations for 0.16, 0.21 and 1.9 s, a frozen one for 0.29 to 1.0 s, a killed store node for 0.15 to 2.0 s, and a restart of all store nodes for 2.8 and 7.5 s.
-Those above the bounds were not traced. Neither was a page of that pass that took 6.2 s just after repeated freezes, nor 12.8 s for the first listings of pass 21, before any fault.
-
-### Findings
-
-Both were reproduced without faults on four instances, and compared with `e81f73c6`. The simulator bounds only the time after the last fault, by 30 s, and saw neither.
-
-| | Finding | State |
-|---|---|---|
-| 20 | `mv A B/x` and `mv B A/y` reduced each other's rank in turn. Of 10,000 pairs, 61 took over 1 s; at `e81f73c6` the longest took 141 ms. | Fixed in `3010cd73`. Retested: at most 110 ms. |
-| 21 | `mv -T A/c B` and `mv -T B/c A`, which must both fail, livelock: 31 of 243 pairs had no answer after 5 s; at `e81f73c6` the longest of 3,781 took 202 ms. Since `1fc717a7` a step whose error is outdated is repeated without a random delay. | Fixed by a backoff from the second repeat on. With it the longest of 3,439 pairs took 140 ms, and the scenario tests and 1,000 seeds passed. |
-
-Reading the diffs of the ranks, the fences and the early acknowledgement found no hole in their safety. fsck does not check the order of ranks; only the simulator does.
-
-### Changed tests
-
-| Test | Verdict |
-|---|---|
-| `DurabilityChecker`, replaced by a check of linearizability | Stricter, but it ignored `expected_id` altogether. The failing seeds pass if only an id that the model has not learned is exempt, so the model was at fault. `fd283c80` narrows the exemption. |
-| `mount_faults.py` | Stricter for a job without a lock, but it lost the case of a writer that sees no error before its shell creates a marker. `57d5e05b` restores that under a lock; it passes. |
-| `RenameScenarioTest`, 1 to 3 batches in place of 2 to 4 | The upper bound is stricter, and the first request is now batched too. |
-| `DirectoryPlacementTest`, `FragmentsTest`, `SparePoolScenarioTest`, `LeaderPlacementTest` | As strict, for behavior that changed on purpose. A slow store leader now hands over no sooner than 3 s after an election, in place of 1 s. |
-| `RaceIT` | The old test was wrong by F4. It now waits at most 2 s for the times to settle, and compares as before. |
-| `StaleCopyScenarioTest`, `ReroutingScenarioTest`, `AutoscalerTest`, `AffinityScenarioTest`, `RaftSimulation`, `TestCluster` | As strict or stricter. |
-| `leaf.pml`, `TakeoverOrderScenarioTest` | Removed with their mechanisms. `rank.pml` covers the first one's successor. |
-
-The auditor wrote `fd283c80` and `57d5e05b`, so nobody else has reviewed those two.
-
-Not covered: separate machines, power loss, old or empty disks, stopped or skewed clocks outside the simulator (so a fence never had a stale writer to refuse on purpose), permissions, timestamps, link counts, handles, contents, locks,
-overload, large fleets, upgrades, mounts, the adapters and PostgreSQL. The passes were sized to split directories, but the splits were not counted.
-
-## Mounts, client caches, sessions and the collector
-
-A model that wrote none of the product's code audited the changes since `8c406171`. The last commit audited is `2f8f6b15`.
-In 2.9 million recorded calls under 248 faults, no read missed a write that had returned, and no acknowledged write was lost.
-The mount gave six kinds of wrong result, none of which needs a fault. **Two are open: findings 26 and 27.**
-
-### Method
-
-Python processes of four ordinary users call three shared mounts, a Java client with `client.cache=true` and a light one without a cache. The recorder and the checker share no code with the product, and are not in the repository.
-
-| Promise | Load and check |
-|---|---|
-| No stale entry, absent name, attribute, permission, listing or content, in the client, the mount or the kernel | Each subtree has one sequential writer, which uses a random client for each of 12 kinds of mutation, hard links included. Ten readers poll with stat, list, getxattr, read and `sendfile`. An answer must fit a state between the last write that had returned and the last that had begun, and none older than an earlier read saw. A mount may resolve each name in a later state. |
-| Times of files and directories | None is more than 20 ms before the start of the last change. An explicit mtime is exact. |
-| Inline files; pages kept across opens | The same check, with sizes that cross 256 and 4,096 bytes in both directions. |
-| Appends are whole and take effect once | Three processes append to shared logs through all clients. The final logs have each acknowledged record once, in real-time order. |
-| Locks exclude, and a lost lock fences its writes | Under `flock` or `fcntl`, a process on each mount appends the successor of a log's last number. No number repeats or is missing. |
-| An open file survives its deletion | It is first read 25 s after another client deleted it or its directory, with `content.retention=5s`. |
-| The collector deletes nothing live, and leaks nothing | Each pass ends with `kill -9` of every process, a restart, a read of the subtrees and logs, and fsck. After a delete of everything, no blob may remain. |
-| A backup's hold | Backups run under the load, and `restore --verify-only` checks them. From pass 30 on each is frozen for 14 s after it has written its hold. |
-
-The checker rejected 140 of 140 altered histories. Eighty had a stale answer: ten each of a stat, listing, read, `sendfile`, extended attribute, absent name, permission and directory time.
-The others had a lost, repeated or damaged record in an append log or a lock log.
-
-Each store node, coordinator, invoker and client had its own network namespace on one machine. There were 3 namenodes and 64 partitions. "Small" means 24 partitions and caches of 1 MiB, and "splits" means `namenode.split.rate=1`.
-Mounts, the caching client, namenodes, store nodes, coordinators and the collector were killed and frozen. Mounts, that client, namenode hosts and store nodes were cut off, also in one direction. A mount's fault lasted up to 21 s.
-The counts include kills of all store nodes, `cluster replace-instances` and 15 backups. Writes are those of the subtrees.
-
-| Pass | Commit | Settings | Faults | Calls | Writes | Wrong results |
-|---|---|---|---|---|---|---|
-| 25 | `da9e83c6` | | 0 | 155,375 | 1,127 | 1 of finding 22, 2 of 23 |
-| 26 | `a4d5a5c2` | Splits, overlapping faults | 61 | 424,003 | 3,246 | 2 of finding 23; finding 24 |
-| 27 | `a4d5a5c2` | Two files per subtree | 0 | 105,341 | 183 | 13 of finding 22 |
-| 28 | `a833f290` | Mostly directories | 0 | 473,849 | 613 | 1 of finding 22, 4 of 23 |
-| 29 | `a833f290` | | 34 | 537,334 | 4,369 | 2 of finding 23 |
-| 30 | `049727ae` | Small, splits, overlapping faults | 81 | 35,713 | 179 | 0 |
-| 31 | `49da7d0f` | Mostly directories, splits | 0 | 672,142 | 1,042 | 0 |
-| 32 | `c38e2d38` | Small, splits | 39 | 289,821 | 2,566 | 3 of finding 27 |
-| 33 | `2f8f6b15` | Splits | 33 | 219,197 | 1,440 | 0 |
-
-In every pass fsck was clean and no blob remained. A defect of the recorder skipped the final append and lock logs of passes 25 to 27. In the later ones, 12 lock holders got `EIO` after their mount's fault of 21 s, and no number repeated.
-Of the directories left after passes 32 and 33, 29 of 165 and 15 of 160 were split. Fifteen directed races on two mounts, without faults, added mappings, symbolic links, held descriptors, exclusive creates and writers that continue after a flush.
-The simulator passed 1,500 seeds from 9,100,000 at `a833f290`, and 2,000 from 9,200,000 at `2f8f6b15`.
-
-A mount with warm caches was frozen ten times at `a833f290`, once for 20 s, while another changed 20 of its files. The longest write of a freeze took 124 to 439 ms and the second longest at most 40 ms. None of 54,742 stats was stale.
-The passes shared 32 cores with other work, at a load average of about 40 to 380, so **their stalls are no measurement of the bounds**. Writes took up to 2.4 s beside a silent mount, and 2.3 s without a fault.
-Among faults of servers they took up to 11 s, and one took 53 s in pass 30. Namenode leases kept lapsing in the logs that were read, but no stall was traced.
-
-### Findings
-
-| | Finding | State |
-|---|---|---|
-| 22 | A stat that raced with a write on its own mount showed the unpublished size, which later calls on other mounts did not see. | Fixed in `2efec3a6`; retested. |
-| 23 | After another client moved a directory to another parent, calls on the new path failed with `EIO` or `ESTALE`. | Fixed in `8203d337`; retested. |
-| 24 | The estimated time of a changing directory was up to 122 ms in the future. | Bounded in `0ffd0a8b`; at most 15 ms afterwards. |
-| 25 | An `O_PATH` descriptor of a directory gave `ESTALE` after a remote rename, and `EACCES` after a `chmod` of its parent. | Fixed in `7d1f53a1`; retested. |
-| 26 | `getcwd` keeps the old path of a directory that another client moves while a rename is in flight on this mount: 5 of 10 such moves, checked after 4 s. | **Open**; mount.md states it. |
-| 27 | While a `truncate` that extends a file is in flight, a stat on its mount can return the old size with the new mtime, after another mount has seen the new size: 48 stats in 160 truncations. At `7440758` there was none in 65. | **Open**. The kernel may keep its own size during the call; that was not verified. |
-| 28 | Found by reading: since `30b6b2b8`, a saved handle could read and write its file after a close and a `chmod`, for good. | `c38e2d38` ends those rights with the client's session. Reviewed, but not retested. |
-
-Reading the code of grants, the client's cache, sessions, the collector and holds found no other hole.
-
-### Changed tests
-
-| Test | Verdict |
-|---|---|
-| `SparePoolIT`, with a lease of 2 s after it had failed at a load average near 300 | Rejected: it is a fault test, and would no longer notice a resumed spare that stalls. `2f8f6b15` restores it. |
-| `HugeDirectoryIT`, with that lease | As strict for an exhausted heap, which it tests. It no longer notices pauses of up to 2 s. |
-| `ContentsFixture` and `unpublished_writes.py` turn inlining off | As strict for blobs, but **they no longer cover the default setting**. With inlining, 18 of the 21 tests of `ContentsIT` and `PublicationIT` pass, and the other three expect a blob. |
-| `StoreFormat2Test` | Weaker: it no longer decodes the locks of format 2, which format 3 ignores. |
-| `HandleAuthorityTest`, `WriterRulesTest` | They assert the opposite of before, because the expiry of handles and the limit of 1,024 writers were removed on purpose. See finding 28. |
-| `PinGroupTest`, `IdleCollectorScenarioTest`, `ModelPins`, the directory cache test of `MountIT` | Removed with their mechanisms. `PinTableTest`, `CollectorScenarioTest`, `ModelSessions` and `kernel_cache.py` have their cases. |
-| `LockScenarioTest`, `ModelLocks`, `ModelState`, `Simulation`, `BackupIT`, `RenameScenarioTest`, `ContentChangeTest`, `ModuleBoundaryTest`, `ObservabilityIT` | As strict or stricter. Odd seeds now include mounts, so they no longer replay their earlier histories. |
-| All others | Added cases, renamed symbols, or fixtures that follow a new format. |
-
-Not covered: separate machines, power loss, old, empty or full disks, stopped or skewed clocks, racing mutations of one name other than creates and appends, private mounts, writable mappings, `chown`, listings of several pages,
-files over 40 KB, other kernels than Linux 7.3, a restore into a new cluster, backup shares, upgrades, overload, large fleets, Hadoop, WebHDFS and PostgreSQL. Leaks were checked for blobs and entries, but not for extent pages or session rows.

@@ -30,49 +30,6 @@ Two shards with heaps of 600 MiB loaded 320,000 setup lines in 6.5 s and replaye
 - A replay's first timed lines waited for connections and class loading. It now warms up with reads, at a rate too low to grow the fleet.
 - An empty trace passed with no wrong answer. It is now an error.
 
-## Slow generators
-
-Some runs of the standard burst had most of their tail on one to three generator machines. We suspected the single thread, the collector or the compiler, and read each thread's CPU time.
-Three 4-core generators offered 21,000 operations/s each to ten instances; one run per row.
-
-| Threads | Packets per second, in / out | Cores: the loops | Their wait for a core | The network tunnel | The machine | Own delay, p99 | Worst-window p99 |
-|---|---|---|---|---|---|---|---|
-| 1 | 8,300 / 8,200 | 0.55 to 0.65 | 0.14 | 0.95 | 1.7 | 1.4 to 2.3 ms | 44 / 85 ms |
-| 3 | 17,600 / 21,600 | 0.92 to 1.02 | 0.78 | 1.2 | 2.3 | 2.3 to 4.2 ms | 38 / 69 ms |
-
-**More threads do not help.** Each has its own connections, so the packets double and the generator's own delay grows. The last column is decided by the faults. The collector took 0.1 cores at the peak,
-and the compiler 0.24 at the start of the rise and 0.01 at its end. The loop used 0.5 cores at half the rate too, because spare time goes into smaller batches.
-
-**The slow generators are those with CPU steal**, so a series now records it. The 12 generators of one `cromwell` burst, whose merged figure was 45 ms:
-
-| Generators | Mean steal at the peak, cores | Busy cores | Own delay, p99 | Worst-window read p99 |
-|---|---|---|---|---|
-| Ten | 0.01 to 0.25 | 1.6 to 2.0 | 1.0 to 3.6 ms | 29 to 32 ms |
-| One | 0.46 | 1.8 | 7.3 ms | 43 ms |
-| One | 1.19 | 1.7 | 19 ms | 104 ms |
-
-The slowest does no more work than the others, and was the slowest of the following `pipeline` burst too, with 48 ms against a median of 32. The earlier runs with delays of 25 to 80 ms recorded no steal, so their cause is inferred.
-A pause of a client [no longer starts its timeouts](client-failure-detection.md); what that gains on such a machine was not measured.
-
-## A saturated generator
-
-A cached stat takes a generator 4 to 5 µs, and its profile is flat: the codec 12%, paths 9%, hints 8%, sockets 7%, the answer's attributes 5%, clocks 5%.
-Under ZGC a profiler attributed another 19% to `ClientCore.removeCall`, which has 1% under the parallel collector at no better rate. The call map was therefore left alone.
-
-Hints are now found by their path's checksum in a set-associative table, and the request's envelope builder is reused. In four alternating pairs on a busy machine, that gave 4.9, 4.9, 5.2 and 5.1 µs
-against 4.5, 4.8, 5.5 and 5.8: no measurable gain. The table stays because it stores no paths, and holds twice as many hints in less memory.
-
-More threads do not reach 1.25 times release 0.1 either. Alternately on 32 cores, with `THREAD_COUNT=10 DURATION=5s JIT_WARMUP=16s bench/single-machine.sh stat`:
-
-| | 7fcc23b | ecf77e05 |
-|---|---|---|
-| Operations/s | 1,285k, 1,705k, 1,733k | 1,310k, 1,513k, 1,782k |
-| Read p99, ms | 61, 38, 36 | 25, 20, 12 |
-| The generator's cores | 8.9, 9.2, 9.4 | 7.7, 7.8, 8.2 |
-| Core-seconds that the host withheld | 55, 11, 5 | 73, 30, 2 |
-
-The ratio of the medians is 0.89, and that of the quietest runs 1.03. The new generator is no longer saturated there; what limits it then was not found.
-
 ## Tuning HDFS
 
 `pipeline` on 32 cores; CPU time is that of the NameNode and the JournalNodes.

@@ -1,7 +1,5 @@
 # Locks across mounts
 
-[One client session](client-sessions.md) has since replaced the rows and renewals that this entry describes.
-
 ## Problem
 
 The mount left `flock` and `fcntl` to the kernel, which keeps them per mount. Two SQLite writers on two mounts both got the lock, and 28 of 39 committed rows remained.
@@ -17,10 +15,10 @@ The mount left `flock` and `fcntl` to the kernel, which keeps them per mount. Tw
 ## The lease and the fence
 
 The first plan had a lease in each file's row, which a commit of that file would check. That misses the commonest use, a lock file that protects other files, and renewals grow with the
-number of locks. So the lease is a session per user and mount, and every change under a lock names it. The namenode reads the session's entry as a sharer, and removing the entry
+number of locks. So the lease is a session per user and mount, and every change by that user names it. The namenode reads the session's entry as a sharer, and removing the entry
 invalidates those copies first. Clocks only decide when a session may be removed.
 
-A mount cannot tell which files a lock protects, so a loss fails all unpublished writes of [the processes that run under it](mount-failed-writes.md#jobs-that-held-no-lock). Once the loss is known, the mount looks in `/proc` for the processes that
+A mount cannot tell which files a lock protects, so a loss fails all unpublished writes of that user on that mount. Once the loss is known, the mount looks in `/proc` for the processes that
 have a locked file open, and fences only those and their descendants. Fencing the whole user until the holder exits would have stopped unrelated jobs.
 
 After a long outage every session looks dead. A contender therefore waits 3 s between seeing that and removing the session, and the holder starts a renewal every 2 s without

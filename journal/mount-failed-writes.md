@@ -41,22 +41,4 @@ An error that reaches a distant ancestor, such as a workflow engine, does not co
 A single error is not enough: Python's `shutil.move` copies when a rename fails, and `touch` sets the time when its open fails. So the errors continue for 2 s.
 An error from `fsync` does count as the report. SQLite, for example, rolls back and must then be able to create its next journal.
 
-## Jobs that held no lock
-
-Every write of a user named that user's lock session, so one job's lost lock discarded another job's output. The mount cannot tell which files a lock protects, but it can tell which processes run under one.
-
-| When the mount decides | Verdict |
-|---|---|
-| At the loss, and publishes again without the session | A holder that has exited is no longer in `/proc`, so its stale writes would be published |
-| At the write | Chosen. The session is named if the writer or an ancestor has locked, or has a locked file open, as a shell does after `flock 9` |
-
-That reads `/proc` once a second per thread, and only while the user holds a lock. A process that relies on the lock of a sibling is not fenced; it was not fenced before either, once the loss was known.
-
-If the holder's own writes are discarded, the report above can still fail one command of another job below a common ancestor. Limiting it to processes that started later would miss a pool of workers
-that forked earlier, in which one writes and another renames.
-
-## A race in the test of a lost lock
-
-`test_frozen_mount_loses_lock_and_cannot_write` failed once, because its unrelated job got `EIO` from `mkdir`. That call published the lock holder's mapped write just before the holder's own `msync` reported the loss.
-The test's process had the user's id and was an ancestor of both, so the mount saw one job. That limit remains in the product. The test now stays root while its jobs open and write, as a scheduler does, and its assertions are unchanged.
-A second reader found it as strict, with two reservations: on private mounts the race remains, and it no longer shows that a lock holder's sibling is not fenced.
+Publishing the output of a job that held no lock was considered and not built. The mount cannot tell which files a lock protects, and with `flock 9` in a script the process that locks is not the one that writes.

@@ -74,32 +74,11 @@ all write-only ones, lost writes beside a mapping in the prototype. A readable d
 | Page cache | 1–3 | 14–20 | 14–41 | 440–540 | 3,600–3,800 |
 | Direct I/O | 21–167 | 150–310 | 120–290 | 570–1,200 | 1,900–3,800 |
 
-An `O_RDWR` reader still got zeros in 58 of 783 reads. In the page cache the kernel decides:
+An `O_RDWR` reader still got zeros in 58 of 783 reads. It needs the page cache for its mappings, and there the kernel decides:
 `fuse_read_update_size` ignores a short reply if a write has completed since the request, an append that began earlier raises the size
 again, and the server does not learn when the reader has sampled the size. Likewise `F_SETFL` sends no request, and
 `fuse_fill_write_pages` copies an append into the cached page and unlocks it before the server hears of the write.
 
-`O_RDWR` descriptors therefore use direct I/O too. The prototype's lost writes do not recur: a writeback now publishes only the bytes that differ from the
-page's copy, and the kernel drops a written range's pages both before and after a direct write. Older kernels drop them only before, so a mapping could keep
-the old bytes. That was tested only on Linux 7.3, so kernels before 7 keep the page cache. Small reads pay the costs in the table above.
-A load from a mapping sends no request while its page is cached, so the mount can neither correct nor refuse it.
-
 The small reads once failed with `EIO`: in `FileView.readFully`, a `ByteBuffer` was null one line after its use, on Temurin 25.0.3.
 That matches JDK-8385993, so the launcher passes `-XX:-ReduceAllocationMerges`. It occurred in one of two runs without the flag, which
 is too rare to confirm the cause by experiment.
-
-## Pages across opens
-
-An open now keeps the pages if the file has no writer on the mount, after it has invalidated those of an earlier version. A scan of a mapping of 64 MiB then takes 4 ms
-after another open, and 100 to 200 ms after an eviction. An `execve` uses the page cache, because nothing calls `read` on its file. The kernel still drops all pages at each `mmap`
-of a direct descriptor, so a job that maps a library or a reference evicts it for the others.
-
-With a thread that spins for the next request, and with prefetching, a direct read of 4 KiB takes 46 to 69 µs on the shared machine, and one of a single byte 42. The page cache would be faster, but no design was free of zeros:
-
-| Option, none of them built | Why not |
-|---|---|
-| Cache the files that are old, read-only or without a writer | A descriptor's mode is fixed at its open, and the file can still be truncated and appended to later. |
-| Hold an append's reply until the reader has finished | The append raises the size from its old offset when it completes, possibly while a reader holds a padded page. |
-| Fail a short read that the kernel might ignore | `tail -f` would get errors for as long as the appender is busy. |
-| Give writers a second kernel inode | The readers' name would become a deleted one, and a concurrent invalidation also makes the kernel ignore a short read. |
-| FUSE passthrough to a local copy | It needs root and the whole file at the open, and shared mappings would bypass the mount. |

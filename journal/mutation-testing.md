@@ -191,12 +191,3 @@ At 2e86f16, against the directed tests and up to 3,000 random seeds. A dash mean
 | | The cache evicts pinned directories | `DeepPathScenarioTest` | 6 |
 
 The simulator's trees are so small that a visit is over before most writes can race it. The four added cases, in `RecursiveDeleteRaceScenarioTest`, withhold the visit's messages instead, and each fails with its mutation.
-
-## Entries that follow a path
-
-| Rule | Mutation | Failed test |
-|---|---|---|
-| C1 | The owner records no sharer for them | `PathFetchScenarioTest` |
-| C2 | They are shared before they are durable | Added; 300 seeds passed |
-| C3 | An invalidation does not void them | `PathFetchScenarioTest` |
-| C3 | A write does not void those of a store read | Added; 300 seeds passed |

@@ -47,58 +47,3 @@ On one machine, with four instances at 4,000 ops/s, one process was stopped for 
 
 With the first two changes, the default burst on the large rig gave 103 / 163 for `pipeline` and 83 / 111 for `cromwell`. That build also had warm spares, affinity, cheaper takeovers and a new store, and ran on other machines.
 The gain of ejection by itself was not isolated.
-
-## Cascades
-
-That policy ejected 17 times in 17 s of a step, 21 times in 27 s with separate clients, and 3 to 10 times in 26 s on one saturated machine. A trace of every renewal showed four causes.
-
-| Cause | Change |
-|---|---|
-| Near capacity some instance always has the longest queue; in a closed loop the workers accumulate there. Its admission delay was 60 to 500 ms at a scheduling delay of 2 to 10 ms. Ejecting it moved the queue | The two delays are separate. A queue that any owner would have is no evidence |
-| A resumed spare restored the headroom within 40 ms, so nothing limited the rate of ejections | Each ejection raises the tolerance, in proportion to the load that it moved |
-| A replacement has a small share and compiles, so any queue made it count as collapsed | Collapse is relative to its share, and a compiler explains a queue |
-| With all hosts in use, the spare resumed beside a busy instance | Only a host with free cores replaces an outlier |
-
-The scheduling delay needs no allowance for load, so the squared load factor is gone, and with it the immunity of a slow owner of a hot partition. The tolerance bounds a cascade whatever its cause:
-samples end at 500 ms, so six doublings stop it, and it then continues at one doubling per 20 s. The test for starvation now reads the same medians, in `FleetCondition`.
-
-Saturated `pipeline` on 11 instances and 32 cores, alternately, for these changes together. The first pair had the most steal.
-
-| | Ejections | 1,000 ops/s |
-|---|---|---|
-| Before | 10, 3, 4 | 207, 352, 368 |
-| After | 1, 0, 2 | 296, 384, 369 |
-
-On the small rig, a separate-client overload had 7 and 16 ejections before, and 3 and 6 after, in different series and builds. A burst to 240 instances on 40 machines had 22. Eighteen were on five hosts; the two that we checked lost up to 43% of their CPU time to steal.
-
-| Option | Verdict |
-|---|---|
-| A share that follows the delay continuously | Not built: every correction is a handoff from a slow donor, which the next section shows to be the expensive part |
-| A fixed budget of ejections | Not built: mild outliers would use it up before a severe one |
-| Dividing the lapse score by the present tolerance | `LeaseTest` found an active instance without partitions, and the decay would eject it later. The tolerance at the time of the lapse decides |
-| Only the assigned share explains a queue | A backlog outlasts the partitions that caused it, so the reported rate counts too |
-
-## Handoff or takeover
-
-`--faults throttle` stopped one of nine instances for 80 of every 100 ms, at 62,500 ops/s on the small rig. It was ejected after about half a second. Each row is one fault.
-
-| | Read p99 of the fault's second and the next three, ms | Longest operation, ms |
-|---|---|---|
-| Handoff, with a timeout of 2 s | 1,581, 1,253, 371, 42 | 2,146 |
-| | 1,720, 1,401, 508, 20 | 2,326 |
-| The same in an earlier build, with ten instances | 276, 60, 17, 14 | 1,032 |
-| **Takeover** | 332, 27, 16, 23 | 700 |
-| | 375, 45, 30, 56 | 831 |
-
-Seconds without a fault had 8 to 37 ms. We expected the handoff to win, because it keeps the cache. But its work queues behind the donor's backlog, and slows the donor further.
-A takeover needs only a renewal from it. Every ejection is now a takeover; mild outliers were not timed both ways.
-In a burst on the large rig, five takeovers from outliers with delays of 28 to 50 ms left their seconds with a read p99 of 29 to 66 ms, and longest operations of 161 to 466 ms.
-
-## Tests that compare pids
-
-At a load average near 300 on 32 cores, `HugeDirectoryIT` and `SparePoolIT` each lost a namenode. Neither had crashed: their leases had lapsed two and four times, so the assigner ejected and replaced them.
-Four pauses of 600 ms (SIGSTOP) reproduced the ejection in both tests, and the failure in the first. `HugeDirectoryIT` now uses a lease of 2 s, with the same assertions, and passes with the same pauses.
-`SparePoolIT` keeps the default, because a longer lease would hide a resumed spare that stalls. It can therefore fail again under such a load.
-
-We rejected accepting a replaced instance in the tests, because one that stalls in garbage collection before it runs out of memory is replaced too.
-The replacements started on the same overloaded machine and lapsed as well, so the test for starvation, which reads a smoothed median, did not prevent them. That is unchanged.

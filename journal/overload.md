@@ -123,24 +123,3 @@ The scans are sequential. Parallel ranges could shorten the check further, but w
 
 Four instances served 118,000 operations/s to 2,700 closed-loop workers. Offered 180,000 by 27,000 workers, they served 118,000 over 25 s. That is 1.5 times
 the capacity, which we had underestimated, so it does not replace the runs at three times.
-
-## The light session after the loop scheduler
-
-Two instances on 4-core virtual machines, with two generator machines. A session of 200 operations/s ran beside 20,000 operations/s, and then beside 330,000 offered. Worst-window p99 of reads / writes, in ms:
-
-| Build | Light load | Overload | Ratio | Goodput |
-|---|---|---|---|---|
-| e81f73c6 | 13 / 34 | 27 / 67 | 2.1 / 2.0 | about 80,000/s |
-| 9b95505e, on machines with up to 1.2 cores of steal | 26 / 51, 18 / 38, 14 / 42 | 36 / 105, 34 / 58, 39 / 114 | 1.4 / 2.0, 1.8 / 1.5, 2.9 / 2.7 | 45,000 to 62,000/s |
-| dbf3992a, with a trace | 11 / 32 | 23 / 75 | 2.2 / 2.3 | 80,000/s |
-
-The target of 2 is missed narrowly. The trace timed that session's requests inside both namenodes, from their decoding to their reply:
-
-| p99, ms | Light load | Overload |
-|---|---|---|
-| Read | 3.6, 3.1 | 6.9, 5.2 |
-| Write | 22, 19 | 30, 27 |
-| The generator's own delay | 0.7 | 7.6 |
-
-The namenodes' share thus grows 1.4 to 1.9 times, and a request's median wait in the queue is 0.4 ms. The rest is outside that span. The session has its own thread, but shares its JVM and machine with an overloaded generator.
-That was not separated from the network and from the wait in the namenode's socket, so the scheduler was left unchanged.

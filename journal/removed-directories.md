@@ -24,8 +24,5 @@ An inspection also had to wait for intents that are not in doubt yet. Before, on
 
 **What remains.** A recursive delete returns before its subtree is visited. Until the reclamation reaches a directory, a stale instance can still write there, with the effect of a write just before the delete.
 Excluding that takes a commit per ancestor and write, or a visit of the whole subtree before the reply. `lease.strict` excludes it.
-No cheaper rule exists: with stopped clocks, the writer's instance and its shard have received the same messages as in a run without the delete, in which they must acknowledge.
-So either the write asks another process, or the delete first reaches every partition that the subtree may use. The second could be limited to deletes that revoke a lease, by
-fencing all partitions of the silent instance in the store. [sharer-fences.md](sharer-fences.md) describes that.
 
 `StaleCopyScenarioTest` has sharers acknowledge invalidations without applying them, and `models/confirmation.pml` has no lease at all.

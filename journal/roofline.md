@@ -34,18 +34,6 @@ A call costs each server that takes part 1.4 µs batched, or two system calls un
 
 With those floors, `pipeline` needs about 9 µs per operation when every link is batched. A client with its own socket adds about 12 µs, and its relay 3 to 25 µs more.
 
-## A commit on separate machines
-
-4-core virtual machines whose traffic passes through a user-space tunnel. An idle round trip takes 2 ms, and an fdatasync 0.4 to 0.6.
-
-| | Floor | Measured, at 57,000 commits/s on three nodes |
-|---|---|---|
-| Inside the leader, p50 | RT + F = 2.5 ms | 4.5 ms: 1.1 for the batch timer, 3.3 for replication |
-| The same, p99 | The probe's 9 to 13 ms | 11.6 ms |
-| Packets that a node receives | One per namenode and batch, and four per interval | A machine saturates at 15,000 to 23,000 a second |
-
-So the tail is the machines' own, and the packet rate limits a node before its CPU time does. [store-sizing.md](store-sizing.md) has the runs.
-
 ## Against the floors
 
 Quiet, commit f7e16f8, three runs each, alternating with HDFS and the probes.

@@ -132,23 +132,3 @@ was 17 ms in the smaller run, so the reads' tail is mostly the machines'. CPU st
 
 Both were overloaded in the second row, so it does not show whether the old rule's gain in a burst is kept. A saturated instance with hundreds of busy connections,
 which could defer for 24 ms before, was not measured. Neither was a light session under overload.
-
-### The local charge
-
-`transport.send.pace.local=true` charged a local packet 100 µs instead of 25. One run had suggested that it halves a burst's p99. Alternately, on 32 cores that ran nothing else, with new default clusters:
-
-```sh
-bin/spate bench run pipeline --workers 16000 --profile 3000-100000:25s,100000:20s --fault-interval 10s --timeout 30s
-```
-
-| | **25 µs** | 100 µs |
-|---|---|---|
-| Worst-window p99, reads / writes, ms | 48 / 100, 28 / 80, 61 / 97 | 28 / 68, 103 / 124, 49 / 85 |
-| Read p50, ms | 0.43, 0.39, 0.46 | 1.11, 1.22, 1.16 |
-| Server CPU per operation, µs | 156, 148, 156 | 137, 144, 142 |
-| Packets per second at the peak | 222k, 228k, 213k | 162k, 152k, 155k |
-
-The p99 does not depend on it. The higher charge saves 9% of the CPU time, nearly triples the median read, and gave 12% fewer saturated stats in one run. The setting was removed.
-
-**Neither meets 10 / 30 ms or 100 µs.** In all six runs the two slowest seconds were those of the freezes, with a read p99 of 174 to 322 ms: a tenth of the partitions wait for a lease.
-Ten loops at 10,000 operations/s each are 73% busy, so an operation takes them 65 µs at the peak, 25 of those in the kernel, against 26 at saturation. They send and receive two packets per operation.

@@ -51,30 +51,6 @@ By itself:
 - Every slow operation could double the timeouts. One failover stalls all concurrent operations of a session, and the next stall lasted 1.0 to 1.7 s in the simulator. Overlapping operations now count once.
 - The generator's send pacing explained the latency. Without it, and with two threads, read p50 went from 14 to 16 ms.
 
-## The second collapse
-
-The standard burst still collapsed near 120,000 operations/s on 40 namenode machines and 12 generators. We repeated it at a quarter of the size: 10,000 sessions, 62,500 operations/s, a fault every 10 s.
-Each row is one run, and machines were allocated anew for rows 1 and 2, 3, 4, and 5 and 6.
-
-| Build | Namenode machines | Generators × threads | Worst-window p99, ms | p50, ms | Unfinished | Limit |
-|---|---|---|---|---|---|---|
-| e81f73c6 | 10 | 3 × 1 | Infinite | 9,600 / 9,400 | 410,611 | The generators' loops, from 13,000 operations/s each |
-| e81f73c6 | 10 | 3 × 3 | 8,978 / 8,978 | 151 / 195 | 0 | The generators' machines: 3.2 of 4 cores busy, and 0.4 stolen |
-| [One detector](client-failure-detection.md) | 10 | 6 × 1 | 7,602 / 7,635 | 281 / 311 | 0 | The namenodes' loops |
-| e81f73c6 | 18 | 6 × 1 | 721 / 819 | 18.8 / 32.5 | 0 | Reconnects after faults: 110 per second and generator at the peak, against 33 in the next row |
-| The detector with its final estimate, and relays count in the autoscaler's rate | 18 | 6 × 1 | 144 / 206 | 13.8 / 27.0 | 0 | |
-| That, with shared connections | 18 | 6 × 1 | 218 / 350 | 3.0 / 12.4 | 0 | One freeze with a stall of 1.1 s; about 17 ms in other seconds |
-
-**The cause was capacity, on both sides.** An operation is three packets at the client and at its relay, and its share of the relay's packets to the owner. A namenode's loop was 69% busy at 4,000 operations/s,
-against 55% at 6,200 with shared connections. Ten instances stayed at 70 to 80% with seconds of backlog, and the autoscaler added none for 15 s, because it counted only executed operations.
-A relayed one now counts twice. That made the step to 16 instances 2 s earlier, which is all that it was seen to gain.
-**The machines ended the collapse, and the changes shortened the tail:** with 18, the old build needed 3 to 7 s to recover from a fault at the peak, and the new one a second.
-
-Overload sustains itself: once a reply takes 40 ms the relay's kernel sends an ACK of its own, and after 100 ms the client pings. In the fifth row a generator received 1.1 to 1.2 packets per operation, and 1.6 in the second of a freeze.
-
-**The target of one more round trip is missed:** the median read takes 11 ms more, at a round trip of 2 ms. Loops are still 60 to 75% busy, and the generators' own delay has a p99 of 7 to 24 ms.
-Sends to the owners probably also wait for a flush round in each direction, which the sessions' packets lengthen; that was not timed. Seconds without a fault have a read p99 of 40 to 140 ms, which is more than twice that of shared connections.
-
 ## Also found
 
 A killed instance's replacement started beside a running instance, because the invoker's state still listed the dead one. The pool now forgets an instance when it exits.

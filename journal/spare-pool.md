@@ -75,17 +75,3 @@ Starting JVMs limits the last run: a 4-core machine started about one a second.
 
 Two later steps to 62,500 operations/s gave 532 / 606 ms, and 2,032 / 2,040 ms with both trap limits at 0. Neither measures the training: every one had failed on a permission error in its own workload,
 which only the instances' logs showed. The threads beside the loop were back at 0.7 to 0.8 cores.
-
-## Lifetime
-
-A suspension first counted toward `instance.lifetime`, so that no spare kept old code. That retrained the whole pool every 12 minutes. It now counts only for a process that an earlier invoker started, which covers an upgrade.
-The instance measures its own pauses, because a restarted coordinator does not know them, and an invoker's report could arrive after the first renewal.
-In two simulated hours, 10 instances with 40 spares caused 455 starts before and 91 after. At the measured 51 core-seconds of a training, that is 77 and 15 core-hours a day.
-
-## The time to a full share
-
-In two steps from 3 to 9 instances on separate machines, the spares reported their whole share 2.5 s after the decision; a report is up to 0.5 s late. The longest operations of those rises took 151 and 209 ms.
-A spare is activated just after a round of balancing, so the first of its four shares was used twice. Three shares remove one round of 0.5 s.
-From 10 to 34 instances on 40 machines, the ownership logs then showed 5,917 partitions served by their new owners within 1.9 s, and 45 more at 2.3 s. With four shares, the last round had ended at 2.3 to 2.5 s.
-That rise had two seconds of 55 / 174 and 74 / 106 ms, a worst window of 29 / 99 ms, and a longest operation of 331 ms. A round moves 2,048 partitions within 0.1 s; spreading them was not tried.
-Two later bursts moved about 6,000 partitions within 1.8 s too. Their first windows had 19 / 57 and 15 / 38 ms, and their longest operations in the rise 301 and 100 ms. The former coincided with an ejection.

@@ -47,7 +47,6 @@ The medians of the eight windows are 16 / 73 ms for JRaft, 14.6 / 38 for the own
   Followers apply every 20 ms. These parts were not measured alone. The log, vote and snapshot files keep their layout, so formats 1 and 2 need no migration.
 - **Straight to a quorum** is the commit "Prototype commits that go straight to a quorum", reverted by the next. It has one log per node and no fencing or recovery, so it is a best case. It saves a round trip,
   but triples the commits that each node receives, and doubles its replies. Its worst windows are the best here, and a lost node would stall nothing. It would need quorum claims, tail recovery, and new cuts, bulk loads and moves.
-- **Apache BookKeeper** was not built. It has neither rows nor reads, needs a metadata service of its own, and would need a ledger for each epoch of each of 8,192 partitions.
 - 1 ms had the best median, in a run with less steal. The burst above points the other way, so the default stays 2 ms. It deserves more runs. Lower priorities gained nothing.
 
 ## Slow nodes
@@ -59,7 +58,7 @@ It now returns after a minute, doubling, and only to a node that is no slower th
 ## Failover
 
 A killed process closes its connections, so followers start a pre-vote at once. If only one connection broke, the other follower refuses it.
-The longest commit of each fault, in ms, from `StoreBenchmark --rate 2000 --fault F` on loopback of one shared machine. [store-failover.md](store-failover.md) has separate machines.
+The longest commit of each fault, in ms, from `StoreBenchmark --rate 2000 --fault F` on loopback of one shared machine. Separate machines were not measured.
 
 | | JRaft | Own Raft |
 |---|---|---|

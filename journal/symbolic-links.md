@@ -46,25 +46,9 @@ The file system sees the same calls as from a job that names `share/input/file` 
 | Listed paths carry their link, in a subclass of `Path` | Chosen for `spate://`. It stops the moves of `FileUtil` and `FileContext`, and a loop over `listFiles`. |
 
 The shell rebuilds every path from a string, so the subclass does not reach it. It walks with `listStatusIterator`, so I first made only that listing show a link to a directory as a file.
-Hadoop's `testRecursiveRootListing` failed, because all listings must agree. Next a change of mode or owner was refused behind a link while an iterator of that thread was positioned at it,
+Hadoop's `testRecursiveRootListing` failed, because all listings must agree. Now a change of mode or owner is refused behind a link while an iterator of that thread is positioned at it,
 and always at a link's own name. Skipping that link silently would leave a file exposed after an explicit `chmod 600 link`.
-
-Neither mechanism stopped `distcp -update -delete` if the source had a directory where the destination had a link. DistCp lists on other threads, stores the paths in a file,
-and deletes later. `LinkGuard` replaced both. It is the rejected memory of listed links, narrowed to those that were then listed themselves, so a job can still list a project
-and write below a link in it. The price is that a process which has walked through a link must name the target to write there. A hit costs one `lstat`, since the link may be gone.
-Only the link's own path is still a subclass: remembering links to files would refuse an append after any listing of their directory.
-
-DistCp's tasks list nothing, and overwrote files behind the link. Their configuration names the destination, so each component below it is checked.
-A local job shares the driver's file system, whose configuration shows only that DistCp runs, so there all components were checked at first.
-
-That was written from memory. The real DistCp 3.5.0 confirmed both key names, and failed 4 of 15 cases of `DistCpIT`. A local job could not copy to a destination behind a link. And a program
-that had cached its file system before it started DistCp overwrote files behind the link, in all three combinations of options.
-
-| How the shared file system learns the destination | Verdict |
-|---|---|
-| From the task context that `create` gets as its `Progressable` | `mkdirs`, `append` and the attribute changes get none, and can come first |
-| Disable Hadoop's cache of file systems | Every caller would open a connection |
-| From the caller of `getFileStatus`: `SimpleCopyListing.validatePaths` passes only the destination | Chosen. It depends on DistCp's internals, so `DistCpIT` runs the real one |
+Other changes by a program that rebuilds its paths, such as `distcp -delete`, still pass through links.
 
 ## Absolute targets on the mount
 

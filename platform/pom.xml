@@ -28,16 +28,4 @@
       <optional>true</optional>
     </dependency>
   </dependencies>
-
-  <build>
-    <resources>
-      <resource>
-        <directory>../bin</directory>
-        <includes>
-          <include>*.jvm-options</include>
-        </includes>
-        <targetPath>io/spatefs/platform/local</targetPath>
-      </resource>
-    </resources>
-  </build>
 </project>

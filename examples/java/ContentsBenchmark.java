@@ -1,13 +1,10 @@
-import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Random;
 import java.util.UUID;
 
@@ -61,11 +58,6 @@ public final class ContentsBenchmark {
             file.append(ByteBuffer.wrap(block, 0, PAGE_BYTES));
           }
         });
-    byte[] small = Arrays.copyOf(block, PAGE_BYTES);
-    timeSteps(
-        "upload 4 KiB",
-        500,
-        index -> contents.upload(Requests.create(SpatePath.parse(directory + "/u" + index), 0644, false), small));
     timeSteps(
         "open and read 4 KiB",
         5000,

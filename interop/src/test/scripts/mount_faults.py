@@ -1,5 +1,6 @@
 """Usage: mount_faults.py DISPOSABLE_MOUNT OTHER_MOUNT MOUNT_PID STORE_PID,..."""
 
+import contextlib
 import fcntl
 import mmap
 import os
@@ -8,7 +9,7 @@ import signal
 import subprocess
 import sys
 
-from mount_fixture import TIMEOUT_SECONDS, MountTest, pause_processes, run_as_mount_owner, run_tests, send_signal
+from mount_fixture import TIMEOUT_SECONDS, MountTest, run_as_mount_owner, run_tests
 
 WRITER = """
 import os, sys
@@ -39,54 +40,27 @@ for change in (
         print(errno.errorcode[error.errno])
 """
 
-# It takes no lock. It writes while the mount is frozen.
+# It takes no lock. Its writer exits without seeing an error, and the shell creates the marker.
 UNRELATED_JOB = """
 cd "$0"
-"$1" -c '
-import os
-os.write(3, b"!")
-input()
-print(42, flush=True)
-os.fsync(1)' 3>&1 > output
-mkdir done
-"""
-
-# The process that locks has exited, and the writer's parent has the descriptor.
-SCRIPT_UNDER_LOCK = """
-cd "$0"
-exec 9> script-lock
-flock 9
-"$1" -c '
-import os
-os.write(3, b"!")
-input()
-print("stale", flush=True)
-os.fsync(1)' 3>&1 9>&- > script-output 2> /dev/null
-"""
-
-# Its writer exits without seeing an error, and the shell creates the marker.
-SCRIPT_WITH_MARKER = """
-cd "$0"
-exec 9> marker-lock
-flock 9
-"$1" -c 'import os; print(42, flush=True); os.write(3, b"!"); input()' 3>&1 9>&- > marker-output
-exec 9>&-
-touch marker 2> /dev/null
+"$1" -c 'import os; print(42, flush=True); os.write(3, b"!"); input()' 3>&1 > output
+touch done
 """
 
 
-def start_job(*command):
-    """Root starts the job, as a scheduler does, so that it has no ancestor of this user."""
-    user = os.getuid()
+def send_signal(pid_list, signal_number):
     with run_as_mount_owner():
-        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, user=user)
-        # The mount records the ancestors at the open, which precedes this byte.
-        process.stdout.read(1)
-    return process
+        for pid in pid_list.split(","):
+            os.kill(int(pid), signal_number)
 
 
-def start_script(text, directory):
-    return start_job("sh", "-ec", text, directory, sys.executable)
+@contextlib.contextmanager
+def pause_processes(pid_list):
+    try:
+        send_signal(pid_list, signal.SIGSTOP)
+        yield
+    finally:
+        send_signal(pid_list, signal.SIGCONT)
 
 
 class FaultTest(MountTest):
@@ -94,25 +68,24 @@ class FaultTest(MountTest):
 
     def test_frozen_mount_loses_lock_and_cannot_write(self):
         (self.first / "mapped").write_bytes(b"old bytes")
-        with start_job(sys.executable, "-c", LOCK_HOLDER, self.first) as holder:
-            job = start_script(UNRELATED_JOB, self.first)
-            script = start_script(SCRIPT_UNDER_LOCK, self.first)
-            marker_script = start_script(SCRIPT_WITH_MARKER, self.first)
-            # A write records its ancestors too. One of the same user would make all of these one job.
+        command = [sys.executable, "-c", LOCK_HOLDER, self.first]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as holder:
+            holder.stdout.readline()
+            # Root starts it, as a scheduler does, so that it has no ancestor of this user.
+            user = os.getuid()
             with run_as_mount_owner():
-                with pause_processes(sys.argv[3]), open(self.second / "lock") as lock:
-                    for process in (holder, job, script):
-                        process.stdin.write(b"\n")
-                    fcntl.flock(lock, fcntl.LOCK_EX)
-                    (self.second / "f").write_bytes(b"new bytes")
-                self.assertEqual(holder.stdout.read().split(), [b"EIO"] * 3)
-                script.wait(TIMEOUT_SECONDS)
+                command = ["sh", "-ec", UNRELATED_JOB, self.first, sys.executable]
+                job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, user=user)
+                job.stdout.read(1)
+            with pause_processes(sys.argv[3]), open(self.second / "lock") as lock:
+                holder.stdin.write(b"\n")
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                (self.second / "f").write_bytes(b"new bytes")
+            self.assertEqual(holder.stdout.read().split(), [b"EIO"] * 3)
         self.assertEqual((self.second / "mapped").read_bytes(), b"old bytes")
-        self.assertEqual((job.wait(TIMEOUT_SECONDS), (self.second / "output").read_text()), (0, "42\n"))
-        self.assertEqual((script.wait(TIMEOUT_SECONDS), (self.second / "script-output").read_text()), (1, ""))
-        marker_script.communicate(b"\n", TIMEOUT_SECONDS)
+        job.communicate(b"\n")
         # A periodic publication may have preceded the freeze.
-        self.assertEqual((self.second / "marker").exists(), (self.second / "marker-output").read_text() == "42\n")
+        self.assertEqual((self.second / "done").exists(), (self.second / "output").read_text() == "42\n")
         with open(self.first / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             self.assertEqual((self.second / "f").read_bytes(), b"new bytes")

@@ -10,7 +10,6 @@ import errno
 import functools
 import os
 import pathlib
-import signal
 import sys
 import time
 import unittest
@@ -51,21 +50,6 @@ def run_as(uid, groups=()):
 def run_as_mount_owner():
     """The owner can signal the mounts' processes, and is a superuser on the second mount."""
     return run_as(ROOT) if is_mount_shared() else contextlib.nullcontext()
-
-
-def send_signal(pid_list, signal_number):
-    with run_as_mount_owner():
-        for pid in pid_list.split(","):
-            os.kill(int(pid), signal_number)
-
-
-@contextlib.contextmanager
-def pause_processes(pid_list):
-    try:
-        send_signal(pid_list, signal.SIGSTOP)
-        yield
-    finally:
-        send_signal(pid_list, signal.SIGCONT)
 
 
 class MountTest(unittest.TestCase):

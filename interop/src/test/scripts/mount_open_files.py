@@ -12,24 +12,6 @@ from mount_fixture import MountTest, run_tests
 
 
 class OpenFileTest(MountTest):
-    def test_fallocate_keeps_append_behind_that_of_other_mount(self):
-        self.assert_edit_keeps_appends(lambda descriptor: os.posix_fallocate(descriptor, 0, 100))
-
-    def test_positioned_write_keeps_append_behind_that_of_other_mount(self):
-        descriptor = os.open(self.file, os.O_WRONLY)
-        self.addCleanup(os.close, descriptor)
-        self.assert_edit_keeps_appends(lambda _: os.pwrite(descriptor, b"N", 0))
-
-    def assert_edit_keeps_appends(self, edit_file):
-        first, second = (os.open(mount / "f", os.O_WRONLY | os.O_APPEND) for mount in (self.first, self.second))
-        os.write(first, b"<first>")
-        os.write(second, b"<other>")
-        os.close(second)
-        edit_file(first)
-        os.close(first)
-        self.assertIn(b"<first>", self.file.read_bytes())
-        self.assertIn(b"<other>", self.file.read_bytes())
-
     def test_writes_become_visible_without_close(self):
         with open(self.file, "ab", buffering=0) as log:
             log.write(b"!")
@@ -130,16 +112,6 @@ class OpenFileTest(MountTest):
             self.assertEqual(file.read(3 * 4096), b"x" * 4096 + bytes(4096) + b"x" * 4096)
             self.assertEqual(file.seek(mebibyte, os.SEEK_HOLE), mebibyte + 4096)
             self.assert_errno(errno.ENXIO, file.seek, 2 * mebibyte, os.SEEK_DATA)
-
-    def test_hole_past_end_updates_mtime(self):
-        keep_size_and_punch_hole = 3
-        os.utime(self.file, (1, 1))
-        with open(self.file, "r+b", buffering=0) as file:
-            offset = length = ctypes.c_long(4096)
-            self.assertEqual(ctypes.CDLL(None).fallocate(file.fileno(), keep_size_and_punch_hole, offset, length), 0)
-        for path in (self.file, self.second / "f"):
-            self.assertGreater(path.stat().st_mtime, 1)
-            self.assertEqual(path.read_bytes(), b"old bytes")
 
     def test_unlinked_file_keeps_attribute_changes(self):
         with open(self.file, "r+b", buffering=0) as file:

@@ -6,18 +6,12 @@ import ctypes
 import fcntl
 import mmap
 import os
-import random
-import resource
-import subprocess
 import tempfile
 import threading
-import unittest
 
 from mount_fixture import MountTest, run_tests
 
 PAGE_BYTES = 4096
-
-require_linux_7 = unittest.skipIf(int(os.uname().release.split(".")[0]) < 7, "O_RDWR uses the page cache before Linux 7")
 
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_ssize_t
@@ -131,29 +125,6 @@ class MappingTest(PageCacheTest):
             os.fsync(descriptor)
             self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
 
-    def test_writes_beside_concurrent_mapped_writes_are_visible_and_kept(self):
-        count = 250
-        self.file.write_bytes(bytes(PAGE_BYTES))
-        descriptor = self.open_file(self.file, os.O_RDWR)
-        store_count = 0
-
-        def increment_counter():
-            nonlocal store_count
-            store_count += 1
-            mapping.cast("Q")[-1] += 1
-            os.sched_yield()
-
-        with map_shared(descriptor, PAGE_BYTES) as mapping, repeat_in_background(increment_counter):
-            for offset in range(count):
-                os.pwrite(descriptor, b"w", offset)
-                self.assertEqual(mapping[offset], ord("w"))
-                mapping[count + offset] = ord("m")
-                self.assertEqual(os.pread(descriptor, 1, count + offset), b"m")
-        os.fsync(descriptor)
-        contents = (self.second / "f").read_bytes()
-        self.assertEqual(contents[: 2 * count], b"w" * count + b"m" * count)
-        self.assertEqual(memoryview(contents).cast("Q")[-1], store_count)
-
     def test_sparse_copy_finds_mapped_writes(self):
         descriptor = self.open_file(self.file, os.O_RDWR | os.O_TRUNC)
         os.ftruncate(descriptor, 4 * PAGE_BYTES)
@@ -168,33 +139,6 @@ class MappingTest(PageCacheTest):
             mapping[:] = b"new"
             file.write(b"!")
         self.assertEqual((self.second / "f").read_bytes(), b"new bytes!")
-
-
-class KeptPagesTest(PageCacheTest):
-    def test_open_keeps_pages_of_unchanged_file(self):
-        with open(self.file, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-            self.assertEqual(mapping[:], b"old bytes")
-            self.open_file(self.file, os.O_RDONLY)
-            fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
-            self.assertEqual(mapping[:], b"old bytes")
-            self.assertEqual(resource.getrusage(resource.RUSAGE_THREAD).ru_majflt, fault_count)
-
-    def test_exec_runs_program_that_was_overwritten_while_closed(self):
-        self.file.chmod(0o755)
-        for directory in (self.second, self.first):
-            for program, expected_status in (("/bin/true", 0), ("/bin/false", 1)):
-                # With a new size, the kernel itself would drop the pages.
-                with open(program, "rb") as source, open(directory / "f", "r+b") as destination:
-                    destination.write(source.read().ljust(1 << 18, b"\0"))
-                self.assertEqual(subprocess.call([program], executable=self.file), expected_status)
-
-    def test_concurrent_reads_return_their_ranges(self):
-        contents = random.Random(1).randbytes(4 << 20)
-        self.file.write_bytes(contents)
-        reader = self.open_file(self.second / "f", os.O_RDONLY)
-        with concurrent.futures.ThreadPoolExecutor(8) as threads:
-            ranges = threads.map(lambda offset: os.pread(reader, 50_000, offset), range(0, len(contents), 50_000))
-            self.assertTrue(b"".join(ranges) == contents)
 
 
 class GrowingFileTest(PageCacheTest):
@@ -216,14 +160,7 @@ class GrowingFileTest(PageCacheTest):
                 self.wait_until(lambda: os.pread(reader, 1, size + index) == b"!")
 
     def test_reader_gets_no_zeros_after_other_mount_truncates_log(self):
-        self.check_truncated_log(os.O_RDONLY)
-
-    @require_linux_7
-    def test_writable_reader_gets_no_zeros_after_other_mount_truncates_log(self):
-        self.check_truncated_log(os.O_RDWR)
-
-    def check_truncated_log(self, reader_flags):
-        reader = self.open_file(self.file, reader_flags)
+        reader = self.open_file(self.file, os.O_RDONLY)
         appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
         os.write(appender, b"." * 2 * PAGE_BYTES)
         os.fsync(appender)
@@ -231,12 +168,6 @@ class GrowingFileTest(PageCacheTest):
             os.truncate(self.second / "f", 0)
             for _ in range(100):
                 self.assertEqual(os.pread(reader, 1 << 20, 0).count(0), 0)
-
-    def test_stat_during_appends_reports_only_published_size(self):
-        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
-        with repeat_in_background(lambda: os.write(appender, b".")):
-            for _ in range(100):
-                self.assertLessEqual(self.file.stat().st_size, (self.second / "f").stat().st_size)
 
     def test_lock_updates_size_without_stat(self):
         reader = self.open_file(self.second / "f", os.O_RDONLY)
@@ -256,17 +187,10 @@ class GrowingFileTest(PageCacheTest):
                 self.assertEqual(self.file.read_bytes().count(record), 1)
 
     def test_reader_sees_final_offsets_if_fcntl_sets_append_flag(self):
-        self.check_append_flag_set_by_fcntl(os.O_RDONLY)
-
-    @require_linux_7
-    def test_writable_reader_sees_final_offsets_if_fcntl_sets_append_flag(self):
-        self.check_append_flag_set_by_fcntl(os.O_RDWR)
-
-    def check_append_flag_set_by_fcntl(self, reader_flags):
         appenders = self.open_on_both_mounts(flags=os.O_WRONLY)
         for appender in appenders:
             fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
-        reader = self.open_file(self.file, reader_flags)
+        reader = self.open_file(self.file, os.O_RDONLY)
         self.assertEqual(os.read(reader, 9), b"old bytes")
         os.write(appenders[0], b"1")
         os.write(appenders[1], b"2")

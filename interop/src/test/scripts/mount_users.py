@@ -1,6 +1,5 @@
 """Usage, as root: mount_users.py SHARED_MOUNT SHARED_MOUNT_WITHOUT_ROOT"""
 
-import errno
 import os
 import stat
 import subprocess
@@ -49,11 +48,6 @@ class SharedMountTest(MountTest):
             self.assert_denied(0, script, [], self.second)
         self.assert_allowed(0, "touch h", [], self.second)
         self.assertEqual((self.first / "h").stat().st_uid, 65534)
-
-    def test_squashed_root_cannot_use_names_that_another_user_cached(self):
-        self.assert_allowed(ADA, "mkdir -m 700 private; touch private/f; chmod 644 private/f")
-        self.assert_allowed(ADA, "ls -l private; stat private/f", [], self.second)
-        self.assert_errno(errno.EACCES, os.stat, self.second / "private/f")
 
     def test_write_only_user_does_not_disturb_reader(self):
         self.file.chmod(0o622)

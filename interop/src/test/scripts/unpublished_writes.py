@@ -41,7 +41,7 @@ def start_mount():
                 shutil.copy2(entry, SMALL_DIRECTORY)
         issue_token("10s")
         settings = [f"--set=token.file={TOKEN_FILE}", f"--set=content.directory={SMALL_DIRECTORY}"]
-        command = [SPATE, "mount", f"--config={CONFIG}", *settings, "--set=content.inline.max=0", MOUNT_POINT]
+        command = [SPATE, "mount", f"--config={CONFIG}", *settings, MOUNT_POINT]
         mount = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
         cleanup.callback(mount.terminate)
         cleanup.callback(set_identity, ROOT, ROOT, ())

@@ -4,28 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
-import io.spatefs.admin.backup.TestArchive;
-import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
-import io.spatefs.admin.storage.KeyRange;
-import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
-import io.spatefs.protocol.wire.PendingRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -124,7 +115,7 @@ class BackupContentsTest {
         FileContent content =
             Objects.requireNonNull(target.readNamespace().get(top + "/file")).getContent();
         assertThat(ExtentMap.countDataBytes(content.getExtentsList())).isEqualTo(runCount * 4096L);
-        assertThat(content.getExtentsCount()).isLessThanOrEqualTo(ExtentMap.MAX_ROOT_EXTENTS);
+        assertThat(content.getExtentsCount()).isLessThanOrEqualTo(ExtentMap.MAX_INLINE_EXTENTS);
         assertThat(content.getReferenceCounts(0).getReferenceCount()).isEqualTo(runCount);
         assertThat(target.readFile(top + "/file").equals(text)).isTrue();
         assertThat(target.readFile(top + "/zeros")).isEqualTo("\0".repeat(10));
@@ -135,52 +126,11 @@ class BackupContentsTest {
   }
 
   @Test
-  void bothRowsOfARenamedAdoptedFileShareTheRestoredPages() throws Exception {
-    Path sparse = Files.createDirectory(directory.resolve("sparse"));
-    Files.writeString(sparse.resolve("file"), ("x".repeat(4096) + "\0".repeat(4096)).repeat(20));
-    source.runCommand(new ImportCommand(), "--bulk", "--tree", sparse, "/sparse");
-    int destination =
-        (Objects.requireNonNull(source.readNamespace().get("/sparse")).getChildPartition() + 1)
-            % TestStore.PARTITION_COUNT;
-    PendingRecord.Builder rename = PendingRecord.newBuilder();
-    rename
-        .getIntentBuilder()
-        .getWritesBuilder()
-        .addEntriesBuilder()
-        .setDirectoryId(RecordKeys.ROOT_ID)
-        .setName(ByteString.copyFromUtf8("renamed"))
-        .setValue(
-            Objects.requireNonNull(source.readNamespace().get("/sparse/file")).toByteString());
-    ByteString intentKey = RecordKeys.encodePendingKey(rename.build());
-    source.loadRows(destination, Map.of(intentKey, rename.build().toByteString()));
-    source.runCommand(new BackupCommand(), backup);
-
-    try (TestStore target = startTarget()) {
-      target.runCommand(new RestoreCommand(), backup);
-      EntryRow file = Objects.requireNonNull(target.readNamespace().get("/sparse/file"));
-      NamespaceRows rows = target.readRows();
-      assertThat(
-              StoredEntry.decodeRow(
-                  intentKey, Objects.requireNonNull(rows.readRow(destination, intentKey))))
-          .extracting(StoredEntry::attributes)
-          .containsExactly(file);
-      List<ByteString> pageKeys = new ArrayList<>();
-      for (int partition = 0; partition < TestStore.PARTITION_COUNT; partition++) {
-        rows.scanRows(
-            partition, KeyRange.ofTag(RecordKeys.PAGE_TAG), (key, _) -> pageKeys.add(key));
-      }
-      assertThat(pageKeys)
-          .containsExactly(
-              RecordKeys.encodePageKey(file.getContent().getExtents(0).getPage().getKey()));
-    }
-  }
-
-  @Test
   void restoreNamesTheFilesThatTheBackupLacks() throws Exception {
     source.runCommand(new BackupCommand(), backup);
-    new TestArchive(backup).deleteCopy(getFileId("/copied/b\n"));
-    damageCopy("/copied/a");
-    damageCopy("/adopted/a");
+    TestStore.flipFirstBit(findCopy("/copied/a"));
+    TestStore.flipFirstBit(findCopy("/adopted/a"));
+    Files.delete(findCopy("/copied/b\n"));
     String[] expectedFragments = {
       "DAMAGED_CONTENTS", "/copied/a: ", "/adopted/a: ", "MISSING_CONTENTS", "/copied/b\\x0a: "
     };
@@ -201,7 +151,7 @@ class BackupContentsTest {
   void backupReplacesDamagedCopies() throws Exception {
     source.runCommand(new BackupCommand(), backup);
     for (String path : List.of("/copied/a", "/adopted/a", "/copied/large")) {
-      damageCopy(path);
+      TestStore.flipFirstBit(findCopy(path));
     }
     Files.delete(source.findBlob("/copied/large"));
 
@@ -279,18 +229,18 @@ class BackupContentsTest {
     }
   }
 
-  private void damageCopy(String path) throws IOException {
-    new TestArchive(backup).findCopy(getFileId(path)).flipFirstBit();
-  }
-
-  private long getFileId(String path) {
-    return Objects.requireNonNull(source.readNamespace().get(path)).getId();
+  private Path findCopy(String path) throws IOException {
+    String prefix = "/" + Objects.requireNonNull(source.readNamespace().get(path)).getId() + "-";
+    return TestStore.listBlobs(backup).stream()
+        .filter(copy -> copy.toString().contains(prefix))
+        .findAny()
+        .orElseThrow();
   }
 
   @Test
   void metadataOnlyBackupNeverSharesBytesWithTheOriginal() throws Exception {
     source.runCommand(new BackupCommand(), "--metadata-only", backup);
-    assertThat(new TestArchive(backup).listCopies()).isEmpty();
+    assertThat(TestStore.listBlobs(backup)).isEmpty();
     try (TestStore target = startTarget()) {
       String sharedDirectory = "--set=content.directory=" + directory.resolve("source/content");
       assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), sharedDirectory, backup))
@@ -328,7 +278,7 @@ class BackupContentsTest {
     assertThat(source.runCommand(1, new BackupCommand(), backup))
         .contains(expectedFragments)
         .endsWith("lacks the bytes of 4 files\n");
-    assertThat(new TestArchive(backup).listCopies()).hasSize(2);
+    assertThat(TestStore.listBlobs(backup)).hasSize(2);
 
     String unmounted = "--set=content.directory=" + Files.createDirectory(directory.resolve("mnt"));
     assertThatThrownBy(() -> source.runCommand(new FsckCommand(), unmounted))

@@ -3,21 +3,14 @@ package io.spatefs.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
-import io.spatefs.admin.storage.KeyRange;
-import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.ExtentPage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,30 +73,6 @@ class BackupTest {
       }
     }
     assertThat(ids).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void copiesInlinePagesThatTakeSeveralScans(@TempDir Path backup, @TempDir Path directory)
-      throws Exception {
-    int pageCount = 5000;
-    ByteString page =
-        ExtentPage.newBuilder()
-            .addExtents(ExtentMap.createInline(0, ByteString.copyFrom(new byte[4096])))
-            .build()
-            .toByteString();
-    try (TestStore original = new TestStore(directory.resolve("original"));
-        TestStore target = new TestStore(directory.resolve("target"))) {
-      Map<ByteString, ByteString> rows = new LinkedHashMap<>();
-      for (int index = 0; index < pageCount; index++) {
-        rows.put(RecordKeys.encodePageKey(ByteString.fromHex("%032x".formatted(index))), page);
-      }
-      original.loadRows(1, rows);
-      original.runCommand(new BackupCommand(), backup);
-      target.runCommand(new RestoreCommand(), backup);
-      List<ByteString> pages = new ArrayList<>();
-      target.readRows().scanRows(1, KeyRange.ALL, (_, value) -> pages.add(value));
-      assertThat(pages).hasSize(pageCount).allMatch(page::equals);
-    }
   }
 
   /** Returns the ids of the imported entries. */

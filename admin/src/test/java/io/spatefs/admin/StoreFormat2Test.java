@@ -10,6 +10,8 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.FileLock;
+import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.PendingRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,11 +53,16 @@ class StoreFormat2Test {
   private static void assertLockAndSession(NamespaceRows rows) {
     var range =
         new KeyRange(
-            RecordKeys.encodeEntryKey(FileLocks.FORMAT_2_DIRECTORY_ID, new byte[0]),
-            RecordKeys.encodeEntryKey(FileLocks.FORMAT_2_DIRECTORY_ID + 1, new byte[0]));
+            RecordKeys.encodeEntryKey(FileLocks.LOCK_DIRECTORY_ID, new byte[0]),
+            RecordKeys.encodeEntryKey(FileLocks.LOCK_DIRECTORY_ID + 1, new byte[0]));
     assertThat(scanPartitions(rows, range, EntryRow.parser()))
+        .map(EntryRow::getLockRow)
         .hasSize(2)
-        .noneMatch(EntryRow::hasSessionRow);
+        .anyMatch(LockRow::hasRenewalMicros)
+        .flatMap(LockRow::getLocksList)
+        .singleElement()
+        .extracting(FileLock::getMode, FileLock::getStart, FileLock::getEnd)
+        .containsExactly(FileLock.Mode.SHARED, 10L, 19L);
   }
 
   private static void assertIntents(NamespaceRows rows, Map<String, EntryRow> entries) {

@@ -3,25 +3,21 @@ package io.spatefs.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.admin.backup.TestArchive;
 import io.spatefs.admin.fsck.Fsck;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
-import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.Table;
-import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreNode;
@@ -184,7 +180,10 @@ final class TestStore implements AutoCloseable {
   }
 
   static void flipFirstBit(Path file) throws IOException {
-    TestArchive.flipBit(file, 0);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[0] ^= 1;
+    Files.delete(file);
+    Files.write(file, bytes);
   }
 
   /** Returns every entry that is reachable from the root, by path. A link gives its inode. */
@@ -192,15 +191,6 @@ final class TestStore implements AutoCloseable {
     Map<String, EntryRow> entries = new TreeMap<>();
     collectEntries(readRows(), "", RecordKeys.DEFAULT_ROOT, entries);
     return entries;
-  }
-
-  void loadRows(int partition, Map<ByteString, ByteString> rows) {
-    try (StoreAdmin admin = new StoreAdmin(loadSettings());
-        PartitionLoader loader =
-            new OfflineStore(admin, loadSettings(), WorkShare.WHOLE).claimPartition(partition)) {
-      rows.forEach((key, value) -> loader.addRow(Table.NAMESPACE, key, value));
-      loader.commitHeader(loader.getHeader());
-    }
   }
 
   NamespaceRows readRows() {

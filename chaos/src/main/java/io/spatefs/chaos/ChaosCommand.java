@@ -1,6 +1,5 @@
 package io.spatefs.chaos;
 
-import io.spatefs.chaos.scenario.MountScenario;
 import io.spatefs.chaos.scenario.RandomScenario;
 import io.spatefs.chaos.scenario.StampedeScenario;
 import io.spatefs.chaos.scenario.StormScenario;
@@ -49,15 +48,6 @@ public final class ChaosCommand {
         showDefaultValues = true,
         description = "Renames a large directory during creates inside it, then deletes it.")
     int runSubtree(@Mixin ChaosRun run, @Mixin SubtreeScenario scenario) throws IOException {
-      return run.execute(scenario);
-    }
-
-    @Command(
-        name = "mounts",
-        showDefaultValues = true,
-        description =
-            "Renames directories that many clients cache, and that a frozen mount caches.")
-    int runMounts(@Mixin ChaosRun run, @Mixin MountScenario scenario) throws IOException {
       return run.execute(scenario);
     }
 

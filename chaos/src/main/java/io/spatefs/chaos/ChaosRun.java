@@ -156,8 +156,6 @@ final class ChaosRun {
           }
         });
     reportFields.putAll(Map.of("faults", faults, "phases", phases));
-    reportFields.put(
-        "stalls", results.getStalls().listStalls(results.getRecorder().getStartNanos()));
     faults.forEach(
         (kind, summary) ->
             printLine(

@@ -1,7 +1,5 @@
 package io.spatefs.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
@@ -9,8 +7,7 @@ import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ForeignDirectoryException;
 import io.spatefs.client.content.GarbageCollector;
-import io.spatefs.client.content.SourceMigration;
-import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -31,7 +28,7 @@ final class CollectorCommand implements Callable<Integer> {
 
   @Mixin ConfigOptions config = new ConfigOptions();
 
-  @Option(names = "--once", description = "Makes one pass and exits.")
+  @Option(names = "--once", description = "Makes one pass at full speed and exits.")
   boolean once;
 
   @Option(
@@ -56,72 +53,50 @@ final class CollectorCommand implements Callable<Integer> {
               blobStore,
               settings.getDuration(Setting.CONTENT_RETENTION),
               settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
+      int partitionCount =
+          settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
       if (!once) {
-        Thread.ofPlatform().daemon().start(() -> migrateSourcesUntilDone(client, blobStore));
-        collectForever(client, collector, settings);
+        collectForever(client, collector, settings, partitionCount);
       }
       ClusterMarker.bindDirectory(client, blobStore);
-      migrateSources(client, blobStore);
-      System.out.println("deleted " + collector.collectAll() + " blobs");
+      long deletedCount = 0;
+      for (int partition = 0; partition < partitionCount; partition++) {
+        deletedCount += collector.collectPartition(partition);
+      }
+      System.out.println("deleted " + deletedCount + " blobs");
     }
     return 0;
   }
 
-  private static void migrateSourcesUntilDone(SpateClient client, DirectoryBlobStore blobStore) {
-    for (Duration delay = FAILURE_DELAY;
-        blobStore.needsSourceMigration();
-        delay = delay.multipliedBy(2)) {
-      Uninterruptibles.sleepUninterruptibly(delay);
-      try {
-        ClusterMarker.bindDirectory(client, blobStore);
-        migrateSources(client, blobStore);
-      } catch (IOException e) {
-        LOGGER.warn("the checksums of adopted sources are left for a later pass: {}", e.toString());
-      }
-    }
-  }
-
-  private static void migrateSources(SpateClient client, DirectoryBlobStore blobStore)
-      throws IOException {
-    if (blobStore.needsSourceMigration()) {
-      SourceMigration.Result result =
-          SourceMigration.migrateTree(client, LocalHoles::findData, SpatePath.ROOT);
-      System.out.printf(
-          "recorded %d checksums of adopted sources; %d sources had changed; %d entries are left for a later pass%n",
-          result.migratedCount(), result.changedCount(), result.postponedCount());
-      // A rename during a pass can hide a file from it, so only a pass without work is the last.
-      if (result.migratedCount() + result.postponedCount() == 0) {
-        blobStore.markSourcesMigrated();
-      }
-    }
-  }
-
   private static void collectForever(
-      SpateClient client, GarbageCollector collector, Settings settings)
+      SpateClient client, GarbageCollector collector, Settings settings, int partitionCount)
       throws ForeignDirectoryException, InterruptedException {
-    Duration interval = settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL);
+    // A pass visits each partition twice: for its pins, and for its garbage.
+    Duration partitionDelay =
+        settings.getDuration(Setting.CONTENT_COLLECTION_INTERVAL).dividedBy(2L * partitionCount);
+    collector.setScanDelay(partitionDelay);
     boolean afterOutage = true;
     while (true) {
-      long startNanos = System.nanoTime();
-      try {
-        if (afterOutage) {
-          ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
-          collector.awaitRenewals(settings);
-          afterOutage = false;
+      long deletedCount = 0;
+      for (int partition = 0; partition < partitionCount; partition++) {
+        Thread.sleep(partitionDelay);
+        try {
+          if (afterOutage) {
+            ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
+            collector.awaitRenewals(settings);
+            afterOutage = false;
+          }
+          deletedCount += collector.collectPartition(partition);
+        } catch (ForeignDirectoryException e) {
+          throw e;
+        } catch (IOException e) {
+          LOGGER.warn("partition {} is left for the next pass: {}", partition, e.toString());
+          afterOutage |= e instanceof RetryableException || e instanceof OutcomeUnknownException;
+          Thread.sleep(FAILURE_DELAY);
         }
-        long deletedCount = collector.collectAll();
-        if (deletedCount > 0) {
-          System.out.println("deleted " + deletedCount + " blobs");
-        }
-      } catch (ForeignDirectoryException e) {
-        throw e;
-      } catch (IOException e) {
-        LOGGER.warn("garbage is left for the next pass: {}", e.toString());
-        afterOutage |= e instanceof RetryableException || e instanceof OutcomeUnknownException;
-        Thread.sleep(FAILURE_DELAY);
       }
-      if (!afterOutage) {
-        Thread.sleep(interval.minusNanos(System.nanoTime() - startNanos));
+      if (deletedCount > 0) {
+        System.out.println("deleted " + deletedCount + " blobs");
       }
     }
   }

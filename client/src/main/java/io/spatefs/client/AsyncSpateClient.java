@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
@@ -19,7 +17,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ClientRequest.OperationCase;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
-import io.spatefs.protocol.wire.SessionCredential;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -89,11 +86,6 @@ public final class AsyncSpateClient implements AutoCloseable {
   /** Returns the identity that this client's credentials claim, without contacting a server. */
   public Principal getPrincipal() {
     return session.getPrincipal();
-  }
-
-  /** Sets the session to which new handles are bound. {@code credential} must not block. */
-  public void setHandleSession(Supplier<SessionCredential> credential) {
-    session.setHandleSession(credential);
   }
 
   public CompletableFuture<Attributes> stat(String path) {
@@ -205,15 +197,6 @@ public final class AsyncSpateClient implements AutoCloseable {
     OperationCase type = request.getOperationCase();
     return sendRequest(request.build(), false)
         .thenApply(reply -> DirectoryTimes.hideStoredTimes(type, reply));
-  }
-
-  public MetadataCache openCache() {
-    return session.openCache();
-  }
-
-  /** The future of a cache hit is complete on return. */
-  public CompletableFuture<CacheAnswer> executeCached(ClientRequest.Builder request) {
-    return session.executeCached(request.build());
   }
 
   public CompletableFuture<ClientReply> resume(ClientRequest request) {

@@ -1,20 +1,17 @@
 package io.spatefs.client;
 
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.client.core.Call;
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.client.core.Session;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.SessionCredential;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,12 +25,6 @@ final class ClientSession {
   private final Supplier<Credentials> credentials;
   private final ClientCore core;
   private final Session session;
-  private final MetadataCache cache;
-  private final boolean readsCached;
-
-  /** Set once the cache is in use. Mutations then pass through it, which saves invalidations. */
-  private volatile boolean cacheOpened;
-
   private boolean closed;
 
   ClientSession(
@@ -45,17 +36,10 @@ final class ClientSession {
     this.runtime = runtime;
     this.ownsRuntime = ownsRuntime;
     ClientMode mode = ClientMode.getConfigured(settings);
-    long cacheBytes = MetadataCache.getConfiguredBytes(settings);
-    readsCached = settings.getBoolean(Setting.CLIENT_CACHE);
     ClientCore newCore =
         runtime.callAndWait(
             () -> new ClientCore(runtime, runtime.createNetwork(credentials), settings));
     core = newCore;
-    cache =
-        runtime.callAndWait(
-            () ->
-                new MetadataCache(
-                    runtime, newCore, () -> credentials.get().getPrincipal(), cacheBytes));
     session = runtime.callAndWait(() -> newCore.openSession(mode));
   }
 
@@ -68,32 +52,7 @@ final class ClientSession {
   }
 
   CompletableFuture<ClientReply> execute(ClientRequest request) {
-    if (readsCached || (cacheOpened && MetadataCache.isAffectedBy(request))) {
-      return executeCached(request)
-          .thenCompose(
-              answer ->
-                  answer.getStoredReply().getStatus() == Status.OK
-                      ? CompletableFuture.completedFuture(answer.getStoredReply())
-                      : CompletableFuture.failedFuture(answer.createFailure()));
-    }
     return submitCall(callback -> session.execute(request.toBuilder(), callback));
-  }
-
-  MetadataCache openCache() {
-    if (!cacheOpened) {
-      cacheOpened = true;
-    }
-    return cache;
-  }
-
-  CompletableFuture<CacheAnswer> executeCached(ClientRequest request) {
-    return Futures.catchInvalidPath(
-        () -> {
-          CacheAnswer hit = openCache().find(request);
-          return hit != null
-              ? CompletableFuture.completedFuture(hit)
-              : submit(result -> cache.execute(session, request, result::complete));
-        });
   }
 
   CompletableFuture<ClientReply> resume(ClientRequest request) {
@@ -116,7 +75,6 @@ final class ClientSession {
   void close() {
     synchronized (this) {
       closed = true;
-      runtime.execute(cache::reset);
       runtime.execute(core::close);
     }
     if (ownsRuntime) {
@@ -132,8 +90,19 @@ final class ClientSession {
               starter.apply(
                   reply ->
                       completeFuture(
-                          result, reply, () -> SpateException.create(call[0].getRequest(), reply)));
+                          result, reply, () -> createException(call[0].getRequest(), reply)));
         });
+  }
+
+  private static SpateException createException(ClientRequest request, ClientReply reply) {
+    String subject =
+        SpateException.formatConstant(request.getOperationCase())
+            + " "
+            + request.getPath().toStringUtf8();
+    if (request.hasRename() || request.hasLink()) {
+      subject += " to " + ClientRequests.getDestination(request).toStringUtf8();
+    }
+    return SpateException.create(subject, reply, request);
   }
 
   private static void completeFuture(
@@ -146,11 +115,12 @@ final class ClientSession {
   }
 
   /** Synchronized with {@link #close}, so that no task is queued behind the end of the loop. */
-  private synchronized <T> CompletableFuture<T> submit(Consumer<CompletableFuture<T>> operation) {
+  private synchronized CompletableFuture<ClientReply> submit(
+      Consumer<CompletableFuture<ClientReply>> operation) {
     if (closed) {
       throw new IllegalStateException("the client is closed");
     }
-    var result = new CompletableFuture<T>();
+    var result = new CompletableFuture<ClientReply>();
     runtime.execute(
         () -> {
           try {
@@ -160,9 +130,5 @@ final class ClientSession {
           }
         });
     return result;
-  }
-
-  void setHandleSession(Supplier<SessionCredential> credential) {
-    core.setHandleSession(credential);
   }
 }

@@ -17,12 +17,11 @@ public final class DirectoryListing implements Iterable<DirectoryEntry> {
   private final int pageSize;
   private final ListingPage firstPage;
 
-  DirectoryListing(SpateClient client, String directory, int firstPageSize, int pageSize)
-      throws SpateException {
+  DirectoryListing(SpateClient client, String directory, int pageSize) throws SpateException {
     this.client = client;
     this.directory = directory;
     this.pageSize = pageSize;
-    firstPage = client.listPage(directory, firstPageSize, null);
+    firstPage = client.listPage(directory, pageSize, null);
   }
 
   public Stream<DirectoryEntry> stream() {

@@ -6,19 +6,10 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.LockSessionRequest;
-import io.spatefs.protocol.wire.SessionCredential;
 
 /** Builds the requests of {@link FileLocks}, which are routed by id and not by path. */
 public final class LockRequests {
   private LockRequests() {}
-
-  public static ClientRequest.Builder openSession(SessionCredential clientSession) {
-    return createBuilder()
-        .setChangeLockSession(
-            LockSessionRequest.newBuilder()
-                .setAction(LockSessionRequest.Action.OPEN)
-                .setClientSession(clientSession));
-  }
 
   public static ClientRequest.Builder changeSession(
       long sessionId, LockSessionRequest.Action action) {

@@ -32,9 +32,6 @@ public final class Requests {
   public static final int DEFAULT_DIRECTORY_MODE = 0755;
   public static final int DEFAULT_PAGE_SIZE = 1_000;
 
-  /** For the later pages of a whole listing, which otherwise waits mostly for round trips. */
-  public static final int MAX_PAGE_SIZE = 10_000;
-
   private Requests() {}
 
   public static ClientRequest.Builder stat(SpatePath path) {
@@ -188,12 +185,6 @@ public final class Requests {
 
   public static ClientRequest.Builder getChildChangeTime(SpatePath directory) {
     return createBuilder(directory).setGetChildChangeTime(NoArguments.getDefaultInstance());
-  }
-
-  /** Makes {@code create}, a {@code CREATE} request, store a file of up to 4,096 bytes. */
-  public static ClientRequest.Builder withData(ClientRequest.Builder create, byte[] data) {
-    create.getCreateBuilder().setData(ByteString.copyFrom(data));
-    return create;
   }
 
   public static ClientRequest.Builder openForRead(SpatePath path) {

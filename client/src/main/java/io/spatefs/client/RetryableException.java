@@ -6,7 +6,7 @@ import io.spatefs.protocol.wire.Status;
 public final class RetryableException extends SpateException {
   private static final long serialVersionUID = 1;
 
-  public RetryableException(Status status, String message) {
+  RetryableException(Status status, String message) {
     super(status, message);
   }
 }

@@ -1,7 +1,5 @@
 package io.spatefs.client;
 
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
@@ -79,12 +77,11 @@ public final class SpateClient implements AutoCloseable {
 
   /** Fetches the first page now, and each later page when iteration reaches it. */
   public DirectoryListing list(String directory) throws SpateException {
-    return new DirectoryListing(
-        this, directory, Requests.DEFAULT_PAGE_SIZE, Requests.MAX_PAGE_SIZE);
+    return list(directory, Requests.DEFAULT_PAGE_SIZE);
   }
 
   public DirectoryListing list(String directory, int pageSize) throws SpateException {
-    return new DirectoryListing(this, directory, pageSize, pageSize);
+    return new DirectoryListing(this, directory, pageSize);
   }
 
   /** Returns the page after {@code previous}, which must have more, or the first page for null. */
@@ -182,19 +179,6 @@ public final class SpateClient implements AutoCloseable {
    */
   public ClientReply execute(ClientRequest.Builder request) throws SpateException {
     return waitFor(() -> async.execute(request));
-  }
-
-  /** Returns the cache that all views of this client share. The first call creates it. */
-  public MetadataCache openCache() {
-    return async.openCache();
-  }
-
-  /**
-   * Like {@link #execute}, through the cache. An error status is an answer too, and no symbolic
-   * link is followed.
-   */
-  public CacheAnswer executeCached(ClientRequest.Builder request) throws SpateException {
-    return waitFor(() -> async.executeCached(request));
   }
 
   /**

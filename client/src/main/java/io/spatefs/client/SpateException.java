@@ -1,6 +1,5 @@
 package io.spatefs.client;
 
-import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -19,16 +18,6 @@ public abstract sealed class SpateException extends IOException
   SpateException(Status status, String message) {
     super(message);
     this.status = status;
-  }
-
-  /** Returns the failure that {@code reply} reports for the latest attempt, {@code request}. */
-  public static SpateException create(ClientRequest request, ClientReply reply) {
-    String subject =
-        formatConstant(request.getOperationCase()) + " " + request.getPath().toStringUtf8();
-    if (request.hasRename() || request.hasLink()) {
-      subject += " to " + ClientRequests.getDestination(request).toStringUtf8();
-    }
-    return create(subject, reply, request);
   }
 
   /** {@code subject} names the operation; {@code request} is its latest attempt, if it has one. */

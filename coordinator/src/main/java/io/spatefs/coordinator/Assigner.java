@@ -10,7 +10,6 @@ import io.spatefs.coordinator.fleet.OutlierDetector;
 import io.spatefs.coordinator.time.TimeQuorum;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.RoutingView;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.FleetLimits;
@@ -69,8 +68,9 @@ final class Assigner {
     this.publisher = publisher;
     this.platform = platform;
     autoscaler = new Autoscaler(time::getFleetTimeMicros, settings);
-    outliers = new OutlierDetector(clock, fleet, settings.getDuration(Setting.LEASE_DURATION));
-    controller = new FleetController(loop, clock, settings, fleet, platform, outliers);
+    outliers = new OutlierDetector(clock, fleet);
+    controller =
+        new FleetController(loop, clock, settings, fleet, platform, outliers::listAvoidedHosts);
     partitions = new PartitionAssigner(clock, settings, fleet, outliers, publisher);
   }
 
@@ -92,7 +92,7 @@ final class Assigner {
       // A resumed spare connects to its peers once a table lists it.
       partitions.reassignFailedPartitions();
     }
-    outliers.updateDelayScores(partitions.isIdle());
+    outliers.updateDelayScores(partitions::isRelievable, partitions::getAssignedShare);
     if (outliers.ejectOutliers(autoscaler.getDesiredCount())) {
       lastFailureNanos = clock.getNanos();
       replaceLostInstances();
@@ -109,13 +109,12 @@ final class Assigner {
     Set<Long> ownerIds = partitions.computePlacements().keySet();
     if (!ownerIds.isEmpty()) {
       lastServedNanos = clock.getNanos();
-      autoscaler.evaluateLoad(fleet, controller.measureResources(partitions.isSettled()));
+      autoscaler.evaluateLoad(fleet, platform.getCoreCount(), partitions.isSettled());
     }
     resizeFleet(ownerIds);
     boolean due =
         ownerIds.isEmpty()
             ? controller.countStartingInstances() == 0
-                || (hasPublishedTable() && controller.hasEnoughInstancesForAllCores())
                 || clock.hasElapsed(lastServedNanos, FIRST_TABLE_TIMEOUT)
             : clock.hasElapsed(lastFailureNanos, TAKEOVER_DURATION)
                 || clock.hasElapsed(lastRebalanceNanos, MAX_REBALANCE_INTERVAL);
@@ -144,12 +143,7 @@ final class Assigner {
 
   private void resizeFleet(Set<Long> ownerIds) {
     outliers.endProbations(autoscaler.getDesiredCount()).forEach(controller::retireInstance);
-    controller.resizeFleet(
-        autoscaler.getDesiredCount(), autoscaler.getLimits(), ownerIds, hasPublishedTable());
-  }
-
-  private boolean hasPublishedTable() {
-    return publisher.getView().getVersion() > 0;
+    controller.resizeFleet(autoscaler.getDesiredCount(), autoscaler.getLimits(), ownerIds);
   }
 
   void expireInstances(List<Long> instanceIds) {

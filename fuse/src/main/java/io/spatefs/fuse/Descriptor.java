@@ -1,20 +1,14 @@
 package io.spatefs.fuse;
 
-import com.google.common.base.Stopwatch;
 import io.spatefs.fuse.libfuse.CallingThread;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An open file description. It acts as the user who opened it, whichever process uses it. */
 final class Descriptor {
-  /** Far below the lifetime of the writable handle, which a wrong prediction of a close needs. */
-  private static final Duration MAX_PREDICTION_AGE = Duration.ofMinutes(1);
-
   /** Identifies the descriptor in the kernel's requests. */
   final long handle;
 
@@ -32,8 +26,6 @@ final class Descriptor {
   private final Map<CallingThread, Job> dependentJobs = new ConcurrentHashMap<>();
 
   private volatile @Nullable IOException lossCause;
-  private final Stopwatch age = Stopwatch.createStarted();
-  private final AtomicBoolean closePredicted = new AtomicBoolean();
 
   Descriptor(
       long handle,
@@ -49,22 +41,6 @@ final class Descriptor {
     this.writable = writable;
     this.lostWrites = lostWrites;
     openerJobs = writable ? Map.of(opener.thread(), Job.identifyJob(opener.thread())) : Map.of();
-  }
-
-  /** Returns whether the descriptor allows a writable shared mapping. */
-  boolean isMappable() {
-    return readable && writable;
-  }
-
-  /**
-   * Returns whether {@code thread}, which closes a copy of this descriptor or sets the file's
-   * mtime, has probably made the last write. The kernel does not say which close is the last.
-   */
-  boolean predictLastWrite(CallingThread thread) {
-    return !closePredicted.getAndSet(true)
-        && thread.equals(opener.thread())
-        && !isMappable()
-        && age.elapsed().compareTo(MAX_PREDICTION_AGE) < 0;
   }
 
   boolean hasSameUser(Descriptor other) {

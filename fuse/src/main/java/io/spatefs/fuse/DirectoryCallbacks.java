@@ -2,14 +2,21 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.fuse.SiblingPrefetcher.Access;
+import com.google.protobuf.ByteString;
+import io.spatefs.client.Requests;
 import io.spatefs.fuse.libfuse.Callback;
 import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
 import io.spatefs.fuse.libfuse.FileInfo;
 import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.fuse.libfuse.Stat;
+import io.spatefs.protocol.wire.ListingPage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The requests on open directories. */
@@ -18,44 +25,85 @@ final class DirectoryCallbacks {
   private final Map<Long, OpenDirectory> directories = new ConcurrentHashMap<>();
   private final AtomicLong lastHandle = new AtomicLong();
 
+  /** {@code source} lists as the user who opened, because a descriptor keeps its rights. */
+  private record OpenDirectory(
+      DirectoryCursor cursor, DirectoryCursor.PageSource source, AtomicBoolean started) {}
+
   DirectoryCallbacks(MountState mount) {
     this.mount = mount;
   }
 
   @Callback(Member.OPENDIR)
   void openDirectory(Request request, long id, FileInfo descriptor) throws IOException {
+    Inode directory = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    Inode inode = mount.inodes.getInode(id);
-    inode.alias.recordUse(request.getThread().id());
-    mount.prefetcher.prepareAccess(caller, mount.inodes.findLink(inode), Access.LIST_DIRECTORY);
-    OpenDirectory directory = new OpenDirectory(mount, caller, inode);
+    DirectoryCursor.PageSource source = startAfter -> fetchPage(caller, directory, startAfter);
+    boolean deleted = directory.isUnlinked() && !mount.nameCaching;
+    DirectoryCursor cursor = new DirectoryCursor(source);
+    if (directory.isUnlinked() && !deleted) {
+      // The name that led here may now be another directory's.
+      cursor.close();
+      throw new ErrnoException(Errno.ESTALE);
+    }
     descriptor.setHandle(lastHandle.incrementAndGet());
-    directories.put(descriptor.getHandle(), directory);
+    directories.put(descriptor.getHandle(), new OpenDirectory(cursor, source, new AtomicBoolean()));
     if (!request.replyOpen(descriptor)) {
       directories.remove(descriptor.getHandle());
     }
   }
 
   @Callback(Member.READDIR)
-  void readDirectory(Request request, long unusedId, long size, long offset, FileInfo descriptor)
+  void readDirectory(Request request, long id, long size, long offset, FileInfo descriptor)
       throws IOException {
-    getDirectory(descriptor).replyListing(request, size, offset, /* withEntries= */ false);
-  }
-
-  @Callback(Member.READDIRPLUS)
-  void readDirectoryWithEntries(
-      Request request, long unusedId, long size, long offset, FileInfo descriptor)
-      throws IOException {
-    getDirectory(descriptor).replyListing(request, size, offset, /* withEntries= */ true);
+    OpenDirectory directory = requireNonNull(directories.get(descriptor.getHandle()));
+    if (directory.started().getAndSet(true) && offset == 0) {
+      directory.cursor().rewind(directory.source());
+    }
+    ByteBuffer buffer = request.allocateBuffer(size);
+    if (offset == 0) {
+      request.addDirectoryEntry(buffer, ".", id, Stat.S_IFDIR, 1);
+    }
+    if (offset < DirectoryCursor.START_OFFSET) {
+      long parentId = mount.inodes.getParentId(mount.inodes.getInode(id));
+      request.addDirectoryEntry(buffer, "..", parentId, Stat.S_IFDIR, DirectoryCursor.START_OFFSET);
+    }
+    directory
+        .cursor()
+        .readEntries(
+            offset,
+            directory.source(),
+            (entry, nextOffset) ->
+                request.addDirectoryEntry(
+                    buffer,
+                    entry.name(),
+                    entry.attributes().getId(),
+                    Stat.getTypeBits(entry.attributes().getType()),
+                    nextOffset));
+    request.replyBuffer(buffer);
   }
 
   @Callback(Member.RELEASEDIR)
   void releaseDirectory(Request request, long unusedId, FileInfo descriptor) throws IOException {
-    requireNonNull(directories.remove(descriptor.getHandle())).close();
+    requireNonNull(directories.remove(descriptor.getHandle())).cursor().close();
     request.replySuccess();
   }
 
-  private OpenDirectory getDirectory(FileInfo descriptor) {
-    return requireNonNull(directories.get(descriptor.getHandle()));
+  /** A deleted directory is empty. */
+  private ListingPage fetchPage(Caller caller, Inode directory, ByteString startAfter)
+      throws IOException {
+    try {
+      return ListingPage.parseFrom(
+          mount
+              .executeOnInode(
+                  caller,
+                  directory,
+                  path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE, startAfter))
+              .getPage());
+    } catch (ErrnoException e) {
+      if (directory.isUnlinked()) {
+        return ListingPage.getDefaultInstance();
+      }
+      throw e;
+    }
   }
 }

@@ -20,7 +20,7 @@ final class DirectoryCursor implements Closeable {
   /** The offsets 1 and 2 follow "." and "..". */
   static final long START_OFFSET = 2;
 
-  private static final int PAGE_SIZE = Requests.MAX_PAGE_SIZE;
+  private static final int PAGE_SIZE = Requests.DEFAULT_PAGE_SIZE;
   private static final int MAX_MEMORY_BYTES = 1 << 20;
 
   /** Past this size a rewind forgets the earlier offsets, as POSIX allows. */
@@ -32,7 +32,7 @@ final class DirectoryCursor implements Closeable {
 
   interface EntrySink {
     /** Returns whether {@code entry} was accepted. */
-    boolean addEntry(DirectoryEntry entry, int pageIndex, long nextOffset) throws IOException;
+    boolean addEntry(DirectoryEntry entry, long nextOffset);
   }
 
   private final FileBackedOutputStream nameLog = new FileBackedOutputStream(MAX_MEMORY_BYTES);
@@ -61,7 +61,7 @@ final class DirectoryCursor implements Closeable {
     int startIndex = seekAfter(offset, source);
     long pageOffset = START_OFFSET + 1 + (long) getPageNumber() * PAGE_SIZE;
     for (int index = startIndex; index < page.getNamesCount(); index++) {
-      if (!sink.addEntry(DirectoryEntry.decode(page, index), index, pageOffset + index)) {
+      if (!sink.addEntry(DirectoryEntry.decode(page, index), pageOffset + index)) {
         return;
       }
     }

@@ -1,16 +1,13 @@
 package io.spatefs.fuse;
 
-import io.spatefs.client.Requests;
-import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.ProcessHandles;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.EntryHandle;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,10 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Locates the inodes that processes hold before the records of their moves expire, and lets the
- * kernel learn the new names of directories. An inode that the cache still has at its path costs no
- * request. See journal/handles.md.
+ * kernel learn the new names of directories. See journal/handles.md.
  */
-final class HandleRefresher {
+record HandleRefresher(MountState mount, ProcessHandles processes) {
   private static final Logger LOGGER = LoggerFactory.getLogger(HandleRefresher.class);
 
   /** The kernel answers getcwd and ".." without a request, so they are stale for this long. */
@@ -31,19 +27,8 @@ final class HandleRefresher {
 
   private static final Duration DESCRIPTOR_INTERVAL = Duration.ofMinutes(1);
 
-  private final MountState mount;
-  private final ProcessHandles processes;
-
-  /** A recent handle of the root, which shows the server's time and the number of its keys. */
-  private volatile EntryHandle latestReference = EntryHandle.getDefaultInstance();
-
   private interface Task {
     void run() throws IOException;
-  }
-
-  HandleRefresher(MountState mount, ProcessHandles processes) {
-    this.mount = mount;
-    this.processes = processes;
   }
 
   void start() {
@@ -55,7 +40,7 @@ final class HandleRefresher {
         WORKING_DIRECTORY_INTERVAL,
         () -> {
           locateInodes(processes.findWorkingDirectories());
-          mount.directoryMover.moveDirectories();
+          lookUpMovedDirectories();
         });
     scheduleTask(
         timer,
@@ -63,59 +48,39 @@ final class HandleRefresher {
         () -> {
           Set<Long> ids = new HashSet<>(processes.findAllHeldInodes());
           mount.openFiles.listInodes().forEach(inode -> ids.add(inode.getId()));
-          if (!ids.isEmpty()) {
-            latestReference =
-                mount
-                    .contents
-                    .getClient()
-                    .withoutDirectoryTimes()
-                    .execute(Requests.stat(SpatePath.ROOT).setWithHandle(true))
-                    .getHandle();
-            locateInodes(ids);
-          }
+          locateInodes(ids);
         });
   }
 
   private void locateInodes(Set<Long> ids) throws IOException {
-    EntryHandle reference = latestReference;
-    Map<Inode, Boolean> checkResults = new HashMap<>();
     for (long id : ids) {
       Inode inode = mount.inodes.findInode(id);
-      if (inode == null || inode.deletedXattrs.get() != null) {
-        continue;
-      }
-      Caller caller = inode.findOpener(_ -> true).orElseGet(mount.identities::getMountCaller);
-      if (isHandleCurrent(inode.getHandle(), reference)
-          && mount.inodes.listLineage(inode).stream()
-              .allMatch(
-                  entry -> checkResults.computeIfAbsent(entry, _ -> verifyPath(caller, entry)))) {
-        inode.pathCheckReference = reference;
-      } else {
-        mount.locator.locateInode(caller, inode);
+      if (inode != null && inode.deletedXattrs.get() == null) {
+        mount.locator.locateInode(
+            inode.findOpener(_ -> true).orElseGet(mount.identities::getMountCaller), inode);
       }
     }
   }
 
-  /** A second signature means a rotation, before whose end each handle must get the new key's. */
-  private static boolean isHandleCurrent(EntryHandle handle, EntryHandle reference) {
-    return handle.getSignaturesCount() == 1
-        && reference.getSignaturesCount() == 1
-        && handle.getTimeEpoch() == reference.getTimeEpoch();
-  }
-
-  /** Returns whether {@code inode} is at its known path, and its handle leads to its attributes. */
-  private boolean verifyPath(Caller caller, Inode inode) {
-    SpatePath path = mount.inodes.getPath(inode);
-    try {
-      ClientReply reply =
-          mount.executeRequest(
-              mount
-                  .addHandle(caller.addIdentity(Requests.stat(path)), inode)
-                  .setExpectedId(inode.getId()));
-      return FileSnapshot.decode(reply).attributes().getLinkCount() == 0
-          || inode.getHandle().hasInodePartition();
-    } catch (IOException _) {
-      return false;
+  /**
+   * A lookup of its new name moves a directory in the kernel. Another process makes it, because one
+   * that is killed while it waits for its own mount never ends.
+   */
+  private void lookUpMovedDirectories() throws IOException {
+    List<SpatePath> paths = mount.inodes.consumeMovedPaths();
+    if (paths.isEmpty()) {
+      return;
+    }
+    Process lookup =
+        new ProcessBuilder("xargs", "-0", "stat")
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (OutputStream arguments = lookup.getOutputStream()) {
+      for (SpatePath path : paths) {
+        arguments.write(FileNames.unescape(processes.mountPoint() + path.toString()));
+        arguments.write(0);
+      }
     }
   }
 

@@ -2,11 +2,9 @@ package io.spatefs.fuse;
 
 import io.spatefs.fuse.libfuse.AccountDatabase;
 import io.spatefs.fuse.libfuse.CallingThread;
-import io.spatefs.fuse.libfuse.Stat;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.Delegation;
 import io.spatefs.protocol.wire.ActingUser;
-import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -41,46 +39,18 @@ final class Identities {
     return shared;
   }
 
-  /**
-   * Returns whether the kernel keeps every user who may not search {@code directory} from using its
-   * cached names. It lets root pass, and takes an unknown owner or group for nobody's.
-   */
-  boolean isSearchEnforced(Attributes directory) {
-    if (!shared) {
-      return token.hasAccess(directory, Stat.X_OK);
-    }
-    return (directory.getMode() & 0111) == 0111
-        || (token.delegation() == Delegation.ALL_USERS
-            && users.getId(directory.getOwner()) != IdentityMap.NOBODY_ID
-            && groups.getId(directory.getGroup()) != IdentityMap.NOBODY_ID);
-  }
-
   /** Returns the identity of the mount's own requests. */
   Caller getMountCaller() {
     return new Caller(new CallingThread(0, 0, 0), token, null);
   }
 
   Caller identifyCaller(CallingThread thread) {
-    return createCaller(thread, /* withAllGroups= */ squashRoot(thread.uid()) != 0);
-  }
-
-  /**
-   * Saves reading the supplementary groups from /proc. The result may lack rights, and has no
-   * additional ones where the kernel checks permissions too, which it does not for root.
-   */
-  Caller identifyByPrimaryGroup(CallingThread thread) {
-    return thread.uid() == 0
-        ? identifyCaller(thread)
-        : createCaller(thread, /* withAllGroups= */ false);
-  }
-
-  private Caller createCaller(CallingThread thread, boolean withAllGroups) {
     if (!shared) {
       return new Caller(thread, token, null);
     }
     int uid = squashRoot(thread.uid());
     Optional<List<Integer>> supplementaryIds =
-        withAllGroups ? thread.readGroupIds() : Optional.of(List.of());
+        uid == 0 ? Optional.of(List.of()) : thread.readGroupIds();
     List<Integer> groupIds =
         Stream.concat(Stream.of(thread.gid()), supplementaryIds.orElse(List.of()).stream())
             .map(this::squashRoot)

@@ -5,11 +5,10 @@ import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.LocateReply.Result;
 import io.spatefs.protocol.wire.Status;
@@ -29,13 +28,15 @@ final class InodeLocator {
   private static final int MAX_ATTEMPT_COUNT = 100;
 
   private final MountState mount;
+  private final ProcessHandles processes;
 
   interface PathOperation<T> {
     T execute(List<SpatePath> paths) throws IOException;
   }
 
-  InodeLocator(MountState mount) {
+  InodeLocator(MountState mount, ProcessHandles processes) {
     this.mount = mount;
+    this.processes = processes;
   }
 
   /**
@@ -53,9 +54,6 @@ final class InodeLocator {
       try {
         return operation.execute(paths);
       } catch (OperationFailedException e) {
-        if (e.getStatus() == Status.PERMISSION_DENIED && fetchMissingHandles(caller, targets)) {
-          continue;
-        }
         if (!staleStatuses.contains(e.getStatus())) {
           throw e;
         }
@@ -66,7 +64,7 @@ final class InodeLocator {
     }
     boolean directoryDeleted =
         targets.stream().anyMatch(inode -> inode.isUnlinked() && inode.isDirectory());
-    throw new ErrnoException(directoryDeleted ? Errno.ENOENT : Errno.ESTALE);
+    throw new ErrnoException(directoryDeleted && !mount.nameCaching ? Errno.ENOENT : Errno.ESTALE);
   }
 
   /** Brings {@code inode} up to date, and returns false if its path or deletion is unknown. */
@@ -74,15 +72,12 @@ final class InodeLocator {
     if (inode.getId() == RecordKeys.ROOT_ID) {
       return true;
     }
-    if (!inode.hasHandle()) {
-      return fetchHandle(caller, inode);
-    }
     long requestNanos = System.nanoTime();
     ClientReply reply;
     try {
       reply = requestLocation(caller, inode);
     } catch (OperationFailedException e) {
-      // The handle's key was retired.
+      // The handle has expired, or its key was retired.
       return false;
     }
     Result result = reply.getLocation().getResult();
@@ -97,7 +92,7 @@ final class InodeLocator {
       return true;
     }
     // A writer's registration outlasts the records of moves, so it decides whether writes count.
-    if (described || (inode.hasRegistration() ? inode.detectUnlink() : result == Result.DELETED)) {
+    if (described || (inode.hasWriter() ? inode.detectUnlink() : result == Result.DELETED)) {
       mount.inodes.recordDeletion(inode);
     }
     if (inode.isUnlinked() && (!described || reply.getContent().getReadable())) {
@@ -106,47 +101,15 @@ final class InodeLocator {
     return inode.isUnlinked();
   }
 
-  /** Returns whether any target has got a handle, and so no longer needs searchable ancestors. */
-  private boolean fetchMissingHandles(Caller caller, List<Inode> targets) throws IOException {
-    boolean fetched = false;
-    for (Inode inode : targets) {
-      fetched |= !inode.hasHandle() && fetchHandle(caller, inode);
-    }
-    return fetched;
-  }
-
-  /** Looks up the last known name of {@code inode}, and returns whether it is still there. */
-  private boolean fetchHandle(Caller caller, Inode inode) throws IOException {
-    InodeTable.Link link = mount.inodes.findLink(inode);
-    if (link == null) {
-      return false;
-    }
-    long requestNanos = System.nanoTime();
-    try {
-      FileSnapshot found =
-          mount.executeOnLink(caller, link, path -> Requests.openForRead(path).setWithHandle(true));
-      if (found.attributes().getId() == inode.getId()) {
-        inode.updateSnapshot(found, requestNanos);
-      }
-      return inode.hasHandle();
-    } catch (OperationFailedException | ErrnoException e) {
-      return false;
-    }
-  }
-
   private ClientReply requestLocation(Caller caller, Inode inode) throws IOException {
-    SpatePath path = mount.inodes.getPath(inode);
-    EntryHandle reference = inode.pathCheckReference;
+    SpatePath path = mount.inodes.getPaths(List.of(inode)).getFirst();
     EntryPath lastPath = mount.inodes.getEntryPath(inode);
     ClientReply reply;
     int attempt = 0;
     do {
-      EntryHandle handle = inode.getHandle();
-      ClientRequest.Builder request = Requests.locateEntry(path, handle, lastPath);
-      if (reference.getTimeEpoch() == handle.getTimeEpoch()) {
-        request.getLocateEntryBuilder().setLastPathMicros(reference.getIssueMicros());
-      }
-      reply = mount.executeRequest(caller.addIdentity(request));
+      reply =
+          mount.executeRequest(
+              caller.addIdentity(Requests.locateEntry(path, inode.getHandle(), lastPath)));
       lastPath = reply.getLocation().getPath();
     } while (reply.getLocation().getResult() == Result.PARTIAL && ++attempt < MAX_ATTEMPT_COUNT);
     return reply;
@@ -154,10 +117,24 @@ final class InodeLocator {
 
   /** Returns whether the operation on {@code targets} is worth another attempt. */
   private boolean locateTargets(Caller caller, List<Inode> targets) throws IOException {
-    boolean located = true;
-    for (Inode inode : targets) {
-      located &= locateInode(caller, inode);
+    if (!mount.nameCaching) {
+      boolean located = true;
+      for (Inode inode : targets) {
+        located &= locateInode(caller, inode);
+      }
+      return located;
     }
-    return located;
+    // The kernel may have come through a stale name, so only what a process holds is followed.
+    List<SpatePath> paths = mount.inodes.getPaths(targets);
+    Set<Long> heldIds = processes.findAllHeldInodes();
+    for (Inode target : targets) {
+      for (Inode inode : mount.inodes.listLineage(target)) {
+        if (inode.isOpen() || heldIds.contains(inode.getId())) {
+          locateInode(caller, inode);
+        }
+      }
+    }
+    return !mount.inodes.getPaths(targets).equals(paths)
+        || targets.stream().allMatch(inode -> inode.getHandle().hasInodePartition());
   }
 }

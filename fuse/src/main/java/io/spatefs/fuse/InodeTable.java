@@ -1,6 +1,5 @@
 package io.spatefs.fuse;
 
-import static io.spatefs.fuse.libfuse.InodeNumbers.fromEntryId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -19,12 +18,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the kernel's node ids, which are entry ids, to the paths that Spate's operations take. */
@@ -32,14 +29,7 @@ final class InodeTable {
   /** Where an inode was last seen. */
   record Link(Inode parent, String name) {}
 
-  /** By inode number, which hashes better than the id, and in the order of their last lookups. */
-  private final SequencedMap<Long, Inode> inodes = new LinkedHashMap<>();
-
-  private final Map<Long, Inode> inodesByExtraNodeId = new HashMap<>();
-  private long lastExtraNodeId = Long.MIN_VALUE;
-
-  /** The number of inodes that were added since {@link #selectVictims} last returned any. */
-  private long addedCount;
+  private final Map<Long, Inode> inodes = new HashMap<>();
 
   /** Directories that were found at a name which the kernel has not looked up yet. */
   private final Set<Inode> movedDirectories = new HashSet<>();
@@ -48,51 +38,19 @@ final class InodeTable {
   private long version;
 
   InodeTable(FileSnapshot root) {
-    inodes.put(fromEntryId(RecordKeys.ROOT_ID), new Inode(root));
+    inodes.put(RecordKeys.ROOT_ID, new Inode(root));
   }
 
-  /** Returns the inode that a request of the kernel names. */
-  synchronized Inode getInode(long nodeId) {
-    return requireNonNull(findByNodeId(nodeId));
-  }
-
-  synchronized @Nullable Inode findByNodeId(long nodeId) {
-    return KernelAlias.isExtraNodeId(nodeId) ? inodesByExtraNodeId.get(nodeId) : findInode(nodeId);
-  }
-
-  synchronized void addExtraNodeId(Inode directory) {
-    inodesByExtraNodeId.put(++lastExtraNodeId, directory);
-    directory.alias.addNodeId(lastExtraNodeId);
+  synchronized Inode getInode(long id) {
+    return requireNonNull(inodes.get(id));
   }
 
   synchronized @Nullable Inode findInode(long id) {
-    return inodes.get(fromEntryId(id));
+    return inodes.get(id);
   }
 
   synchronized long getParentId(Inode inode) {
     return inode.link == null ? inode.getId() : inode.link.parent().getId();
-  }
-
-  synchronized @Nullable Link findLink(Inode inode) {
-    return inode.link;
-  }
-
-  synchronized List<Inode> listOpenInodes() {
-    return inodes.values().stream().filter(Inode::isOpen).toList();
-  }
-
-  /**
-   * Returns the oldest inodes beyond {@code maxCount}, newest first so that children precede their
-   * parents. Those in use stay, so the next selection starts after them and waits for additions.
-   */
-  synchronized List<Inode> selectVictims(int maxCount) {
-    if (inodes.size() <= maxCount || addedCount < maxCount / 16) {
-      return List.of();
-    }
-    addedCount = 0;
-    List<Inode> victims = inodes.values().stream().limit(inodes.size() - maxCount).toList();
-    victims.forEach(inode -> inodes.putLast(fromEntryId(inode.getId()), inode));
-    return victims.reversed();
   }
 
   synchronized boolean hasNameSuffix(Inode inode, String suffix) {
@@ -105,14 +63,8 @@ final class InodeTable {
 
   /** Counts a lookup whose request was sent when {@link #getVersion} was {@code startVersion}. */
   synchronized Inode addLookup(Link link, FileSnapshot snapshot, long startVersion) {
-    Inode inode = inodes.get(fromEntryId(snapshot.attributes().getId()));
-    if (inode == null) {
-      inode = new Inode(snapshot);
-      addedCount++;
-    }
-    inodes.putLast(fromEntryId(inode.getId()), inode);
+    Inode inode = inodes.computeIfAbsent(snapshot.attributes().getId(), _ -> new Inode(snapshot));
     inode.lookupCount++;
-    recordKernelParent(inode, link);
     if (inode.linkVersion <= startVersion) {
       moveInode(inode, link, snapshot.handle().getNamePartition());
       inode.setUnlinked(false);
@@ -125,18 +77,17 @@ final class InodeTable {
     inode.lookupCount++;
   }
 
-  synchronized void forgetLookups(long nodeId, long count) {
-    Inode inode = getInode(nodeId);
+  synchronized void forgetLookups(long id, long count) {
+    Inode inode = getInode(id);
     inode.lookupCount -= count;
     if (inode.lookupCount <= 0 && inode.link != null) {
-      inodes.remove(fromEntryId(inode.getId()));
-      inode.alias.listExtraNodeIds().forEach(inodesByExtraNodeId::remove);
+      inodes.remove(id);
     }
   }
 
   /** Records that {@code file}, as it was until now, has lost one name. */
   synchronized void recordRemoval(Attributes file) {
-    Inode inode = inodes.get(fromEntryId(file.getId()));
+    Inode inode = inodes.get(file.getId());
     if (inode != null && HardLinks.getLinkCount(file) == 1) {
       recordDeletion(inode);
     }
@@ -148,11 +99,9 @@ final class InodeTable {
   }
 
   synchronized void recordRename(FileSnapshot renamed, Link destination) {
-    Inode inode = inodes.get(fromEntryId(renamed.attributes().getId()));
+    Inode inode = inodes.get(renamed.attributes().getId());
     if (inode != null) {
       inode.linkVersion = ++version;
-      recordKernelParent(inode, destination);
-      inode.alias.confirmMove();
       moveInode(inode, destination, renamed.handle().getNamePartition());
     }
   }
@@ -162,7 +111,7 @@ final class InodeTable {
     Inode parent = getInode(RecordKeys.ROOT_ID);
     for (int index = 0; index < path.getLocatorsCount(); index++) {
       long id = EntryPaths.getEntryId(path, index, leaf.getId());
-      Inode inode = id == leaf.getId() ? leaf : inodes.get(fromEntryId(id));
+      Inode inode = id == leaf.getId() ? leaf : inodes.get(id);
       if (inode == null) {
         inode = createAncestor(path.getLocators(index + 1));
       }
@@ -182,13 +131,14 @@ final class InodeTable {
   }
 
   synchronized List<SpatePath> getPaths(List<Inode> targets) {
-    return targets.stream().map(this::getPath).toList();
-  }
-
-  synchronized SpatePath getPath(Inode inode) {
-    StringJoiner path = new StringJoiner("/", "/", "");
-    listLinks(inode).forEach(link -> path.add(link.name()));
-    return SpatePath.parse(path.toString());
+    return targets.stream()
+        .map(
+            inode ->
+                SpatePath.parse(
+                    listLinks(inode).stream()
+                        .map(Link::name)
+                        .collect(Collectors.joining("/", "/", ""))))
+        .toList();
   }
 
   synchronized EntryPath getEntryPath(Inode inode) {
@@ -212,13 +162,6 @@ final class InodeTable {
     return lineage;
   }
 
-  private static void recordKernelParent(Inode inode, Link link) {
-    Inode parent = link.parent();
-    if (inode.isDirectory()) {
-      inode.alias.recordParent(parent.alias.getNodeId(parent.getId()));
-    }
-  }
-
   /** Stands for the directory of {@code child} in paths only. */
   private static Inode createAncestor(EntryLocator child) {
     Attributes directory =
@@ -229,8 +172,7 @@ final class InodeTable {
 
   private void moveInode(Inode inode, Link link, int namePartition) {
     // A late reply from before another client's renames could close a cycle.
-    if (inode.isDirectory()
-        && !link.equals(inode.link)
+    if (!link.equals(inode.link)
         && (link.parent() == inode
             || listLinks(link.parent()).stream()
                 .anyMatch(ancestor -> ancestor.parent() == inode))) {

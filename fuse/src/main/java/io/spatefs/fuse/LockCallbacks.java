@@ -3,7 +3,6 @@ package io.spatefs.fuse;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.client.Futures;
 import io.spatefs.client.LockRequests;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.fuse.libfuse.Callback;
@@ -14,7 +13,6 @@ import io.spatefs.fuse.libfuse.FileInfo;
 import io.spatefs.fuse.libfuse.LockRange;
 import io.spatefs.fuse.libfuse.Request;
 import io.spatefs.protocol.FileLocks;
-import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.FileLock.Mode;
 import io.spatefs.protocol.wire.LockReply;
@@ -25,7 +23,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /** The requests of flock(2) and of fcntl(2)'s locks. A waiter polls with reads from cache. */
@@ -38,10 +35,7 @@ final class LockCallbacks {
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Lets a holder renew first if it was only the service that was silent. */
-  private static final Duration EXPIRY_GRACE = Duration.ofSeconds(3);
-
-  /** How often a waiter asks whether the holder is alive. */
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration EXPIRY_GRACE = LockSessions.RENEWAL_INTERVAL.plusSeconds(1);
 
   /** Each waiter occupies a thread of libfuse, and the holder needs one to unlock. */
   private static final int MAX_WAITER_COUNT = 4096;
@@ -107,8 +101,6 @@ final class LockCallbacks {
     private final long handle;
     private final FileLock lock;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    private long probedSessionId;
-    private Duration nextProbeTime = Duration.ZERO;
 
     Attempt(Request request, long id, FileInfo descriptor, FileLock.Builder range)
         throws IOException {
@@ -159,13 +151,9 @@ final class LockCallbacks {
       }
       try {
         LockReply reply = initial;
-        boolean gracePassed = false;
         while (reply.hasConflict()) {
-          boolean overdue = probeHolder(reply.getConflict());
-          if (overdue) {
-            // One grace period serves all the dead holders that follow each other.
-            gracePassed =
-                expireSessions(reply, gracePassed ? Duration.ZERO : EXPIRY_GRACE, blocking);
+          if (reply.getOverdueSessionIdsCount() > 0) {
+            expireSessions(reply, blocking);
           } else if (blocking
               || (reply.getReleasing()
                   && stopwatch.elapsed().compareTo(FileLocks.RELEASE_TIMEOUT) < 0)) {
@@ -173,7 +161,6 @@ final class LockCallbacks {
           } else {
             break;
           }
-          gracePassed &= overdue;
           reply = testLock();
         }
         return reply;
@@ -182,46 +169,16 @@ final class LockCallbacks {
       }
     }
 
-    /** Returns whether the mount that holds {@code conflict} is found to be overdue. */
-    private boolean probeHolder(FileLock conflict) throws IOException {
-      if (conflict.getHostId() == hostId
-          || (conflict.getSessionId() == probedSessionId
-              && stopwatch.elapsed().compareTo(nextProbeTime) < 0)) {
-        return false;
-      }
-      probedSessionId = conflict.getSessionId();
-      nextProbeTime = stopwatch.elapsed().plus(PROBE_INTERVAL);
-      return Futures.join(changeSession(probedSessionId, LockSessionRequest.Action.PROBE))
-          .getLock()
-          .getOverdue();
-    }
-
-    /** Returns false if the conflict of {@code reply} ends before {@code grace} has passed. */
-    private boolean expireSessions(LockReply reply, Duration grace, boolean blocking)
-        throws IOException {
-      Duration graceEnd = stopwatch.elapsed().plus(grace);
-      while (stopwatch.elapsed().compareTo(graceEnd) < 0) {
-        // Another contender, whose grace period began earlier, may have ended the holder.
-        if (!testLock().getHolderSessionIdsList().contains(reply.getConflict().getSessionId())) {
-          return false;
-        }
+    private void expireSessions(LockReply reply, boolean blocking) throws IOException {
+      for (Stopwatch grace = Stopwatch.createStarted();
+          grace.elapsed().compareTo(EXPIRY_GRACE) < 0; ) {
         sleep(MAX_POLL_INTERVAL, blocking);
       }
-      Futures.join(
-          Futures.collectResults(
-              reply.getHolderSessionIdsList().stream()
-                  .map(sessionId -> changeSession(sessionId, LockSessionRequest.Action.EXPIRE))
-                  .toList()));
-      return true;
-    }
-
-    private CompletableFuture<ClientReply> changeSession(
-        long sessionId, LockSessionRequest.Action action) {
-      return mount
-          .contents
-          .getClient()
-          .getAsyncClient()
-          .execute(caller.addIdentity(LockRequests.changeSession(sessionId, action)));
+      for (long sessionId : reply.getOverdueSessionIdsList()) {
+        mount.executeRequest(
+            caller.addIdentity(
+                LockRequests.changeSession(sessionId, LockSessionRequest.Action.EXPIRE)));
+      }
     }
 
     /** Sleeps for {@code duration}, within the bounds of the poll interval. */

@@ -1,8 +1,6 @@
 package io.spatefs.fuse;
 
 import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.client.LockRequests;
@@ -35,7 +33,6 @@ final class LockOwners {
   private final MountState mount;
   private final LockCoherence coherence;
   private final Table<Inode, Key, Owner> owners = HashBasedTable.create();
-  private final SetMultimap<Long, Owner> ownersByHandle = HashMultimap.create();
 
   private interface Unlock {
     void run() throws IOException;
@@ -52,7 +49,6 @@ final class LockOwners {
     volatile long handle;
 
     volatile @Nullable LockSession session;
-    long lockerId;
     List<FileLock> locks = List.of();
     boolean removed;
 
@@ -117,22 +113,21 @@ final class LockOwners {
    * description end with its release, for which close(2) does not wait, so that is announced.
    */
   void flushDescriptor(Request request, Inode inode, FileInfo descriptor) throws IOException {
-    Owner process =
-        findOwner(inode, FileLock.newBuilder().setOwnerId(descriptor.getLockOwner()).build());
-    if (process != null) {
-      releaseOwner(process, request.getThread().id());
-    }
-    for (Owner owner : listOwners(descriptor.getHandle())) {
-      LockSession session = owner.session;
-      if (session != null) {
-        sendRelease(session, owner, /* announceOnly= */ true);
+    for (Owner owner : listOwners(inode)) {
+      if (owner.key.equals(new Key(descriptor.getLockOwner(), false))) {
+        releaseOwner(owner, request.getThread().id());
+      } else if (owner.handle == descriptor.getHandle()) {
+        LockSession session = owner.session;
+        if (session != null) {
+          sendRelease(session, owner, /* announceOnly= */ true);
+        }
       }
     }
   }
 
   /** Releases the locks of the open file description {@code handle}, however long that takes. */
-  void releaseHandle(long handle) {
-    for (Owner owner : listOwners(handle)) {
+  void releaseHandle(Inode inode, long handle) {
+    for (Owner owner : listOwners(inode)) {
       try {
         synchronized (owner) {
           if (owner.handle == handle) {
@@ -200,9 +195,6 @@ final class LockOwners {
       }
       session = mount.lockSessions.retainSession(caller, owner.inode.getId());
       owner.session = session;
-      owner.lockerId =
-          Processes.findProcessId(caller.thread().id()).orElse(LockSession.UNKNOWN_LOCKER_ID);
-      session.addLocker(owner.lockerId);
     }
     FileLock lock = requested.toBuilder().setSessionId(session.id).build();
     List<FileLock> changed = FileLocks.applyChange(owner.locks, lock);
@@ -276,8 +268,8 @@ final class LockOwners {
     return owners.get(inode, new Key(lock.getOwnerId(), lock.getFlock()));
   }
 
-  private synchronized List<Owner> listOwners(long handle) {
-    return List.copyOf(ownersByHandle.get(handle));
+  private synchronized List<Owner> listOwners(Inode inode) {
+    return List.copyOf(owners.row(inode).values());
   }
 
   private synchronized Owner addOwner(Inode inode, FileLock lock, long handle) {
@@ -286,8 +278,6 @@ final class LockOwners {
             .row(inode)
             .computeIfAbsent(
                 new Key(lock.getOwnerId(), lock.getFlock()), key -> new Owner(inode, key));
-    ownersByHandle.remove(owner.handle, owner);
-    ownersByHandle.put(handle, owner);
     owner.handle = handle;
     return owner;
   }
@@ -297,11 +287,10 @@ final class LockOwners {
     if (owner.locks.isEmpty() && !owner.removed) {
       owner.removed = true;
       owners.remove(owner.inode, owner.key);
-      ownersByHandle.remove(owner.handle, owner);
       LockSession session = owner.session;
       owner.session = null;
       if (session != null) {
-        session.removeLocker(owner.lockerId, owner.inode.getId());
+        session.lockedInodeIds.remove(owner.inode.getId());
       }
     }
   }

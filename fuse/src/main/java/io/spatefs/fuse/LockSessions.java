@@ -1,42 +1,32 @@
 package io.spatefs.fuse;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
-import io.spatefs.client.session.LeasedSession;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
-import io.spatefs.protocol.FileLocks;
-import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.LockSessionRequest.Action;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Opens and closes a mount's lock sessions, and selects those that fence a change (K3). */
+/** Opens, renews and closes a mount's lock sessions, and selects those that fence a change (K2). */
 final class LockSessions {
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
   /** Five minutes, so that the changes that name a session have ended before it is closed. */
-  private static final int MAX_IDLE_RENEWAL_COUNT = 300;
+  private static final int MAX_IDLE_RENEWAL_COUNT = 150;
 
   private final SpateClient client;
-  private final LeasedSession clientSession;
   private final List<LockSession> sessions = new CopyOnWriteArrayList<>();
 
-  /** They get no further lock, and are open until a request succeeds. */
-  private final Set<LockSession> closingSessions = ConcurrentHashMap.newKeySet();
-
-  LockSessions(SpateClient client, LeasedSession clientSession) {
+  LockSessions(SpateClient client) {
     this.client = client;
-    this.clientSession = clientSession;
   }
 
   void startRenewals() {
@@ -44,9 +34,9 @@ final class LockSessions {
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
             .scheduleWithFixedDelay(
                 // A renewal that backs off during an outage must not delay the first one after it.
-                () -> Thread.startVirtualThread(this::renewClientSession),
-                FileLocks.RENEWAL_INTERVAL.toMillis(),
-                FileLocks.RENEWAL_INTERVAL.toMillis(),
+                () -> sessions.forEach(each -> Thread.startVirtualThread(() -> renewSession(each))),
+                RENEWAL_INTERVAL.toMillis(),
+                RENEWAL_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
   }
 
@@ -55,7 +45,7 @@ final class LockSessions {
     LockSession session = retainExistingSession(caller, inodeId);
     if (session == null) {
       // Of sessions that are opened concurrently, all but the first become idle.
-      session = openSession(caller);
+      session = new LockSession(client, caller);
       session.lockedInodeIds.add(inodeId);
       sessions.add(session);
     }
@@ -89,10 +79,9 @@ final class LockSessions {
   /** Releases all locks. Those that an outage keeps will expire. */
   void closeSessions() {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    closingSessions.addAll(sessions);
-    closingSessions.forEach(session -> threads.execute(() -> closeSession(session)));
+    sessions.forEach(session -> threads.execute(() -> session.tryChange(Action.CLOSE)));
     threads.shutdown();
-    var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_TIMEOUT);
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, RENEWAL_INTERVAL);
   }
 
   private synchronized @Nullable LockSession retainExistingSession(Caller caller, long inodeId) {
@@ -106,53 +95,12 @@ final class LockSessions {
     return null;
   }
 
-  private LockSession openSession(Caller caller) throws SpateException {
-    clientSession.addReference();
-    try {
-      try {
-        return new LockSession(client, caller, clientSession.awaitCredential());
-      } catch (OperationFailedException e) {
-        if (e.getStatus() != Status.SESSION_ENDED) {
-          throw e;
-        }
-        // The renewal finds that too, and opens another client session.
-        clientSession.sendRenewal();
-        return new LockSession(client, caller, clientSession.awaitCredential());
-      }
-    } catch (SpateException e) {
-      clientSession.removeReference();
-      throw e;
+  private void renewSession(LockSession session) {
+    if (!session.isLost() && session.tryChange(Action.RENEW) && session.lockedInodeIds.isEmpty()) {
+      session.idleRenewalCount.incrementAndGet();
     }
-  }
-
-  private void renewClientSession() {
-    // The reply cannot list a lock session that is opened later.
-    List<LockSession> openSessions = List.copyOf(sessions);
-    if (openSessions.isEmpty() && closingSessions.isEmpty()) {
-      return;
-    }
-    List<Long> liveIds;
-    try {
-      liveIds = clientSession.sendRenewal();
-    } catch (SpateException _) {
-      return;
-    }
-    for (LockSession session : openSessions) {
-      if (!liveIds.contains(session.id)) {
-        session.recordLoss();
-      } else if (session.lockedInodeIds.isEmpty()) {
-        session.idleRenewalCount.incrementAndGet();
-      }
-      if (removeIfUnused(session)) {
-        closingSessions.add(session);
-      }
-    }
-    closingSessions.forEach(this::closeSession);
-  }
-
-  private void closeSession(LockSession session) {
-    if ((session.isLost() || session.tryClose()) && closingSessions.remove(session)) {
-      clientSession.removeReference();
+    if (removeIfUnused(session) && !session.isLost()) {
+      session.tryChange(Action.CLOSE);
     }
   }
 

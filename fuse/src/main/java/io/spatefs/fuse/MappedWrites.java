@@ -28,9 +28,13 @@ final class MappedWrites {
   private static final long EVICTION_INTERVAL_MILLIS = 50;
 
   private final MountState mount;
+  private final Map<Inode, MappableFile> files = new ConcurrentHashMap<>();
 
-  /** The files with O_RDWR descriptors. The kernel releases a descriptor after its last mapping. */
-  private final Map<Inode, PageCopies> files = new ConcurrentHashMap<>();
+  /** A file with O_RDWR descriptors. The kernel releases a descriptor after its last mapping. */
+  private static final class MappableFile {
+    final Map<Long, Caller> openersByHandle = new ConcurrentHashMap<>();
+    final PageCopies copies = new PageCopies();
+  }
 
   MappedWrites(MountState mount) {
     this.mount = mount;
@@ -43,37 +47,41 @@ final class MappedWrites {
                 this::evictPages, 0, EVICTION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Starts or stops copying the pages of {@code inode}, after its descriptors have changed. */
-  synchronized void updateTracking(Inode inode) {
-    if (inode.listMappableDescriptors().isEmpty()) {
+  synchronized void addDescriptor(Inode inode, long handle, Caller opener) {
+    files.computeIfAbsent(inode, _ -> new MappableFile()).openersByHandle.put(handle, opener);
+  }
+
+  synchronized void removeDescriptor(Inode inode, long handle) {
+    MappableFile file = files.get(inode);
+    if (file != null
+        && file.openersByHandle.remove(handle) != null
+        && file.openersByHandle.isEmpty()) {
       files.remove(inode);
-    } else {
-      files.computeIfAbsent(inode, _ -> new PageCopies());
     }
   }
 
   /** Runs {@code update} if {@code inode} can have a writable shared mapping. */
   void updateCopies(Inode inode, Consumer<PageCopies> update) {
-    PageCopies copies = files.get(inode);
-    if (copies != null) {
-      update.accept(copies);
+    MappableFile file = files.get(inode);
+    if (file != null) {
+      update.accept(file.copies);
     }
   }
 
   /** Runs {@code invalidation} of all pages, and drops the copies of the pages that preceded it. */
   void dropCopiesAfter(Inode inode, Runnable invalidation) {
-    PageCopies copies = files.get(inode);
-    long generation = copies == null ? 0 : copies.startGeneration();
+    MappableFile file = files.get(inode);
+    long generation = file == null ? 0 : file.copies.startGeneration();
     invalidation.run();
-    if (copies != null) {
-      copies.dropCopiesBefore(generation);
+    if (file != null) {
+      file.copies.dropCopiesBefore(generation);
     }
   }
 
   /** Makes the kernel send the dirty pages of {@code inode}, if it can have any. */
   void forceWriteback(Inode inode) {
-    PageCopies copies = files.get(inode);
-    if (copies != null && copies.getByteCount() > 0) {
+    MappableFile file = files.get(inode);
+    if (file != null && file.copies.getByteCount() > 0) {
       mount.pageCache.invalidatePages(inode);
     }
   }
@@ -83,17 +91,17 @@ final class MappedWrites {
     Map<Integer, Optional<Set<Long>>> idsByThread = new HashMap<>();
     Set<Inode> mappedFiles = new HashSet<>();
     files.forEach(
-        (inode, copies) -> {
+        (inode, file) -> {
           IntFunction<Optional<Boolean>> mappedBy =
               id ->
                   idsByThread
                       .computeIfAbsent(id, Processes::listMappedInodes)
                       .map(ids -> ids.contains(inode.getId()));
           // The mapping of an opener that has ended may live on in another thread or a child.
-          if (copies.getByteCount() > 0
+          if (file.copies.getByteCount() > 0
               && (mappedBy.apply(threadId).orElse(false)
-                  || inode.listMappableDescriptors().stream()
-                      .map(descriptor -> descriptor.opener.thread())
+                  || file.openersByHandle.values().stream()
+                      .map(Caller::thread)
                       .filter(opener -> opener.uid() == uid)
                       .anyMatch(opener -> mappedBy.apply(opener.id()).orElse(true)))) {
             mappedFiles.add(inode);
@@ -105,10 +113,10 @@ final class MappedWrites {
   /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
   void writePages(Descriptor mapper, ByteBuffer pages, long offset) throws IOException {
     Inode inode = mapper.inode;
-    PageCopies copies = requireNonNull(files.get(inode));
+    MappableFile file = requireNonNull(files.get(inode));
     try {
       synchronized (inode) {
-        List<Change> changes = copies.findChanges(pages, offset);
+        List<Change> changes = file.copies.findChanges(pages, offset);
         Inode.FileEdit edit =
             target -> {
               for (Change change : changes) {
@@ -119,7 +127,7 @@ final class MappedWrites {
               target.allowGapFilling();
             };
         mount.openFiles.writeBack(mapper, edit);
-        copies.recordWriteback(pages, offset);
+        file.copies.recordWriteback(pages, offset);
       }
     } catch (IOException e) {
       // The kernel keeps the refused bytes in clean pages.
@@ -131,7 +139,7 @@ final class MappedWrites {
   /** Bounds the memory of the copies. A copy is needed for as long as the kernel has its page. */
   private void evictPages() {
     Map<Inode, Long> byteCounts = new HashMap<>();
-    files.forEach((inode, copies) -> byteCounts.put(inode, copies.getByteCount()));
+    files.forEach((inode, file) -> byteCounts.put(inode, file.copies.getByteCount()));
     long totalBytes = byteCounts.values().stream().mapToLong(Long::longValue).sum();
     while (totalBytes > MAX_COPY_BYTES) {
       Map.Entry<Inode, Long> largest =

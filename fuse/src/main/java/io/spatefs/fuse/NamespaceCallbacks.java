@@ -17,8 +17,6 @@ import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Function;
 
@@ -35,22 +33,16 @@ final class NamespaceCallbacks {
 
   @Callback(Member.LOOKUP)
   void lookUpName(Request request, long parentId, String name) throws IOException {
-    mount.metadata.replyLookup(request, mount.createLink(parentId, name));
+    mount.replyEntry(
+        request,
+        mount.identifyCaller(request),
+        mount.createLink(parentId, name),
+        Requests::openForRead);
   }
 
   @Callback(Member.FORGET)
   void forgetInode(Request request, long id, long lookupCount) {
     mount.inodes.forgetLookups(id, lookupCount);
-    request.replyNone();
-  }
-
-  /** {@code items} has pairs of an id and a lookup count. */
-  @Callback(Member.FORGET_MULTI)
-  void forgetInodes(Request request, long count, MemorySegment items) {
-    long[] fields = items.reinterpret(2 * count * Long.BYTES).toArray(ValueLayout.JAVA_LONG);
-    for (int index = 0; index < fields.length; index += 2) {
-      mount.inodes.forgetLookups(fields[index], fields[index + 1]);
-    }
     request.replyNone();
   }
 
@@ -63,19 +55,12 @@ final class NamespaceCallbacks {
         request,
         parentId,
         name,
-        // bind(2) returns ESTALE to its caller.
-        /* restartable= */ type != EntryType.SOCKET,
         path -> Requests.createSpecialFile(path, type, mode & ~Stat.S_IFMT, number));
   }
 
   @Callback(Member.MKDIR)
   void createDirectory(Request request, long parentId, String name, int mode) throws IOException {
-    createEntry(
-        request,
-        parentId,
-        name,
-        /* restartable= */ true,
-        path -> Requests.mkdir(path, mode & ~Stat.S_IFMT));
+    createEntry(request, parentId, name, path -> Requests.mkdir(path, mode & ~Stat.S_IFMT));
   }
 
   @Callback(Member.SYMLINK)
@@ -85,7 +70,6 @@ final class NamespaceCallbacks {
         request,
         parentId,
         name,
-        /* restartable= */ true,
         path -> Requests.createSymlink(path, target, mount.symlinks.mountPoints().get()));
   }
 
@@ -103,11 +87,7 @@ final class NamespaceCallbacks {
     Inode inode = mount.inodes.getInode(id);
     InodeTable.Link link = mount.createLink(parentId, name);
     Caller caller = mount.beginChange(request);
-    // The first link rewrites the entry of the existing name.
-    InodeTable.Link source =
-        inode.getAttributes().getLinkCount() == 0 ? mount.inodes.findLink(inode) : null;
-    List<InodeTable.Link> names = source == null ? List.of(link) : List.of(source, link);
-    try (var _ = mount.kernelCache.beginNameChange(request, /* restartable= */ true, names)) {
+    try {
       mount.replyEntry(request, caller, link, () -> executeLink(caller, inode, link));
     } catch (OperationFailedException e) {
       throw e.getStatus() == Status.IS_DIRECTORY ? new ErrnoException(Errno.EPERM) : e;
@@ -134,71 +114,39 @@ final class NamespaceCallbacks {
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
     Caller caller = mount.beginChange(request);
-    if (parentId != newParentId) {
-      mount.renameCount.incrementAndGet();
-    }
-    try (var _ = beginUnlinking(request, caller, List.of(source, destination))) {
-      // A replaced inode learns of its deletion when it is next used, as after another mount's.
-      mount.inodes.recordRename(
-          FileSnapshot.decode(executeRename(caller, source, destination, flags == 0)), destination);
-      request.replySuccess();
-    } finally {
-      if (parentId != newParentId) {
-        mount.renameCount.decrementAndGet();
-      }
-    }
-  }
-
-  private ClientReply executeRename(
-      Caller caller, InodeTable.Link source, InodeTable.Link destination, boolean replace)
-      throws IOException {
-    return mount.locator.callWithPaths(
-        caller,
-        List.of(source.parent(), destination.parent()),
-        InodeLocator.STALE_PARENT,
-        paths -> {
-          ClientRequest.Builder rename =
-              Requests.rename(
-                      paths.get(0).resolve(source.name()),
-                      paths.get(1).resolve(destination.name()),
-                      replace)
-                  .setExpectedParentId(source.parent().getId());
-          rename.getRenameBuilder().setExpectedDestinationParentId(destination.parent().getId());
-          rename.setWithHandle(true);
-          mount.addHandle(rename, source.parent());
-          mount.addHandle(rename, destination.parent());
-          return mount.executeRequest(caller.addIdentity(rename));
-        });
-  }
-
-  /** Begins a change of existing names, for which the kernel has locked their inodes too. */
-  private KernelCache.Change beginUnlinking(
-      Request request, Caller caller, List<InodeTable.Link> links) throws ErrnoException {
-    List<Long> ids =
-        links.stream().flatMap(link -> mount.metadata.findCachedId(caller, link).stream()).toList();
-    KernelCache.Change names =
-        mount.kernelCache.beginNameChange(request, /* restartable= */ true, links);
-    KernelCache.Change inodes = mount.kernelCache.beginInodeChange(request, ids);
-    return () -> {
-      inodes.close();
-      names.close();
-    };
+    ClientReply reply =
+        mount.locator.callWithPaths(
+            caller,
+            List.of(source.parent(), destination.parent()),
+            InodeLocator.STALE_PARENT,
+            paths -> {
+              ClientRequest.Builder rename =
+                  Requests.rename(
+                          paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
+                      .setExpectedParentId(parentId);
+              rename.getRenameBuilder().setExpectedDestinationParentId(newParentId);
+              rename.setWithHandle(true);
+              mount.addHandle(rename, source.parent());
+              mount.addHandle(rename, destination.parent());
+              return mount.executeRequest(caller.addIdentity(rename));
+            });
+    // A replaced inode learns of its deletion when it is next used, as if another mount had done
+    // it.
+    mount.inodes.recordRename(FileSnapshot.decode(reply), destination);
+    request.replySuccess();
   }
 
   /** The kernel has checked the type, but another client may have replaced the entry since. */
   private void removeEntry(Request request, InodeTable.Link link, boolean directory)
       throws IOException {
-    Caller caller = mount.beginRemoval(request, link);
-    try (var _ = beginUnlinking(request, caller, List.of(link))) {
-      FileSnapshot removed =
-          mount.executeOnLink(
-              caller,
-              link,
-              path ->
-                  Requests.delete(path, false)
-                      .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
-      mount.inodes.recordRemoval(removed.attributes());
-    }
+    FileSnapshot removed =
+        mount.executeOnLink(
+            mount.beginRemoval(request, link),
+            link,
+            path ->
+                Requests.delete(path, false)
+                    .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
+    mount.inodes.recordRemoval(removed.attributes());
     request.replySuccess();
   }
 
@@ -226,13 +174,9 @@ final class NamespaceCallbacks {
       Request request,
       long parentId,
       String name,
-      boolean restartable,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
-    Caller caller = mount.beginChange(request);
-    InodeTable.Link link = mount.createLink(parentId, name);
-    try (var _ = mount.kernelCache.beginNameChange(request, restartable, List.of(link))) {
-      mount.replyEntry(request, caller, link, operation);
-    }
+    mount.replyEntry(
+        request, mount.beginChange(request), mount.createLink(parentId, name), operation);
   }
 }

@@ -23,16 +23,6 @@ final class PageCache {
     private final AtomicLong changeCount = new AtomicLong();
     private volatile long invalidatedChangeCount;
 
-    /** No cached page is older than this version. Guarded by this. */
-    private long validatedVersion;
-
-    private volatile boolean mayHavePages;
-
-    /** Records that a READ or a WRITE fills the page cache. */
-    void recordPages() {
-      mayHavePages = true;
-    }
-
     /** Records that cached pages may differ from the file. */
     void markStale() {
       changeCount.incrementAndGet();
@@ -89,19 +79,6 @@ final class PageCache {
       if (inode.cacheState.isStale()) {
         invalidatePages(inode);
       }
-    }
-  }
-
-  /** Drops the pages of earlier opens if the file, which is now open, has changed since. */
-  void validatePages(Inode inode) {
-    State state = inode.cacheState;
-    synchronized (state) {
-      long version = inode.getFile().getSnapshot().getVersion();
-      if (version != state.validatedVersion && state.mayHavePages) {
-        state.markStale();
-      }
-      applySnapshot(inode);
-      state.validatedVersion = version;
     }
   }
 

@@ -2,8 +2,6 @@ package io.spatefs.fuse;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.fuse.libfuse.Callback;
 import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.Errno;
@@ -39,8 +37,8 @@ final class XattrCallbacks {
   @Callback(Member.GETXATTR)
   void getXattr(Request request, long id, String name, long size) throws IOException {
     if (!ExtendedAttributes.isSupported(name)) {
-      // After this error, ls stops asking for the security labels and ACLs of further files.
-      request.replyError(Errno.EOPNOTSUPP);
+      // The kernel asks for security.capability before every write, so this avoids an exception.
+      request.replyError(name.startsWith("security.") ? Errno.ENODATA : Errno.EOPNOTSUPP);
       return;
     }
     ExtendedAttribute xattr =
@@ -105,7 +103,7 @@ final class XattrCallbacks {
     Inode inode = mount.inodes.getInode(id);
     Caller caller = mount.beginChange(request);
     inode.publishWrites(caller.thread().id());
-    try (var _ = mount.kernelCache.beginInodeChange(request, List.of(inode.getId()))) {
+    try {
       mount.executeOnInode(caller, inode, change);
     } catch (ErrnoException e) {
       mount.rethrowUnlessDeleted(inode, e);
@@ -143,13 +141,8 @@ final class XattrCallbacks {
   private List<ExtendedAttribute> fetchXattrs(Request request, long id) throws IOException {
     Inode inode = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    CacheAnswer cached = mount.findOnInode(caller, inode, Requests::stat);
-    if (cached != null
-        && FileSnapshot.decode(cached.getReply()).attributes().getXattrCount() == 0) {
-      return List.of();
-    }
     try {
-      return mount.executeOnInode(caller, inode, Requests::getXattrs).getReply().getXattrsList();
+      return mount.executeOnInode(caller, inode, Requests::getXattrs).getXattrsList();
     } catch (ErrnoException e) {
       mount.rethrowUnlessDeleted(inode, e);
       return fetchDeletedXattrs(caller, inode);

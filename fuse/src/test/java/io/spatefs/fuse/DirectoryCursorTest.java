@@ -55,8 +55,7 @@ class DirectoryCursorTest {
       cursor.readEntries(
           offset,
           this::fetchPage,
-          (entry, _, next) ->
-              offsets.size() < count + 300 && offsets.put(entry.name(), next) == null);
+          (entry, next) -> offsets.size() < count + 300 && offsets.put(entry.name(), next) == null);
       if (offsets.size() == count) {
         return offsets;
       }

@@ -74,8 +74,7 @@ final class UserClients implements AutoCloseable {
   }
 
   UserClients(Settings settings) {
-    // A cache for each token would multiply its bound by the number of clients.
-    this.settings = settings.with(Setting.CLIENT_CACHE, false);
+    this.settings = settings;
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
     blobStore = new DirectoryBlobStore(settings);
     // Every connection has a user's token, so these credentials are never presented.

@@ -53,24 +53,24 @@ final class FileStatuses {
     return attributes.getType() == EntryType.SYMLINK ? new UnfollowedLink(status) : status;
   }
 
-  /** Returns the conversion of the entries of {@code directory}. */
+  /**
+   * Returns the conversion of the entries of {@code directory}, which the caller named {@code
+   * origin}.
+   */
   static Function<ListedEntry, FileStatus> createConverter(
-      URI fileSystem, SpatePath directory, LinkGuard linkGuard) {
+      URI fileSystem, SpatePath directory, Path origin) {
     URI base =
         URI.create(toHadoopPath(fileSystem, directory).toUri() + (directory.isRoot() ? "" : "/"));
-    return entry -> {
-      // For a name that needs no escapes, resolving costs a third of building a path.
-      Path path =
-          isPlainName(entry.name())
-              ? new Path(base.resolve(entry.name()))
-              : toHadoopPath(fileSystem, directory.resolve(entry.name()));
-      if (entry.followedLink()) {
-        path =
-            linkGuard.recordListedLink(
-                directory.resolve(entry.name()), path, entry.attributes().getType());
-      }
-      return create(path, entry.attributes());
-    };
+    // For a name that needs no escapes, resolving costs a third of building a path.
+    return entry ->
+        create(
+            LinkedPath.derivePath(
+                origin,
+                isPlainName(entry.name())
+                    ? new Path(base.resolve(entry.name()))
+                    : toHadoopPath(fileSystem, directory.resolve(entry.name())),
+                entry.followedLink()),
+            entry.attributes());
   }
 
   static Path toHadoopPath(URI fileSystem, SpatePath path) {

@@ -17,19 +17,19 @@ import org.jspecify.annotations.Nullable;
  * Expands a glob. Hadoop's own globber takes a name such as {@code t08:15} for a URI and throws.
  */
 final class GlobMatcher {
-  private final ReadableFileSystem fileSystem;
+  private final SpateFileSystem fileSystem;
   private final PathFilter filter;
   private final List<FileStatus> matches = new ArrayList<>();
   private boolean hasWildcard;
 
-  private GlobMatcher(ReadableFileSystem fileSystem, PathFilter filter) {
+  private GlobMatcher(SpateFileSystem fileSystem, PathFilter filter) {
     this.fileSystem = fileSystem;
     this.filter = filter;
   }
 
   /** Returns null if {@code pattern} is a missing path without wildcards. */
   static FileStatus @Nullable [] findMatches(
-      ReadableFileSystem fileSystem, Path pattern, PathFilter filter) throws IOException {
+      SpateFileSystem fileSystem, Path pattern, PathFilter filter) throws IOException {
     GlobMatcher matcher = new GlobMatcher(fileSystem, filter);
     List<String> alternatives = GlobExpander.expand(pattern.toUri().getPath());
     for (String alternative : alternatives) {
@@ -70,7 +70,7 @@ final class GlobMatcher {
       return;
     }
     Path parent = fileSystem.toHadoopPath(directory);
-    for (var children = fileSystem.listStatusIterator(parent); children.hasNext(); ) {
+    for (var children = fileSystem.listEntries(parent); children.hasNext(); ) {
       FileStatus child = children.next();
       if (child.getPath().equals(parent) || !glob.accept(child.getPath())) {
         continue;

@@ -5,34 +5,208 @@ import static io.spatefs.hadoop.HadoopErrors.callTranslated;
 import static io.spatefs.hadoop.HadoopErrors.runCreating;
 import static io.spatefs.hadoop.HadoopErrors.runTranslated;
 
+import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.BlobStore;
+import io.spatefs.client.content.DirectoryBlobStore;
+import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.hdfs.HdfsOperations;
+import io.spatefs.client.hdfs.HdfsReader;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.ConfigurationException;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BufferedFSInputStream;
+import org.apache.hadoop.fs.CommonPathCapabilities;
+import org.apache.hadoop.fs.CompositeCrcFileChecksum;
+import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileChecksum;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.InvalidPathException;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
+import org.apache.hadoop.util.functional.RemoteIterators;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The Hadoop file system for {@code spate://}, with the semantics of HDFS. This class has the
- * mutations.
- */
-public final class SpateFileSystem extends ReadableFileSystem {
+/** The Hadoop file system for {@code spate://}, with the semantics of HDFS. */
+@SuppressWarnings("NullAway.Init") // Hadoop calls initialize in place of a constructor.
+public final class SpateFileSystem extends FileSystem {
+  static final String SCHEME = "spate";
+
+  private static final Set<String> CAPABILITIES =
+      Set.of(
+          CommonPathCapabilities.FS_APPEND,
+          CommonPathCapabilities.FS_CHECKSUMS,
+          CommonPathCapabilities.FS_PERMISSIONS,
+          CommonPathCapabilities.FS_TRUNCATE);
+  private static final int MIN_READ_BUFFER_BYTES = 32 << 10;
+
+  /** The default of HDFS. It does not affect the value of a composite checksum. */
+  private static final int BYTES_PER_CHECKSUM = 512;
+
+  /** A {@code FileContext} is never closed, so all with equal settings share one client. */
+  private static final Map<Settings, SpateClient> SHARED_CLIENTS = new ConcurrentHashMap<>();
+
+  /** The URI of the {@code FileContext} that this instance serves, if it serves one. */
+  private final @Nullable URI contextUri;
+
+  private URI uri;
+  private Path workingDirectory;
+  private SpateClient client;
+  private FileContents contents;
+  private HdfsOperations operations;
+  private HdfsReader reader;
+
   public SpateFileSystem() {
     this(null);
   }
 
   SpateFileSystem(@Nullable URI contextUri) {
-    super(contextUri);
+    this.contextUri = contextUri;
+  }
+
+  @Override
+  public void initialize(URI name, Configuration configuration) throws IOException {
+    super.initialize(name, configuration);
+    setConf(configuration);
+    String authority = Objects.requireNonNullElse(contextUri, name).getRawAuthority();
+    uri = URI.create(SCHEME + "://" + Objects.requireNonNullElse(authority, "/"));
+    try {
+      Settings settings = HadoopSettings.load(uri, configuration);
+      BlobStore blobStore = new DirectoryBlobStore(settings);
+      client =
+          (contextUri != null
+                  ? SHARED_CLIENTS.computeIfAbsent(settings, SpateClient::connect)
+                  : SpateClient.connect(settings))
+              .withSymlinksFollowed();
+      contents = new FileContents(client, blobStore, settings);
+    } catch (ConfigurationException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    try {
+      HadoopSettings.requireNoImpersonation(client.getPrincipal());
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+    operations = new HdfsOperations(contents);
+    reader = new HdfsReader(contents);
+    workingDirectory = getHomeDirectory();
+  }
+
+  @Override
+  public String getScheme() {
+    return SCHEME;
+  }
+
+  @Override
+  public URI getUri() {
+    return uri;
+  }
+
+  /** Returns null: there are no delegation tokens, and an authority need not be a host name. */
+  @Override
+  public @Nullable String getCanonicalServiceName() {
+    return null;
+  }
+
+  @Override
+  public Path getHomeDirectory() {
+    return toHadoopPath(operations.getHomeDirectory());
+  }
+
+  @Override
+  public Path getWorkingDirectory() {
+    return workingDirectory;
+  }
+
+  @Override
+  public void setWorkingDirectory(Path directory) {
+    workingDirectory = makeQualified(directory);
+  }
+
+  @Override
+  public long getDefaultBlockSize() {
+    return HdfsReader.BLOCK_SIZE;
+  }
+
+  @Override
+  public boolean hasPathCapability(Path path, String capability) throws IOException {
+    return super.hasPathCapability(path, capability) || CAPABILITIES.contains(capability);
+  }
+
+  @Override
+  public FsStatus getStatus(Path path) throws IOException {
+    BlobStore.Capacity capacity = contents.getBlobStore().getCapacity();
+    return new FsStatus(
+        capacity.totalBytes(), capacity.totalBytes() - capacity.freeBytes(), capacity.freeBytes());
+  }
+
+  @Override
+  public FileStatus getFileStatus(Path path) throws IOException {
+    return fetchStatus(path, target -> client.stat(target.toString()));
+  }
+
+  @Override
+  public FileStatus getFileLinkStatus(Path path) throws IOException {
+    SpatePath link = toSpatePath(path);
+    Attributes attributes = callTranslated(path, () -> client.statLink(link.toString()));
+    FileStatus status =
+        FileStatuses.create(LinkedPath.derivePath(path, toHadoopPath(link), false), attributes);
+    if (attributes.getType() == EntryType.SYMLINK) {
+      status.setSymlink(
+          new Path(null, null, attributes.getSymlinkTarget())
+              .makeQualified(uri, toHadoopPath(link.getParent())));
+    }
+    return status;
+  }
+
+  /** Unlike {@link #getFileStatus}, finds a link that cannot be followed, as a listing does. */
+  FileStatus getListedStatus(Path path) throws IOException {
+    return fetchStatus(path, target -> client.statTargetOrLink(target.toString()));
+  }
+
+  /** Resolves no link: the trash would otherwise move a link's target in place of the link. */
+  @Override
+  public Path resolvePath(Path path) throws IOException {
+    return getFileLinkStatus(path).getPath();
+  }
+
+  @Override
+  public boolean supportsSymlinks() {
+    return true;
+  }
+
+  @Override
+  public Path getLinkTarget(Path path) throws IOException {
+    return new Path(
+        null, null, callTranslated(path, () -> client.readSymlink(toSpatePath(path).toString())));
   }
 
   @Override
@@ -43,6 +217,99 @@ public final class SpateFileSystem extends ReadableFileSystem {
         () ->
             operations.createSymlink(
                 toChangeableName(link), target.toUri().getPath(), createParent));
+  }
+
+  @Override
+  public FileChecksum getFileChecksum(Path path, long length) throws IOException {
+    return new CompositeCrcFileChecksum(
+        callTranslated(path, () -> reader.computeChecksum(toSpatePath(path), length)),
+        DataChecksum.Type.CRC32C,
+        BYTES_PER_CHECKSUM);
+  }
+
+  /** Does nothing: no metadata is cached. */
+  @Override
+  public void msync() {}
+
+  @Override
+  public FileStatus[] listStatus(Path path) throws IOException {
+    return RemoteIterators.toArray(listEntries(path), new FileStatus[0]);
+  }
+
+  @Override
+  public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
+    return ListingCursors.trackListing(toHadoopPath(toSpatePath(path)), listEntries(path));
+  }
+
+  RemoteIterator<FileStatus> listEntries(Path path) throws IOException {
+    SpatePath directory = toSpatePath(path);
+    Iterator<FileStatus> statuses =
+        callTranslated(
+            path,
+            () ->
+                reader.list(
+                    directory,
+                    /* followsDirectoryLinks= */ true,
+                    FileStatuses.createConverter(uri, directory, path)));
+    return new RemoteIterator<>() {
+      @Override
+      public boolean hasNext() throws IOException {
+        return callTranslated(path, statuses::hasNext);
+      }
+
+      @Override
+      public FileStatus next() throws IOException {
+        return callTranslated(path, statuses::next);
+      }
+    };
+  }
+
+  @Override
+  protected RemoteIterator<LocatedFileStatus> listLocatedStatus(Path path, PathFilter filter)
+      throws IOException {
+    return RemoteIterators.mappingRemoteIterator(
+        RemoteIterators.filteringRemoteIterator(
+            listEntries(path), status -> filter.accept(status.getPath())),
+        status ->
+            new LocatedFileStatus(
+                status,
+                status.isFile() ? getFileBlockLocations(status, 0, status.getLen()) : null));
+  }
+
+  @Override
+  public FileStatus @Nullable [] globStatus(Path pattern) throws IOException {
+    return globStatus(pattern, path -> true);
+  }
+
+  @Override
+  public FileStatus @Nullable [] globStatus(Path pattern, PathFilter filter) throws IOException {
+    checkPath(pattern);
+    return GlobMatcher.findMatches(this, pattern, filter);
+  }
+
+  @Override
+  public ContentSummary getContentSummary(Path path) throws IOException {
+    HdfsReader.Summary summary = callTranslated(path, () -> reader.summarize(toSpatePath(path)));
+    return new ContentSummary.Builder()
+        .directoryCount(summary.directoryCount())
+        .fileCount(summary.fileCount())
+        .length(summary.length())
+        .spaceConsumed(summary.length())
+        .build();
+  }
+
+  /** Checks the token's identity, where the inherited method would check the local user's. */
+  @Override
+  public void access(Path path, FsAction action) throws IOException {
+    runTranslated(path, () -> reader.requireAccess(toSpatePath(path), action.ordinal()));
+  }
+
+  @Override
+  public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+    OpenFile file = callTranslated(path, () -> contents.openForRead(toSpatePath(path).toString()));
+    return new FSDataInputStream(
+        new BufferedFSInputStream(
+            new SpateInputStream(file, statistics), Math.max(bufferSize, MIN_READ_BUFFER_BYTES)));
   }
 
   @Override
@@ -169,7 +436,7 @@ public final class SpateFileSystem extends ReadableFileSystem {
   @Override
   public void setPermission(Path path, FsPermission permission) throws IOException {
     runTranslated(
-        path, () -> operations.setPermission(toChangeableTarget(path), permission.toShort()));
+        path, () -> operations.setPermission(toPermissionTarget(path), permission.toShort()));
   }
 
   /** Changes nothing: the file system that holds the contents replicates them. */
@@ -181,7 +448,7 @@ public final class SpateFileSystem extends ReadableFileSystem {
   @Override
   public void setOwner(Path path, @Nullable String owner, @Nullable String group)
       throws IOException {
-    runTranslated(path, () -> operations.setOwner(toChangeableTarget(path), owner, group));
+    runTranslated(path, () -> operations.setOwner(toPermissionTarget(path), owner, group));
   }
 
   @Override
@@ -190,14 +457,51 @@ public final class SpateFileSystem extends ReadableFileSystem {
         path, () -> operations.setTimes(toChangeableTarget(path), mtimeMillis, atimeMillis));
   }
 
+  @Override
+  public void close() throws IOException {
+    // Either is null if initialize failed.
+    try (SpateClient unusedClient = contextUri != null ? null : client;
+        FileContents unusedContents = contents) {
+      super.close();
+    }
+  }
+
+  Path toHadoopPath(SpatePath path) {
+    return FileStatuses.toHadoopPath(uri, path);
+  }
+
   /** For a change that follows a link at the last name. */
   private SpatePath toChangeableTarget(Path path) throws IOException {
-    return linkGuard.requireChangeable(path, toSpatePath(path), /* followsLastName= */ true);
+    LinkedPath.requireChangeable(path, /* followsLastName= */ true);
+    return toSpatePath(path);
+  }
+
+  /** For a change of mode or owner, which the shell applies recursively. */
+  private SpatePath toPermissionTarget(Path path) throws IOException {
+    return toChangeableTarget(ListingCursors.restoreLink(toHadoopPath(toChangeableTarget(path))));
   }
 
   /** For a change of the last name itself. */
   private SpatePath toChangeableName(Path path) throws IOException {
-    return linkGuard.requireChangeable(path, toSpatePath(path), /* followsLastName= */ false);
+    LinkedPath.requireChangeable(path, /* followsLastName= */ false);
+    return toSpatePath(path);
+  }
+
+  private SpatePath toSpatePath(Path path) {
+    checkPath(path);
+    try {
+      return SpatePath.parse(fixRelativePart(path).toUri().getPath());
+    } catch (IllegalArgumentException e) {
+      throw new InvalidPathException(path.toString(), e.getMessage());
+    }
+  }
+
+  private FileStatus fetchStatus(Path path, FunctionRaisingIOE<SpatePath, Attributes> stat)
+      throws IOException {
+    SpatePath target = toSpatePath(path);
+    return FileStatuses.create(
+        LinkedPath.derivePath(path, toHadoopPath(target), false),
+        callTranslated(path, () -> stat.apply(target)));
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {

@@ -105,7 +105,7 @@ public final class SpateFs extends DelegateToFileSystem {
 
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
-    return fileSystem.listStatusIterator(path);
+    return fileSystem.listEntries(path);
   }
 
   @Override

@@ -63,9 +63,6 @@ class BackupIT {
 
   private static final String PATCHED_TEXT = ("x" + "-".repeat(PATCH_INTERVAL - 1)).repeat(10);
 
-  /** Too long to be stored inline. */
-  private static final String WRITTEN_TEXT = "written".repeat(1000);
-
   private final AtomicIntegerArray acknowledgedRounds = new AtomicIntegerArray(WORKER_COUNT);
   private final CountDownLatch warmWorkers = new CountDownLatch(WORKER_COUNT);
   private volatile boolean stopped;
@@ -125,8 +122,7 @@ class BackupIT {
         assertThat(listNames(client, "/split/bulk")).isNotEmpty();
       }
       verifyFiles(target.loadSettings().with(Setting.TOKEN_FILE, token));
-      assertForeignDirectory(
-          target, sourceContents, Files.writeString(directory.resolve("local"), WRITTEN_TEXT));
+      assertForeignDirectory(target, sourceContents, token);
       assertThat(Cli.runInProcess(target, "fsck", "--checksums").requireOutput())
           .contains("fsck: clean");
 
@@ -205,7 +201,7 @@ class BackupIT {
     try (FileContents contents = new FileContents(client, cluster.loadSettings());
         OpenFile written = contents.create("/files/written", 0644, false);
         OpenFile patched = contents.openForWrite("/files/patched")) {
-      written.append(StandardCharsets.UTF_8.encode(WRITTEN_TEXT));
+      written.append(StandardCharsets.UTF_8.encode("written"));
       for (int offset = 0; offset < PATCHED_TEXT.length(); offset += PATCH_INTERVAL) {
         patched.write(StandardCharsets.UTF_8.encode("x"), offset);
       }
@@ -214,10 +210,7 @@ class BackupIT {
     }
   }
 
-  /**
-   * Deletes the files, and runs a collector, after the cut and before the first blob is copied. It
-   * may collect only a file that was created after the cut.
-   */
+  /** Deletes the files, and runs a collector, after the cut and before the first blob is copied. */
   private static void backUpWhileFilesAreCollected(
       LocalCluster cluster, SpateClient client, Path backup) throws IOException {
     String[] collector = {"collector", "--once", "--set=content.retention=0s"};
@@ -235,11 +228,6 @@ class BackupIT {
               try {
                 client.delete("/files/written");
                 client.delete("/files/patched");
-                try (FileContents contents = new FileContents(client, cluster.loadSettings());
-                    OpenFile later = contents.create("/files/later", 0644, false)) {
-                  later.append(StandardCharsets.UTF_8.encode("later".repeat(20_000)));
-                }
-                client.delete("/files/later");
                 collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -254,13 +242,13 @@ class BackupIT {
         .isZero();
     collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
     assertThat(collectorOutputs)
-        .containsExactly("deleted 1 blobs\n", "deleted " + blobCount + " blobs\n");
+        .containsExactly("deleted 0 blobs\n", "deleted " + blobCount + " blobs\n");
   }
 
   private static void verifyFiles(Settings userSettings) throws IOException {
     try (SpateClient client = SpateClient.connect(userSettings);
         FileContents contents = new FileContents(client, userSettings)) {
-      assertThat(ImportIT.readFile(contents, "/files/written")).isEqualTo(WRITTEN_TEXT);
+      assertThat(ImportIT.readFile(contents, "/files/written")).isEqualTo("written");
       assertThat(ImportIT.readFile(contents, "/files/patched")).isEqualTo(PATCHED_TEXT);
       try (OpenFile file = contents.openForWrite("/files/patched")) {
         file.truncate(2 * PATCH_INTERVAL);

@@ -81,7 +81,6 @@ class ChaosIT {
         "zombie --pause=2s",
         "subtree --tree --files=1000 --creators=20 --pause=1s",
         "stampede --from=2 --to=4",
-        "mounts --sessions=20 --pause=1s --set=client.cache=true",
         "random --fault-interval=500ms"
       })
   void scenarioFindsNoViolation(String scenario) throws IOException {

@@ -56,11 +56,6 @@ class ClusterCommandIT {
     Cli.runInProcess(cluster, "fs", "touch", "/kept").requireOutput();
     assertThat(listSharedPaths()).containsExactlyInAnyOrderElementsOf(SHARED_PATHS);
     List<ProcessHandle> processes = cluster.findAllProcesses();
-    for (ProcessHandle process : processes) {
-      assertThat(runShell("cut -d ' ' -f 6 /proc/" + process.pid() + "/stat"))
-          .as("session id")
-          .containsExactly(Long.toString(process.pid()));
-    }
     runCluster("up").requireOutput();
     runCluster("up", "--instances=2").assertError("is running with other settings");
     assertThat(cluster.findAllProcesses()).containsExactlyInAnyOrderElementsOf(processes);

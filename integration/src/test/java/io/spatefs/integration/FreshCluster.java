@@ -5,18 +5,11 @@ import io.spatefs.platform.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** Starts a cluster for one test alone, under target/clusters, where its logs stay. */
 public final class FreshCluster {
   /** Tags a class that starts a cluster. It runs while the {@link SharedCluster} does not. */
   public static final String TAG = "fresh-cluster";
-
-  /**
-   * The lease for a test that compares namenode pids. On a loaded machine the default lease lapses,
-   * and the assigner replaces an instance after two lapses.
-   */
-  public static final Duration LONG_LEASE_DURATION = Duration.ofSeconds(2);
 
   private FreshCluster() {}
 

@@ -158,12 +158,6 @@ class FsCommandIT {
     assertThat(readOutput("du -sb ~")).containsExactly("1050076\t~");
     assertThat(readOutput("du -h ~")).containsExactly("1.5K\t~/d", "1.1M\t~");
     assertThat(readOutput("du -s --inodes ~")).containsExactly("4\t~");
-
-    String deepDirectory = "~/d" + "/e".repeat(20);
-    readOutput("mkdir -p " + deepDirectory);
-    readOutput("ln ~/g " + deepDirectory);
-    assertThat(readOutput("du -sb ~")).containsExactly("1050076\t~");
-    assertThat(readOutput("du -b -d 1 ~")).containsExactly("1050076\t~/d", "1050076\t~");
   }
 
   @Test

@@ -70,7 +70,6 @@ class ModuleBoundaryTest {
             "cache",
             "commit",
             "coherence",
-            "grant",
             "fragment",
             "instance",
             "isolation",
@@ -150,10 +149,7 @@ class ModuleBoundaryTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.spatefs.namenode..",
-            "io.spatefs.coordinator..",
-            "io.spatefs.client.core..",
-            "io.spatefs.client.cache..")
+            "io.spatefs.namenode..", "io.spatefs.coordinator..", "io.spatefs.client.core..")
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

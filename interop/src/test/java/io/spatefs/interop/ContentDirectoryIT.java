@@ -20,7 +20,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -119,7 +118,7 @@ class ContentDirectoryIT {
 
   @Test
   void refusesEmptyMountPointAndKeepsGarbage() throws IOException {
-    root.writeFile("/deleted", new byte[ExtentMap.MAX_INLINE_FILE_SIZE + 1]);
+    root.writeFile("/deleted", new byte[1]);
     Extent extent = openSnapshot("/deleted").reply().getContent().getExtents(0);
     Path blob =
         new DirectoryBlobStore(contentDirectory)
@@ -163,37 +162,6 @@ class ContentDirectoryIT {
       file.append(UTF_8.encode("second"));
     }
     assertThat(readText("/log")).isEqualTo("first second");
-  }
-
-  @Test
-  void repeatedFinalPublicationFindsThatItsCommitWasApplied() throws IOException {
-    Settings settings = Settings.load(config).with(Setting.CLIENT_DEADLINE, "3s");
-    root.client.create("/final");
-    try (SpateClient client = SpateClient.connect(settings);
-        FileContents contents = new FileContents(client, settings);
-        OpenFile file = contents.openForWrite("/final")) {
-      file.append(UTF_8.encode("once"));
-      signalStoreNodes("STOP");
-      try {
-        assertThatThrownBy(file::publishFinal)
-            .isInstanceOfAny(RetryableException.class, OutcomeUnknownException.class);
-      } finally {
-        signalStoreNodes("CONT");
-      }
-      root.client.create("/resumed");
-      file.publish();
-    }
-    assertThat(readText("/final")).isEqualTo("once");
-  }
-
-  private void signalStoreNodes(String signal) throws IOException {
-    try (DirectoryStream<Path> processFiles =
-        Files.newDirectoryStream(cluster.resolve("run"), "store-*.process")) {
-      for (Path processFile : processFiles) {
-        TestCluster.runCommand(
-            "sh", "-c", "kill -s $0 $1", signal, Files.readAllLines(processFile).get(0));
-      }
-    }
   }
 
   private void truncateAsWriteOnlyUser() throws IOException {

@@ -8,14 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.ContentException;
-import io.spatefs.client.content.DataSeeker;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.client.content.SourceMigration;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Setting;
-import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
@@ -24,11 +20,8 @@ import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.ReadExtentPageRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -203,81 +196,6 @@ class ContentIntegrityIT extends ContentsFixture {
         .setMinSize(7)
         .addAllExtents(forged.getExtentsList());
     assertFailure(Status.INVALID_ARGUMENT, () -> alice.contents.openForWrite(open));
-  }
-
-  /** 40 writes move the source's extents into pages. */
-  @ParameterizedTest(name = "writeCount={0}")
-  @ValueSource(ints = {0, 40})
-  void collectorRecordsChecksumOfSourceThatThePreviewAdopted(int writeCount) throws IOException {
-    byte[] expected = new byte[40 << 19];
-    Arrays.fill(expected, (byte) 's');
-    Path source = Files.write(sources.resolve("source"), expected);
-    adoptFile(source, true);
-    try (OpenFile file = alice.contents.openForWrite(path)) {
-      for (int index = 0; index < writeCount; index++) {
-        file.write(UTF_8.encode("w"), index << 19);
-        expected[index << 19] = 'w';
-      }
-    }
-    Attributes attributes = alice.client.stat(path);
-    Path contentDirectory =
-        Settings.load(cluster.getOperatorConfig()).getPath(Setting.CONTENT_DIRECTORY);
-    Path marker = contentDirectory.resolve("spate-sources-migrated");
-    Files.delete(marker);
-    try {
-      TestCluster.runSpate(cluster.getOperatorConfig(), "collector", "--once");
-    } finally {
-      Files.write(marker, new byte[0]);
-    }
-    collectGarbage(Duration.ZERO);
-
-    Files.createLink(sources.resolve("link"), source);
-    assertThat(Arrays.mismatch(alice.readFile(path), expected)).isEqualTo(-1);
-    assertThat(alice.client.stat(path)).isEqualTo(attributes);
-    overwriteKeepingMtime(source, "x");
-    assertThatThrownBy(() -> alice.readFile(path)).hasMessageContaining("its checksum differs");
-  }
-
-  @Test
-  void migrationVouchesOnlyForIntactSource() throws IOException {
-    Path source = Files.writeString(sources.resolve("source"), "adopted");
-    adoptFile(source, false);
-    overwriteKeepingMtime(source, "altered");
-
-    assertThat(migrateSources()).isEqualTo(new SourceMigration.Result(0, 1, 0));
-    assertThatThrownBy(() -> alice.readFile(path)).hasMessageContaining("its ctime differs");
-    Files.delete(source);
-    assertThat(migrateSources()).isEqualTo(new SourceMigration.Result(0, 0, 1));
-  }
-
-  @Test
-  void migrationKeepsWriteThatRacesWithIt() throws IOException {
-    Path source = Files.writeString(sources.resolve("source"), "adopted");
-    adoptFile(source, false);
-    DataSeeker writingSeeker =
-        (descriptor, offset) -> {
-          try (OpenFile file = alice.contents.openForWrite(path)) {
-            file.write(UTF_8.encode("a"), 2);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-          return offset;
-        };
-
-    SourceMigration.migrateTree(root.client, writingSeeker, SpatePath.parse(directory));
-
-    Files.createLink(sources.resolve("link"), source);
-    assertThat(readText(path)).isEqualTo("adapted");
-  }
-
-  private SourceMigration.Result migrateSources() {
-    return SourceMigration.migrateTree(root.client, DataSeeker.NONE, SpatePath.parse(directory));
-  }
-
-  private static void overwriteKeepingMtime(Path file, String prefix) throws IOException {
-    FileTime mtime = Files.getLastModifiedTime(file);
-    Files.writeString(file, prefix, StandardOpenOption.WRITE);
-    Files.setLastModifiedTime(file, mtime);
   }
 
   private long adoptFile(Path source, boolean owned) throws IOException {

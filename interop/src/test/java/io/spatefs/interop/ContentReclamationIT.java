@@ -8,14 +8,12 @@ import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.client.session.SessionRequests;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ExpiryRule;
-import io.spatefs.protocol.wire.SessionReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,8 +98,7 @@ class ContentReclamationIT extends ContentsFixture {
         Settings.load(cluster.getUserConfig("alice")).with(Setting.CONTENT_LEASE_TIMEOUT, "1s");
     alice.client.create(path);
     long id = alice.client.stat(path).getId();
-    try (FileContents renewing =
-            new FileContents(alice.client, settings.with(Setting.CONTENT_INLINE_MAX, 0));
+    try (FileContents renewing = new FileContents(alice.client, settings);
         OpenFile idle = renewing.openForWrite(path)) {
       idle.append(UTF_8.encode("kept"));
       OpenFile silent = alice.contents.openForWrite(path);
@@ -218,14 +216,12 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   private boolean isPinned(long fileId) throws IOException {
-    ExpiryRule rule = ExpiryRule.newBuilder().setTimeoutMicros(Long.MAX_VALUE).build();
-    for (int slot = 0; slot < SessionKeys.SLOT_COUNT; slot++) {
-      SessionReply records =
-          root.client
-              .execute(
-                  SessionRequests.listSessions(
-                      slot, rule, SessionReply.getDefaultInstance().getNextName()))
-              .getSession();
+    ClientRequest.Builder request = Requests.stat(SpatePath.ROOT);
+    request.getListContentRecordsBuilder().setMinAgeMicros(TimeUnit.HOURS.toMicros(1));
+    for (int partition = 0, partitionCount = 1; partition < partitionCount; partition++) {
+      request.getLocatorBuilder().setPartition(partition);
+      ContentReply records = root.client.execute(request).getContent();
+      partitionCount = records.getPartitionCount();
       if (records.getPinsList().stream().anyMatch(pin -> pin.getFileId() == fileId)) {
         return true;
       }

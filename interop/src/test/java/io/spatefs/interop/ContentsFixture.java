@@ -8,6 +8,8 @@ import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.GarbageCollector;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -34,14 +36,10 @@ abstract class ContentsFixture {
   @BeforeEach
   void connectUsers() throws IOException {
     cluster = TestCluster.getShared();
-    alice = connectUser(cluster.getUserConfig("alice"));
-    bob = connectUser(cluster.getUserConfig("bob"));
-    root = connectUser(cluster.getOperatorConfig());
+    alice = new JavaDriver(cluster.getUserConfig("alice"));
+    bob = new JavaDriver(cluster.getUserConfig("bob"));
+    root = new JavaDriver(cluster.getOperatorConfig());
     alice.client.mkdir(directory);
-  }
-
-  JavaDriver connectUser(Path config) {
-    return JavaDriver.connectWithoutInlining(config);
   }
 
   @AfterEach
@@ -72,8 +70,13 @@ abstract class ContentsFixture {
   final void collectGarbage(Duration retention, Duration leaseTimeout) throws IOException {
     // Closed files are unpinned in the background.
     List.of(alice, bob, root).forEach(user -> user.contents.close());
-    new GarbageCollector(root.client, root.contents.getBlobStore(), retention, leaseTimeout)
-        .collectAll();
+    GarbageCollector collector =
+        new GarbageCollector(root.client, root.contents.getBlobStore(), retention, leaseTimeout);
+    int partitionCount =
+        Settings.load(cluster.getOperatorConfig()).getInt(Setting.PARTITION_COUNT, 1, 1024);
+    for (int partition = 0; partition < partitionCount; partition++) {
+      collector.collectPartition(partition);
+    }
   }
 
   /** The closing of a file ends its registration and its pin in the background. */

@@ -4,7 +4,6 @@ import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,18 +19,8 @@ final class JavaDriver implements NamespaceDriver {
   }
 
   JavaDriver(SpateClient client, Path config) {
-    this(client, Settings.load(config));
-  }
-
-  JavaDriver(SpateClient client, Settings settings) {
     this.client = client;
-    contents = new FileContents(client, settings);
-  }
-
-  /** Returns a driver that stores even the smallest files in blobs. */
-  static JavaDriver connectWithoutInlining(Path config) {
-    return new JavaDriver(
-        SpateClient.connect(config), Settings.load(config).with(Setting.CONTENT_INLINE_MAX, 0));
+    contents = new FileContents(client, Settings.load(config));
   }
 
   static byte[] readAllBytes(OpenFile file) throws IOException {

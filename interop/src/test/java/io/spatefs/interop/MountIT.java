@@ -112,6 +112,12 @@ class MountIT {
   @Test
   void survivesKilledCallersAndStopsCleanly() throws IOException {
     String disposable = getTestMount("disposable");
+    ProcessHandle mount =
+        ProcessHandle.current()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").endsWith(disposable))
+            .findFirst()
+            .orElseThrow();
     List<String> storePids = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       Path processFile =
@@ -122,7 +128,7 @@ class MountIT {
         "mount_faults.py",
         disposable,
         getOperatorMount(),
-        findMountPid(disposable),
+        Long.toString(mount.pid()),
         String.join(",", storePids));
   }
 
@@ -137,27 +143,6 @@ class MountIT {
         cluster.getOperatorConfig().toString(),
         cluster.getContentDirectory().toString(),
         cluster.getAuditDirectory().toString());
-  }
-
-  /** Each worker checks what it has written through either mount; an error fails the command. */
-  @Test
-  void pipelineWorkersAlternateBetweenMounts() throws IOException {
-    assumeTrue(IS_ROOT, "both mounts must act as one user");
-    Path report = cluster.getOperatorConfig().resolveSibling("mount-report.json");
-    TestCluster.runSpate(
-        cluster.getOperatorConfig(),
-        "bench",
-        "run",
-        "pipeline",
-        "--mount=" + getTestMount("shared"),
-        "--mount=" + getOperatorMount(),
-        "--workers=4",
-        "--threads=1",
-        "--directories=2",
-        "--warmup=0s",
-        "--duration=3s",
-        "--call-report=" + report);
-    assertThat(Files.readString(report)).containsPattern("\"operation_count\" ?: ?[1-9]");
   }
 
   @Test
@@ -182,10 +167,21 @@ class MountIT {
   }
 
   @Test
-  void servesNothingStaleFromCaches() throws IOException {
-    for (String mount : IS_ROOT ? List.of(getTestMount("shared"), userMount) : List.of(userMount)) {
-      runPythonTests("kernel_cache.py", mount, getOperatorMount(), findMountPid(mount));
+  void detectsStaleCachedDirectory() throws IOException {
+    Path cached =
+        cluster.getMount(
+            "directory-cache", cluster.getUserConfig("alice"), "--directory-cache-timeout=1h");
+    Path original = Path.of(userMount, "cache");
+    for (String text : List.of("first", "second")) {
+      Files.writeString(Files.createDirectories(original.resolve("a")).resolve("f"), text);
+      assertThat(cached.resolve("cache/a/f")).hasContent(text);
+      Files.move(original, original.resolveSibling("cache-" + text));
     }
+    assertThat(cached.resolve("cache/a")).doesNotExist();
+
+    String script = "cd $0/cache-first/a && mv $1/cache-first $1/cache-moved && cat f";
+    assertThat(TestCluster.runCommand("sh", "-c", script, cached.toString(), userMount))
+        .isEqualTo("first");
   }
 
   @Test
@@ -202,15 +198,6 @@ class MountIT {
         "--oauth2-bearer",
         cluster.getToken("alice"),
         cluster.getGatewayUrl(0) + target);
-  }
-
-  private static String findMountPid(String mountPoint) {
-    return ProcessHandle.current()
-        .children()
-        .filter(child -> child.info().commandLine().orElse("").endsWith(mountPoint))
-        .map(child -> Long.toString(child.pid()))
-        .findFirst()
-        .orElseThrow();
   }
 
   /** Returns a mount that serves an ordinary user: a shared one if root runs the tests. */

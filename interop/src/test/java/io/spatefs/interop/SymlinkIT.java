@@ -185,36 +185,6 @@ class SymlinkIT {
   }
 
   @Test
-  void refusesRebuiltPathBehindTraversedLink() throws IOException {
-    FileSystem fileSystem = hadoop.fileSystem;
-    var link = new org.apache.hadoop.fs.Path(root + "/staged/directory");
-    fileSystem.listStatus(link.getParent());
-    fileSystem.create(link.suffix("/output")).close();
-
-    fileSystem.listStatus(link);
-    assertThatThrownBy(() -> fileSystem.delete(link.suffix("/output"), true))
-        .hasMessageContaining("through the symbolic link");
-    assertThat(fileSystem.delete(link, true)).isTrue();
-    assertThat(fileSystem.mkdirs(link.suffix("/new"))).isTrue();
-    assertThat(java.listNames(root + "/data/sub")).containsExactly("output");
-  }
-
-  @Test
-  void distCpTaskWritesThroughNoLinkBelowDestination() throws IOException {
-    var link = new org.apache.hadoop.fs.Path("spate://" + root + "/staged/directory");
-    Configuration configuration = new Configuration(hadoop.fileSystem.getConf());
-    configuration.set("distcp.target.final.path", link.getParent().toString());
-    try (FileSystem task = FileSystem.newInstance(link.toUri(), configuration)) {
-      assertThatThrownBy(() -> task.create(link.suffix("/refused")))
-          .hasMessageContaining("through the symbolic link");
-      task.create(link.suffix("2/new/file")).close();
-      configuration.set("distcp.target.final.path", link.toString());
-      task.create(link.suffix("/copied")).close();
-    }
-    assertThat(java.listNames(root + "/data/sub")).containsExactly("copied");
-  }
-
-  @Test
   void repeatsFirstOutcomeAfterLinkHasChanged() throws IOException {
     String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
     String target = root + "/staged/file?op=APPEND";

@@ -2,17 +2,13 @@ package io.spatefs.namenode;
 
 import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.PathMemo;
-import io.spatefs.namenode.coherence.FetchGuard;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.exec.OperationExecutor;
-import io.spatefs.namenode.grant.GrantRegistry;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ownership.Ownership;
 import io.spatefs.namenode.partition.OwnedPartition;
-import io.spatefs.namenode.partition.StoreReader;
-import io.spatefs.namenode.peer.ConfirmationBatcher;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.namenode.procedure.Procedures;
@@ -24,6 +20,7 @@ import io.spatefs.namenode.resolve.CacheLoader;
 import io.spatefs.namenode.resolve.InodeSnapshots;
 import io.spatefs.namenode.resolve.PathPrefetcher;
 import io.spatefs.namenode.resolve.Resolver;
+import io.spatefs.namenode.resolve.StoreReader;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 import io.spatefs.namenode.twophase.TransactionParticipant;
@@ -42,25 +39,22 @@ final class Components implements PeerClient, Ownership.Listener {
   final TransactionParticipant participant;
   final Procedures procedures;
   final OperationExecutor executor;
-  final Reclaimer reclaimer;
   private final TransactionCoordinator coordinator;
-  private final FetchGuard fetchGuard;
+  private final Reclaimer reclaimer;
 
   Components(
       Environment environment,
       FleetView fleet,
       MetadataCache cache,
       SharerRegistry sharers,
-      GrantRegistry grants,
       AuditLog auditLog,
       Consumer<String> logSink) {
     EventLoop loop = environment.loop();
-    fetchGuard = sharers.getFetchGuard();
-    ownership = new Ownership(environment, fleet, cache, sharers, grants, this, logSink);
+    ownership = new Ownership(environment, fleet, cache, sharers, this, logSink);
     coordinator = new TransactionCoordinator(loop, this);
     participant = new TransactionParticipant(environment, this, Operations::decodeIntent);
+    reclaimer = new Reclaimer(this, loop);
     StoreReader storeReader = new StoreReader(environment, ownership);
-    reclaimer = new Reclaimer(environment, this, storeReader);
     PathPrefetcher prefetcher = new PathPrefetcher(environment, fleet, cache, ownership, this);
     Resolver resolver =
         new Resolver(
@@ -76,7 +70,7 @@ final class Components implements PeerClient, Ownership.Listener {
             environment,
             resolver,
             storeReader,
-            new ConfirmationBatcher(environment.loop(), this),
+            this,
             RemovalRequests::answerInline,
             coordinator,
             new PrepareLimiter(
@@ -86,25 +80,17 @@ final class Components implements PeerClient, Ownership.Listener {
             new DirectorySplitter(environment, storeReader, this),
             new FragmentTimes(loop, this),
             TransactionServices.createRowCache());
-    procedures =
-        new Procedures(
-            services,
-            participant,
-            grants.getSessions(),
-            ownership,
-            fleet.getInstanceId(),
-            auditLog);
+    procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
     executor = new OperationExecutor(services, fleet, ownership);
   }
 
   void start() {
     executor.start();
-    procedures.startExpiry();
+    procedures.startExpiry(ownership);
   }
 
   @Override
   public void call(PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
-    fetchGuard.stampFetch(request);
     executor.submitLater(
         procedures.createProcedure(
             request.setTimeoutMillis((int) TIMEOUT.toMillis()).build(), callback));
@@ -125,11 +111,5 @@ final class Components implements PeerClient, Ownership.Listener {
   @Override
   public void onStopServing() {
     executor.onStopServing();
-    reclaimer.onStopServing();
-  }
-
-  @Override
-  public void onStoredReclamations(OwnedPartition partition, int recordCount) {
-    reclaimer.recoverReclamations(partition, recordCount);
   }
 }

@@ -1,11 +1,9 @@
 package io.spatefs.namenode;
 
 import io.spatefs.namenode.cache.MetadataCache;
-import io.spatefs.namenode.coherence.FetchGuard;
 import io.spatefs.namenode.coherence.InvalidationRelay;
 import io.spatefs.namenode.coherence.Invalidator;
 import io.spatefs.namenode.coherence.SharedCopies;
-import io.spatefs.namenode.coherence.SharerFence;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.HybridClock;
 import io.spatefs.namenode.frontend.Admission;
@@ -13,7 +11,6 @@ import io.spatefs.namenode.frontend.ClientConnections;
 import io.spatefs.namenode.frontend.HandleAuthority;
 import io.spatefs.namenode.frontend.LeaseGate;
 import io.spatefs.namenode.frontend.RoutingQueries;
-import io.spatefs.namenode.grant.GrantRegistry;
 import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetState;
@@ -23,9 +20,7 @@ import io.spatefs.namenode.load.LoadMeter;
 import io.spatefs.namenode.load.MonitoredStore;
 import io.spatefs.namenode.ownership.HandoffSender;
 import io.spatefs.namenode.ownership.Ownership;
-import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.procedure.AuditLog;
-import io.spatefs.namenode.wait.LoopScheduler;
 import io.spatefs.namenode.warmup.JoinPreparation;
 import io.spatefs.namenode.warmup.Training;
 import io.spatefs.protocol.RoutingView;
@@ -49,7 +44,6 @@ import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.RoutingTable;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.store.MetadataStore;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -63,7 +57,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   private final FleetState fleet;
   private final MetadataCache cache;
   private final SharerRegistry sharers;
-  private final GrantRegistry grants;
   private final Components components;
   private final Ownership ownership;
   private final HandoffSender handoffs;
@@ -84,8 +77,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       NamenodeOptions options,
       long instanceId,
       String address,
-      ClusterSecret secret,
-      AuditLog auditLog) {
+      ClusterSecret secret) {
     this(
         loop,
         network,
@@ -95,7 +87,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         instanceId,
         address,
         () -> secret,
-        auditLog,
+        AuditLog.DISABLED,
         _ -> {},
         Training.COMPLETED);
   }
@@ -120,7 +112,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     environment =
         new Environment(
             loop,
-            new LoopScheduler(loop),
             rpc,
             health,
             new MonitoredStore(store),
@@ -147,21 +138,15 @@ public final class Namenode implements Network.Handler, Lease.Listener {
                 instanceId,
                 fleet::isListed,
                 options.maxDirectInvalidations()),
-            new SharerFence(loop, environment.store()),
-            new FetchGuard(lease, options.partitionCount()),
             meter,
             sharerBytes);
-    grants = new GrantRegistry(loop, lease, meter, sharerBytes);
-    components = new Components(environment, fleet, cache, sharers, grants, auditLog, ownershipLog);
+    components = new Components(environment, fleet, cache, sharers, auditLog, ownershipLog);
     ownership = components.ownership;
     handoffs = new HandoffSender(environment, fleet, ownership);
     copies =
         new SharedCopies(
-            instanceId,
-            cache,
-            sharers.getFetchGuard(),
-            partition -> components.ownership.getOwned(partition) != null);
-    relay = new InvalidationRelay(rpc, lease, instanceId);
+            instanceId, cache, partition -> components.ownership.getOwned(partition) != null);
+    relay = new InvalidationRelay(rpc, instanceId);
     preparation = new JoinPreparation(environment, fleet, training);
     admission = new Admission(environment, fleet, components.executor, components.procedures);
     clients = new ClientConnections(environment, fleet);
@@ -174,7 +159,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     gate.listen(fleet.getAddress(), this);
     gate.start();
     components.start();
-    grants.start();
     isolation.start();
     environment.lease().start(this);
   }
@@ -187,7 +171,6 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   @Override
   public void onClose(Connection connection) {
     clients.remove(connection);
-    grants.getSessions().onClose(connection);
   }
 
   @Override
@@ -204,24 +187,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
               });
       case ROUTING_REQUEST ->
           routingQueries.handleRequest(connection, callId, envelope.getRoutingRequest());
-      case CACHE_RENEWAL ->
-          connection.reply(
-              callId,
-              Envelope.newBuilder()
-                  .setCacheRenewalReply(
-                      grants.getSessions().renewLease(connection, envelope.getCacheRenewal())));
-      case PEER -> {
-        environment.meter().recordPeerMessage();
-        onPeerMessage(
-            connection,
-            envelope.getPeer(),
-            reply -> {
-              if (callId != 0) {
-                environment.meter().recordPeerMessage();
-                connection.reply(callId, Envelope.newBuilder().setPeer(reply));
-              }
-            });
-      }
+      case PEER ->
+          onPeerMessage(
+              connection,
+              envelope.getPeer(),
+              reply -> connection.reply(callId, Envelope.newBuilder().setPeer(reply)));
       default -> connection.close();
     }
   }
@@ -339,18 +309,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   @Override
   public void onConfirmation() {
     gate.deliverProvenMessages();
-    sharers.getFetchGuard().wakeFetches();
   }
 
   @Override
   public void onDropPartition(int partition) {
-    sharers.getFetchGuard().recordDrop();
     ownership.abandon(partition);
-  }
-
-  @Override
-  public void onUnacknowledgedRevocation(LeaseId target, Set<Integer> partitions) {
-    sharers.getFence().fenceSharer(target, partitions);
   }
 
   @Override
@@ -382,20 +345,15 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     return isolation
         .addFindings(preparation.addProgress(environment.meter().collectReport()))
         .setConnectionCount(clients.getCount())
-        .setThrottledOperationCount(components.executor.getThrottledCount())
         .setPendingOperationCount(
             components.executor.getPendingCount()
-                + components.executor.getThrottledCount()
-                + environment.scheduler().getQueuedRequestCount()
+                + admission.getQueuedCount()
                 + gate.getHeldCount())
         .setHeldRequestCount(gate.getTotalHeldClientRequestCount())
         .setHeldPeerMessageCount(gate.getTotalHeldPeerMessageCount())
         .setUnservedPartitionCount(ownership.countUnservedPartitions())
         .setOwnedPartitionCount(ownership.countOwnedPartitions())
-        .setReclamationRecordCount(components.reclaimer.countRecords())
-        .setGarbageRecordCount(
-            ownership.streamServing().mapToLong(OwnedPartition::countGarbageRecords).sum())
-        .setCacheBytes(cache.getByteCount() + sharers.getByteCount() + grants.getByteCount())
+        .setCacheBytes(cache.getByteCount() + sharers.getByteCount())
         .setCacheEntryCount(cache.getEntryCount());
   }
 }

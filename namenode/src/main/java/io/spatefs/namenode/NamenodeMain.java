@@ -69,18 +69,14 @@ public final class NamenodeMain {
 
   private static Training startTraining(Settings settings, String address) throws IOException {
     TrainingHost training =
-        createTraining(
-            NettyRuntime.mayUseTls(settings, address) ? "always" : "off",
-            TrainingHost.FULL_TASK_COUNT);
+        createTraining(NettyRuntime.mayUseTls(settings, address) ? "always" : "off");
     Thread.ofPlatform().name("spate-training").daemon().start(training::runTraining);
     return training;
   }
 
-  /** Returns a training of {@code taskCount} tasks that has not started. */
-  public static TrainingHost createTraining(String tlsMode, int taskCount) {
+  static TrainingHost createTraining(String tlsMode) {
     return new TrainingHost(
         tlsMode,
-        taskCount,
         (runtime, settings, instanceId, address) ->
             runtime.runAndWait(
                 () ->

@@ -11,7 +11,7 @@ public final class RecordedNamenode {
   /** Takes a {@code tls.mode}. */
   public static void main(String[] arguments) {
     WarmUp.runOperations();
-    TrainingHost training = NamenodeMain.createTraining(arguments[0], TrainingHost.FULL_TASK_COUNT);
+    TrainingHost training = NamenodeMain.createTraining(arguments[0]);
     training.runTraining();
     System.exit(training.getState() == TrainingState.TRAINED ? 0 : 1);
   }

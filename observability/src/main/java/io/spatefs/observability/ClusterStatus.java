@@ -18,14 +18,11 @@ public record ClusterStatus(
     boolean ready,
     List<String> problems,
     Load load,
-    Backlog backlog,
     Autoscaler autoscaler,
     List<Deployment> deployments,
     List<Instance> instances,
     Pool pool,
     List<Directory> hotDirectories,
-    List<Sender> busiestUsers,
-    List<Sender> busiestHosts,
     List<Coordinator> coordinators,
     List<Clock> outlyingClocks,
     List<Node> storeNodes,
@@ -34,9 +31,6 @@ public record ClusterStatus(
   /** Percentiles are those of the slowest instance. The hit rate is null without operations. */
   public record Load(
       double operationsPerSecond, double readP99Ms, double writeP99Ms, @Nullable Double hitRate) {}
-
-  /** {@code garbageRecords} includes those that are within their retention or still in use. */
-  public record Backlog(long deletedDirectories, long garbageRecords) {}
 
   public record Autoscaler(
       int desiredInstances,
@@ -60,17 +54,13 @@ public record ClusterStatus(
       double utilization,
       Load load) {}
 
-  /** The figures of trainings are totals of all instances, exited ones included. */
-  public record Pool(
-      int desiredSpares, List<Spare> spares, double trainingCpuSeconds, int failedTrainings) {}
+  /** {@code trainingCpuSeconds} is the total of all instances, exited ones included. */
+  public record Pool(int desiredSpares, List<Spare> spares, double trainingCpuSeconds) {}
 
   /** {@code residentBytes} is 0 until the spare is suspended. */
   public record Spare(String id, long pid, String address, boolean suspended, long residentBytes) {}
 
   public record Directory(String path, double operationsPerSecond) {}
-
-  /** A user, or a host of clients. */
-  public record Sender(String name, double operationsPerSecond) {}
 
   public record Coordinator(String address, long pid, boolean reachable, boolean assigner) {}
 
@@ -91,19 +81,16 @@ public record ClusterStatus(
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .writerWithDefaultPrettyPrinter();
 
-  ClusterStatus withoutNames() {
+  ClusterStatus withoutPaths() {
     return new ClusterStatus(
         timeMillis,
         ready,
         problems,
         load,
-        backlog,
         autoscaler,
         deployments,
         instances,
         pool,
-        List.of(),
-        List.of(),
         List.of(),
         coordinators,
         outlyingClocks,

@@ -1,6 +1,5 @@
 package io.spatefs.observability;
 
-import io.spatefs.protocol.RequestCounters;
 import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.InstanceProcess;
@@ -25,19 +24,10 @@ final class FleetMetrics {
 
   static void addMetrics(MetricSet metrics, FleetStatus fleet, ClusterStatus status) {
     LoadReport totals = fleet.getTotals();
-    RequestMetrics.addMetrics(metrics, RequestCounters.decode(totals.getRequestCounters()));
     metrics.addCounter("reads", "Executed reads.", totals.getReadCount());
     metrics.addCounter("writes", "Executed mutations.", totals.getWriteCount());
     metrics.addCounter(
         "relayed_requests", "Requests relayed to an owner.", totals.getRelayedCount());
-    metrics.addCounter(
-        "cache_renewals",
-        "Lease renewals and acknowledgements of client caches.",
-        totals.getCacheRenewalCount());
-    metrics.addCounter(
-        "cache_timeouts",
-        "Client leases that expired during an invalidation.",
-        totals.getCacheTimeoutCount());
     metrics.addCounter("lease_lapses", "Expirations of leases.", totals.getLeaseLapseCount());
     metrics.addCounter(
         "held_requests", "Requests that waited for a lease renewal.", totals.getHeldRequestCount());
@@ -60,8 +50,6 @@ final class FleetMetrics {
     metrics.addCounter("instance_seconds", "Allocated instance time.", fleet.getInstanceSeconds());
     metrics.addCounter(
         "training_cpu_seconds", "CPU time of trainings.", totals.getTrainingCpuMicros() / 1e6);
-    metrics.addCounter(
-        "failed_trainings", "Trainings that ended with an error.", totals.getFailedTrainingCount());
     metrics.addGauge(
         "spares", "Instances in the pool of spares.", fleet.getPool().getSparesCount());
     metrics.addGauge(
@@ -95,14 +83,6 @@ final class FleetMetrics {
         "pending_operations",
         "Unanswered operations.",
         sumReports(fleet, LoadReport::getPendingOperationCount));
-    metrics.addGauge(
-        "backlog_deleted_directories",
-        "Deleted directories that await reclamation.",
-        status.backlog().deletedDirectories());
-    metrics.addGauge(
-        "backlog_garbage_records",
-        "Garbage records that await the collector.",
-        status.backlog().garbageRecords());
     metrics.addGauge(
         "cache_bytes", "Size of all caches.", sumReports(fleet, LoadReport::getCacheBytes));
     metrics.addGauge(
@@ -148,7 +128,7 @@ final class FleetMetrics {
     }
   }
 
-  static long sumReports(FleetStatus fleet, ToLongFunction<LoadReport> field) {
+  private static long sumReports(FleetStatus fleet, ToLongFunction<LoadReport> field) {
     return StatusAssembler.selectReporting(fleet.getInstancesList()).stream()
         .map(InstanceStatus::getReport)
         .mapToLong(field)

@@ -23,8 +23,6 @@ const CHART_SERIES = {
     write: (status) => status.load.write_p99_ms,
   },
   "hit-rate": { hits: (status) => toPercent(status.load.hit_rate) },
-  reclamation: { directories: (status) => status.backlog.deleted_directories },
-  garbage: { records: (status) => status.backlog.garbage_records },
 };
 
 const LOAD_COLUMNS = {
@@ -60,8 +58,6 @@ const TABLE_COLUMNS = {
     Address: (row) => row.address,
     "Seconds ahead": (row) => row.offset_seconds,
   },
-  busiest_users: { User: (row) => row.name, "Ops/s": (row) => row.operations_per_second },
-  busiest_hosts: { Host: (row) => row.name, "Ops/s": (row) => row.operations_per_second },
   hot_directories: { Path: (row) => row.path, "Ops/s": (row) => row.operations_per_second },
 };
 

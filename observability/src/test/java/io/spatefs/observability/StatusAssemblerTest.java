@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
-import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.store.StoreStatus;
 import java.io.IOException;
 import java.util.List;
@@ -37,32 +36,6 @@ class StatusAssemblerTest {
             "spate_outlying_clocks{source=\"client\"} 1.0",
             "spate_outlying_clocks{source=\"coordinator\"} 1.0",
             "spate_outlying_clocks{source=\"instance\"} 0.0");
-  }
-
-  @Test
-  void sumsTheBacklogsOfTheInstancesThatReport() throws IOException {
-    FleetStatus.Builder fleet = FleetStatus.newBuilder();
-    for (InstanceState state :
-        List.of(InstanceState.ACTIVE, InstanceState.ACTIVE, InstanceState.SILENT)) {
-      fleet
-          .addInstancesBuilder()
-          .setInstanceId(fleet.getInstancesCount())
-          .setState(state)
-          .getReportBuilder()
-          .setReclamationRecordCount(3)
-          .setGarbageRecordCount(50);
-    }
-
-    ClusterStatus status =
-        new StatusAssembler()
-            .assembleStatus(fleet.build(), StoreStatus.fromNodes(Map.of(), List.of()), List.of());
-    MetricSet metrics = new MetricSet();
-    FleetMetrics.addMetrics(metrics, fleet.build(), status);
-
-    assertThat(status.toJson())
-        .contains("\"deleted_directories\" : 6", "\"garbage_records\" : 100");
-    assertThat(new String(metrics.toResponse().body(), UTF_8))
-        .contains("spate_backlog_deleted_directories 6.0", "spate_backlog_garbage_records 100.0");
   }
 
   private static ClockOffset createOffset(ClockOffset.Source source, String address, long seconds) {

@@ -7,17 +7,11 @@ import java.util.List;
  *
  * @param address the host:port of its invoker
  * @param stealPercent the share of its demand for CPU that its hypervisor withholds, below 100
- * @param busyPercent the share of its cores' time that is not idle
  * @param instanceIds its instances, including suspended and requested ones
  * @param acceptsStart whether it can start another instance now
  */
 public record Host(
-    String address,
-    int coreCount,
-    int stealPercent,
-    int busyPercent,
-    List<Long> instanceIds,
-    boolean acceptsStart) {
+    String address, int coreCount, int stealPercent, List<Long> instanceIds, boolean acceptsStart) {
   /** Returns the cores that remain after steal. */
   public double estimateReliableCores() {
     return coreCount * (1 - stealPercent / 100.0);

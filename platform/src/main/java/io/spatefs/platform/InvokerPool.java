@@ -160,7 +160,6 @@ public final class InvokerPool implements FunctionPlatform {
           address,
           state.getCoreCount(),
           state.getStealPercent(),
-          state.getBusyPercent(),
           instanceIds,
           instanceIds.size() < (discovering ? 1 : state.getCapacity()));
     }

@@ -60,23 +60,13 @@ public final class AttributeRules {
 
   /**
    * Applies the side effects of publishing {@code edit}. Its write time counts only between the
-   * file's last change and {@code nowMicros}, so that only the owner can backdate the file.
+   * file's last change and {@code nowMicros}, so that a writer cannot backdate the file.
    */
   public static EntryRow.Builder recordWrite(
       EntryRow.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
     long writeMicros =
         edit.hasWriteTimeMicros() ? Math.min(edit.getWriteTimeMicros(), nowMicros) : nowMicros;
-    recordModification(file, writer, Math.max(writeMicros, file.getCtimeMicros() + 1));
-    boolean owner = writer.superuser() || writer.user().equals(file.getOwner());
-    if (owner && edit.hasMtime()) {
-      Timestamps.setMtime(
-          file, Timestamps.toInstant(edit.getMtime().getMicros(), edit.getMtime().getExtraNanos()));
-    }
-    if (owner && edit.hasAtime()) {
-      Timestamps.setAtime(
-          file, Timestamps.toInstant(edit.getAtime().getMicros(), edit.getAtime().getExtraNanos()));
-    }
-    return file;
+    return recordModification(file, writer, Math.max(writeMicros, file.getCtimeMicros() + 1));
   }
 
   /** Stops a caller from creating a setgid program for a group that it inherited but is not in. */

@@ -19,22 +19,12 @@ public final class BaseFilter {
   public static ByteString encode(long[] nameHashes) {
     byte[] bits = new byte[1 + nameHashes.length * BITS_PER_NAME / Byte.SIZE];
     for (long nameHash : nameHashes) {
-      addName(bits, nameHash);
+      for (int probe = 0; probe < PROBE_COUNT; probe++) {
+        int index = getBitIndex(nameHash, probe, bits.length);
+        bits[index >> 3] |= (byte) (1 << (index & 7));
+      }
     }
     return UnsafeByteOperations.unsafeWrap(bits);
-  }
-
-  /** Adds a name to the filter {@code bits}, which may have any positive length. */
-  public static void addName(byte[] bits, long nameHash) {
-    for (int probe = 0; probe < PROBE_COUNT; probe++) {
-      int index = getBitIndex(nameHash, probe, bits.length);
-      bits[index >> 3] |= (byte) (1 << (index & 7));
-    }
-  }
-
-  /** Returns the number of names that {@code filter} was sized for. */
-  public static int getNameCapacity(ByteString filter) {
-    return filter.size() * Byte.SIZE / BITS_PER_NAME;
   }
 
   static boolean mayContain(ByteString filter, long nameHash) {

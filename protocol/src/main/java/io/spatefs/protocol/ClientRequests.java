@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ClientRequestOrBuilder;
 import io.spatefs.protocol.wire.ContentWriter;
-import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.NewEntry;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what several kinds of operation have in common. */
 public final class ClientRequests {
@@ -20,8 +18,6 @@ public final class ClientRequests {
           OPEN_FOR_READ,
           READ_EXTENT_PAGE,
           GET_CLUSTER_IDENTITY,
-          SURVEY_PARTITIONS,
-          SUM_USAGE,
           TEST_LOCK,
           LOCATE_ENTRY ->
           false;
@@ -29,34 +25,11 @@ public final class ClientRequests {
     };
   }
 
-  /** Returns the handle that {@code request} has of the entry {@code id}, if it has one. */
-  public static @Nullable EntryHandle findHandle(ClientRequestOrBuilder request, long id) {
-    for (int index = 0; index < request.getHandlesCount() && id != 0; index++) {
-      if (request.getHandles(index).getId() == id) {
-        return request.getHandles(index);
-      }
-    }
-    return null;
-  }
-
-  /** Returns whether {@code request} is a collector's bulk work, for which no user waits. */
-  public static boolean isBackground(ClientRequestOrBuilder request) {
-    return request.hasCollectGarbage()
-        || request.hasListContentRecords()
-        || request.hasSweepSessions();
-  }
-
   /** Returns the second path of a rename or a link, or no bytes. */
   public static ByteString getDestination(ClientRequestOrBuilder request) {
     return request.hasLink()
         ? request.getLink().getDestination()
         : request.getRename().getDestination();
-  }
-
-  /** Returns the path of the entry that the reply to {@code request} describes. */
-  public static SpatePath getReplyPath(ClientRequestOrBuilder request) {
-    ByteString destination = getDestination(request);
-    return SpatePath.decode(destination.isEmpty() ? request.getPath() : destination);
   }
 
   /** Returns the options of the entry that {@code request} creates, or the defaults. */

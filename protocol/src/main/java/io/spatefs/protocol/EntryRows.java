@@ -63,16 +63,6 @@ public final class EntryRows {
     }
   }
 
-  /** Returns {@code storedMicros}, or the creation time of {@code directory} if that is 0. */
-  public static long getChildChangeMicros(EntryRow directory, long storedMicros) {
-    if (storedMicros != 0) {
-      return storedMicros;
-    }
-    return directory.getCreationTimeMicros() != 0
-        ? directory.getCreationTimeMicros()
-        : directory.getMtimeMicros();
-  }
-
   /** Returns a row without private fields. */
   public static EntryRow fromAttributes(Attributes attributes) {
     return Messages.parse(EntryRow.parser(), attributes.toByteString());
@@ -104,7 +94,6 @@ public final class EntryRows {
           EntryRow.FILTER_PARTITION_FIELD_NUMBER,
           EntryRow.BASE_FILTER_FIELD_NUMBER,
           EntryRow.PLACEMENT_FIELD_NUMBER,
-          EntryRow.TOPOLOGICAL_RANK_FIELD_NUMBER,
           EntryRow.XATTRS_FIELD_NUMBER ->
           true;
       default -> false;

@@ -13,16 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** A mutable set of disjoint extents. */
 public final class ExtentMap {
   /** Bounds the size of an entry. A file with more extents keeps them in pages. */
-  public static final int MAX_ROOT_EXTENTS = 16;
+  public static final int MAX_INLINE_EXTENTS = 16;
 
   /** Bounds a commit, and fits an edit into a user's request. A larger edit is sent in parts. */
   public static final int MAX_EDIT_EXTENTS = 1024;
 
   /** One pebibyte, so that sums of offsets and lengths cannot overflow. */
   public static final long MAX_FILE_SIZE = 1L << 50;
-
-  /** The size up to which a file's bytes may be stored in its extents instead of in blobs. */
-  public static final int MAX_INLINE_FILE_SIZE = 4096;
 
   public static final int KEY_BYTES = 16;
 
@@ -39,11 +36,7 @@ public final class ExtentMap {
     removeRange(extent.getFileOffset(), getEnd(extent));
     Map.Entry<Long, Extent> previous = extentsByOffset.lowerEntry(extent.getFileOffset());
     if (previous != null && isContiguous(previous.getValue(), extent)) {
-      insert(
-          previous.getValue().toBuilder()
-              .setLength(getEnd(extent) - previous.getKey())
-              .setData(previous.getValue().getData().concat(extent.getData()))
-              .build());
+      insert(previous.getValue().toBuilder().setLength(getEnd(extent) - previous.getKey()).build());
     } else {
       insert(extent);
     }
@@ -88,14 +81,9 @@ public final class ExtentMap {
   /** Returns the part of {@code extent} in {@code [start, end)}, which must not be empty. */
   public static Extent slice(Extent extent, long start, long end) {
     long sliceStart = Math.max(start, extent.getFileOffset());
-    long length = Math.min(end, getEnd(extent)) - sliceStart;
-    if (isInline(extent)) {
-      int index = (int) (sliceStart - extent.getFileOffset());
-      return createInline(sliceStart, extent.getData().substring(index, index + (int) length));
-    }
     return extent.toBuilder()
         .setFileOffset(sliceStart)
-        .setLength(length)
+        .setLength(Math.min(end, getEnd(extent)) - sliceStart)
         .setBlobOffset(extent.getBlobOffset() + sliceStart - extent.getFileOffset())
         .build();
   }
@@ -110,30 +98,7 @@ public final class ExtentMap {
   }
 
   public static boolean isHole(Extent extent) {
-    return extent.getBlobKey().isEmpty()
-        && !extent.hasSource()
-        && !extent.hasPage()
-        && !isInline(extent);
-  }
-
-  public static Extent createInline(long offset, ByteString data) {
-    return Extent.newBuilder().setFileOffset(offset).setLength(data.size()).setData(data).build();
-  }
-
-  public static boolean isInline(Extent extent) {
-    return !extent.getData().isEmpty();
-  }
-
-  /** Returns the length of the inline extents in {@code extents} and below their pages. */
-  public static int countInlineBytes(List<Extent> extents) {
-    return extents.stream()
-        .mapToInt(extent -> extent.getData().size() + extent.getPage().getInlineBytes())
-        .sum();
-  }
-
-  /** Returns whether neither {@code extents} nor their pages use a blob or a source. */
-  public static boolean isFullyInline(List<Extent> extents) {
-    return countInlineBytes(extents) == countDataBytes(extents);
+    return extent.getBlobKey().isEmpty() && !extent.hasSource() && !extent.hasPage();
   }
 
   /** A restore by version 0.2 kept a copied source as the name of its blob's references. */
@@ -188,13 +153,12 @@ public final class ExtentMap {
     extentsByOffset.put(extent.getFileOffset(), extent);
   }
 
-  /** Returns whether both are adjacent holes, inline extents, or ranges of one blob or source. */
+  /** Returns whether both are holes, or consecutive ranges of one blob or source. */
   private static boolean isContiguous(Extent first, Extent second) {
     return !first.hasPage()
         && !second.hasPage()
         && getEnd(first) == second.getFileOffset()
-        && isInline(first) == isInline(second)
-        && (isInline(first) || first.getBlobOffset() + first.getLength() == second.getBlobOffset())
+        && first.getBlobOffset() + first.getLength() == second.getBlobOffset()
         && first.getBlobKey().equals(second.getBlobKey())
         && first.getSource().equals(second.getSource());
   }

@@ -20,7 +20,6 @@ public final class ExtentPages {
             location.toBuilder()
                 .setHeight(first.getPage().getHeight() + 1)
                 .setDataBytes(ExtentMap.countDataBytes(children))
-                .setInlineBytes(ExtentMap.countInlineBytes(children))
                 .setHasPlaintext(children.stream().anyMatch(ExtentMap::hasPlaintext))
                 .setSourceFree(children.stream().allMatch(ExtentPages::isSourceFree)))
         .build();

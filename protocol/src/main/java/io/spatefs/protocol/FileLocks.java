@@ -1,36 +1,34 @@
 package io.spatefs.protocol;
 
-import io.spatefs.protocol.wire.ExpiryRule;
 import io.spatefs.protocol.wire.FileLock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
-/** The rules of advisory locks. A lock counts while the entry of its lock session exists (K2). */
+/**
+ * The rules of advisory locks (K1). A lock session and the locks of one file are each an entry of a
+ * hidden directory, named by the id, in the partition that allocated the id. A lock counts while
+ * the entry of its session exists.
+ */
 public final class FileLocks {
-  /** The hidden directory of the locks of format 2, which are void. The collector empties it. */
-  public static final long FORMAT_2_DIRECTORY_ID = 3;
+  /** The id of the hidden directory. No entry has it. */
+  public static final long LOCK_DIRECTORY_ID = 3;
 
-  /** How often a client renews its session while that has a lock session. */
-  public static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
-
-  /** Anyone may end the lock sessions of a client that has been silent for this long. */
+  /** A session that has not been renewed for this long may be ended by anyone. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(15);
-
-  public static final ExpiryRule EXPIRY_RULE =
-      ExpiryRule.newBuilder()
-          .setTimeoutMicros(TimeUnit.MICROSECONDS.convert(SESSION_TIMEOUT))
-          .setMarkDelayMicros(TimeUnit.MICROSECONDS.convert(RENEWAL_INTERVAL) * 3 / 2)
-          .build();
 
   /** How long an announced release makes contenders wait for it. */
   public static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds the size of an entry. */
-  public static final int MAX_LOCKS_PER_OWNER = 4096;
+  public static final int MAX_LOCKS_PER_FILE = 4096;
 
   private FileLocks() {}
+
+  /** Returns the partition that has the entry of the file or session {@code id}. */
+  public static int getPartition(long id, int partitionCount) {
+    return Math.floorMod(id, Partitioning.MAX_PARTITION_COUNT) % partitionCount;
+  }
 
   public static boolean hasSameOwner(FileLock first, FileLock second) {
     return first.getSessionId() == second.getSessionId()

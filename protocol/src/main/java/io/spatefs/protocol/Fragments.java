@@ -11,9 +11,6 @@ import java.util.zip.CRC32C;
  * directory had stay in its base partition, and a {@link BaseFilter} says which those are.
  */
 public final class Fragments {
-  /** How far the child change time of a hot directory may run ahead of its last change (F4). */
-  public static final long TIME_LEAD_MICROS = 250_000;
-
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private Fragments() {}
@@ -40,13 +37,9 @@ public final class Fragments {
         : selectByHash(directory.getFragmentPartitionsList(), nameHash);
   }
 
-  /**
-   * Returns the partition of a name that is not in the filter. That is never the base, whose group
-   * may have read replicas, which every new name would have to invalidate.
-   */
+  /** Returns the partition of a name that is not in the filter. */
   public static int selectByHash(List<Integer> fragmentPartitions, long nameHash) {
-    int hashedCount = fragmentPartitions.size() - 1;
-    return fragmentPartitions.get(1 + (int) (((nameHash >>> 32) * hashedCount) >>> 32));
+    return fragmentPartitions.get((int) (((nameHash >>> 32) * fragmentPartitions.size()) >>> 32));
   }
 
   /** Stored rows are placed by this function, so it must never change. */
@@ -80,21 +73,13 @@ public final class Fragments {
         : List.of(directory);
   }
 
-  /**
-   * Returns the base and up to {@code maxHashedCount} other partitions. They are evenly spaced,
-   * because shards and deployments are ranges of partitions. They start at the hash of {@code
-   * directoryId}, because the hot directories of one job mostly have the same base.
-   */
+  /** Spaces fragments evenly, because shards and deployments are ranges of partitions. */
   public static List<Integer> placeFragments(
-      long directoryId, int basePartition, int maxHashedCount, int partitionCount) {
-    int otherCount = partitionCount - 1;
-    int hashedCount = Math.min(maxHashedCount, otherCount);
-    int offset = Math.floorMod((directoryId * HASH_MULTIPLIER) >> 32, otherCount);
-    IntStream distances =
-        IntStream.range(0, hashedCount)
-            .map(index -> 1 + (offset + index * otherCount / hashedCount) % otherCount);
-    return IntStream.concat(IntStream.of(0), distances)
-        .mapToObj(distance -> (basePartition + distance) % partitionCount)
+      int basePartition, int maxFragmentCount, int partitionCount) {
+    int fragmentCount = Math.min(maxFragmentCount, partitionCount);
+    return IntStream.range(0, fragmentCount)
+        .mapToObj(
+            index -> (basePartition + index * partitionCount / fragmentCount) % partitionCount)
         .toList();
   }
 }

@@ -1,7 +1,6 @@
 package io.spatefs.protocol;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -22,8 +21,8 @@ import java.nio.ByteBuffer;
  *            'p' 'd' transaction id            PendingRecord.decision
  *            'p' 'i' transaction id            PendingRecord.intent
  *            'p' 'r' directory id         PendingRecord.reclamation; a fragment's key ends with its partition
- *            'v' token                    format 2 only: a client's pins
- *            'w' directory id, name       the entry has work for the collector: 8 bytes, unused
+ *            'v' token                    PinSet
+ *            'w' directory id, name       when the entry's contents were last in use: 8 bytes, microseconds
  *            'x' page key                 ExtentPage
  * OUTCOMES   timestamp, session, sequence, user   ClientReply; store format 1 has no user
  *            end of an interval, entry id, 0, 0xFF   Departure
@@ -57,8 +56,6 @@ public final class RecordKeys {
   public static final byte MAINTENANCE_TAG = 'w';
   public static final byte PAGE_TAG = 'x';
   public static final ByteString PENDING_START = ByteString.copyFrom(new byte[] {PENDING_TAG});
-  public static final ByteString RECLAMATION_START =
-      ByteString.copyFrom(new byte[] {PENDING_TAG, 'r'});
   public static final ByteString PENDING_END = ByteString.copyFrom(new byte[] {PENDING_TAG + 1});
 
   private static final int NAME_OFFSET = 1 + Long.BYTES;
@@ -95,23 +92,18 @@ public final class RecordKeys {
     return wrap(ByteBuffer.allocate(NAME_OFFSET).put(BASE_FILTER_TAG).putLong(directoryId));
   }
 
-  public static long decodeGarbageIndex(ByteString key) {
-    return key.substring(1).asReadOnlyByteBuffer().getLong();
-  }
-
   public static ByteString encodeGarbageKey(long index) {
     return wrap(ByteBuffer.allocate(1 + Long.BYTES).put(GARBAGE_TAG).putLong(index));
+  }
+
+  public static ByteString encodePinSetKey(ByteString token) {
+    return ByteString.copyFrom(new byte[] {PIN_SET_TAG}).concat(token);
   }
 
   /** Returns the key that lists an entry for the collector. It decodes like an entry key. */
   public static ByteString encodeMaintenanceKey(long directoryId, byte[] name) {
     return ByteString.copyFrom(new byte[] {MAINTENANCE_TAG})
         .concat(encodeEntryKey(directoryId, name).substring(1));
-  }
-
-  /** Returns whether a collector reads the row with {@code key} at the start of each pass. */
-  public static boolean isContentRecordKey(ByteString key) {
-    return key.byteAt(0) == PIN_SET_TAG || key.byteAt(0) == MAINTENANCE_TAG;
   }
 
   public static ByteString encodePageKey(ByteString pageKey) {
@@ -159,10 +151,8 @@ public final class RecordKeys {
     return ByteBuffer.allocate(2 + suffixBytes).put(PENDING_TAG).put((byte) kind);
   }
 
-  /** {@code buffer} must be full. */
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer has an array of its own.
   private static ByteString wrap(ByteBuffer buffer) {
-    return UnsafeByteOperations.unsafeWrap(buffer.array());
+    return ByteString.copyFrom(buffer.flip());
   }
 
   private static ByteString encodeReclamationKey(Reclamation reclamation) {

@@ -7,21 +7,6 @@ public record Timeouts(long leaseNanos) {
   /** Applies until a grant or a routing reply states the cluster's lease duration. */
   public static final Timeouts DEFAULT = new Timeouts(250_000_000);
 
-  /** A sharer that has answered a ping this recently is presumed to answer an invalidation. */
-  public long getPingValidityNanos() {
-    return scaleLease(20);
-  }
-
-  /** A relay of an invalidation reports the acknowledgements that it has by then. */
-  public long getRelayedAckNanos() {
-    return scaleLease(24);
-  }
-
-  /** An owner bypasses a silent relay, in time for its group to acknowledge before a revocation. */
-  public long getRelayBypassNanos() {
-    return scaleLease(36);
-  }
-
   /** A client pings a namenode after this long without a reply. */
   public long getPingDelayNanos() {
     return scaleLease(40);
@@ -54,16 +39,6 @@ public record Timeouts(long leaseNanos) {
   /** A relay that answers normally reports a replaced owner sooner than this. */
   public long getTakeoverNanos() {
     return scaleLease(160);
-  }
-
-  /** An acknowledgement still counts after the sharer's revocation has begun. */
-  public long getLateAckNanos() {
-    return scaleLease(400);
-  }
-
-  /** A light session tries another relay if an operation fails for this long. */
-  public long getRelayChangeNanos() {
-    return scaleLease(600);
   }
 
   private long scaleLease(int percent) {

@@ -87,8 +87,4 @@ public final class Timestamps {
   public static int getExtraNanos(Instant time) {
     return time.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
   }
-
-  public static boolean isValidExtraNanos(int nanos) {
-    return nanos >= 0 && nanos < NANOS_PER_MICRO;
-  }
 }

@@ -33,9 +33,8 @@ class EntryRowsTest {
             "owner_removable",
             "watch_id",
             "placement",
-            "topological_rank",
             "inode_partition",
-            "session_row",
+            "lock_row",
             "fragment_partitions",
             "filter_partition",
             "base_filter",
@@ -52,7 +51,6 @@ class EntryRowsTest {
 
     assertReducesTo(file, row -> row.setContent(FileContent.newBuilder().setVersion(1)));
     assertReducesTo(directory, row -> row.setOwnerRemovable(true).setWatchId(9));
-    assertReducesTo(directory, row -> row.setTopologicalRank(1));
     assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
     assertReducesTo(
         directory,

@@ -27,11 +27,9 @@ final class LockRequestGenerator {
   private static final long FIRST_FILE_ID = RecordKeys.composeId(0, 1 << 30);
 
   private final Scheduler scheduler;
-  private final SessionRequestGenerator clientSessions;
   private final ListMultimap<String, Long> sessionIdsByUser = ArrayListMultimap.create();
 
-  LockRequestGenerator(Scheduler scheduler, SessionRequestGenerator clientSessions) {
-    this.clientSessions = clientSessions;
+  LockRequestGenerator(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
@@ -39,14 +37,14 @@ final class LockRequestGenerator {
   ClientRequest.Builder drawRequest(String user, Supplier<ClientRequest.Builder> others) {
     List<Long> sessionIds = sessionIdsByUser.get(user);
     if (sessionIds.size() < SESSIONS_PER_USER) {
-      return LockRequests.openSession(clientSessions.drawSession());
+      return LockRequests.changeSession(scheduler.getRandom().nextLong(), Action.OPEN);
     }
     long sessionId = scheduler.drawElement(sessionIds);
     long fileId = FIRST_FILE_ID + scheduler.getRandom().nextInt(2);
     return switch (scheduler.getRandom().nextInt(12)) {
       case 0 ->
           LockRequests.changeSession(
-              sessionId, scheduler.drawElement(List.of(Action.PROBE, Action.CLOSE, Action.EXPIRE)));
+              sessionId, scheduler.drawElement(List.of(Action.RENEW, Action.CLOSE, Action.EXPIRE)));
       case 1 -> LockRequests.testLock(createHandle(fileId, user), drawLock(sessionId));
       case 2, 3, 4 -> LockRequests.setLock(createHandle(fileId, user), drawLock(sessionId));
       default -> {

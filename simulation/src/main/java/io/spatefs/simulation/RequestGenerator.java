@@ -172,13 +172,15 @@ final class RequestGenerator {
     }
     ContentReply content = reply.getContent();
     if (content.hasLocator()) {
-
+      boolean moved = content.getResult() == ContentReply.Result.MOVED;
       ClientRequest.Builder append =
-          ClientRequest.newBuilder().setPath(request.getPath()).setExpectedId(id);
+          ClientRequest.newBuilder()
+              .setPath(request.getPath())
+              .setExpectedId(moved ? request.getExpectedId() : id);
       append
           .setLocator(content.getLocator())
           .getCommitContentBuilder()
-          .setWriter(content.getContent().getWriters(0))
+          .setWriter(moved ? ClientRequests.getWriter(request) : content.getContent().getWriters(0))
           .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1))
           .setClose(scheduler.drawBoolean(0.1));
       appends.add(append);

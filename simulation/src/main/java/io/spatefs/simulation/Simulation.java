@@ -8,7 +8,6 @@ import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.simulation.check.ChildChangeChecker;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -28,7 +27,6 @@ public final class Simulation {
   public record Totals(
       long operationCount,
       long mutationCount,
-      long cacheHitCount,
       long resumptionCount,
       long splitCount,
       long eventCount,
@@ -37,7 +35,6 @@ public final class Simulation {
       return new Totals(
           operationCount + other.operationCount,
           mutationCount + other.mutationCount,
-          cacheHitCount + other.cacheHitCount,
           resumptionCount + other.resumptionCount,
           splitCount + other.splitCount,
           eventCount + other.eventCount,
@@ -71,11 +68,7 @@ public final class Simulation {
     scheduler.traceEvent(() -> "FAULT clocks can stop in " + clockFaults);
     boolean staleAnswersAllowed = clockFaults == ClockFaults.ALL_PROCESSES && !strictLease;
     Workload workload =
-        new Workload(
-            cluster,
-            scheduler.getRandom().nextInt(3, 11),
-            staleAnswersAllowed,
-            /* withMounts= */ seed % 2 == 1);
+        new Workload(cluster, scheduler.getRandom().nextInt(3, 11), staleAnswersAllowed);
     WallClockFaults wallClocks = new WallClockFaults(cluster);
     FaultInjector faults = new FaultInjector(cluster, workload, clockFaults, wallClocks);
     faults.startFaults();
@@ -91,18 +84,14 @@ public final class Simulation {
       auditor.runOperation(Requests.list(directory, Requests.DEFAULT_PAGE_SIZE));
     }
     if (staleAnswersAllowed) {
-      ClusterChecker.checkMutations(cluster, wallClocks::maskRepairedTimes);
+      ClusterChecker.checkDurability(cluster);
     } else {
       ClusterChecker.checkCluster(cluster, wallClocks::maskRepairedTimes);
-      if (!wallClocks.hasRepairedTime()) {
-        ChildChangeChecker.checkTimes(cluster);
-      }
     }
     wallClocks.checkTimestamps();
     return new Totals(
         cluster.getHistory().size(),
         cluster.getHistory().stream().filter(Operation::mayMutate).count(),
-        workload.countCacheHits(),
         cluster.getPlatform().getResumptionCount(),
         stored.getSplitDirectoryCount(),
         scheduler.getEventCount(),

@@ -91,10 +91,6 @@ final class WallClockFaults {
             });
   }
 
-  boolean hasRepairedTime() {
-    return majorityStepped;
-  }
-
   /** A repair rewrites the times that namenodes have issued, and no others. */
   Attributes maskRepairedTimes(Attributes entry) {
     if (!majorityStepped) {

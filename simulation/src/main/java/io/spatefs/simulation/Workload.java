@@ -1,28 +1,22 @@
 package io.spatefs.simulation;
 
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.client.core.ClientMode;
-import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.check.DurabilityChecker;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Clients that each run one random operation after another. A mount runs several at once. */
+/** Clients that each run one random operation after another. */
 final class Workload {
   private static final List<Principal> USERS =
       List.of(
@@ -36,62 +30,36 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RequestGenerator generator;
-  private final SessionRequestGenerator sessionGenerator;
   private final @Nullable LockRequestGenerator lockGenerator;
   private final @Nullable OpenFileRequestGenerator openFileGenerator;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
   private final boolean staleAnswersAllowed;
-  private final double mountProbability;
-  private final Map<SimulatedProcess, CacheProber> mounts = new LinkedHashMap<>();
   private int crashCount;
   private boolean stopped;
 
-  Workload(
-      SimulatedCluster cluster, int clientCount, boolean staleAnswersAllowed, boolean withMounts) {
+  Workload(SimulatedCluster cluster, int clientCount, boolean staleAnswersAllowed) {
     this.staleAnswersAllowed = staleAnswersAllowed;
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
-    sessionGenerator = new SessionRequestGenerator(cluster);
-    lockGenerator =
-        scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler, sessionGenerator) : null;
+    lockGenerator = scheduler.drawBoolean(0.25) ? new LockRequestGenerator(scheduler) : null;
     openFileGenerator = scheduler.drawBoolean(0.3) ? new OpenFileRequestGenerator(cluster) : null;
     users = USERS.subList(0, scheduler.getRandom().nextInt(1, USERS.size() + 1));
     roundNanos = scheduler.drawNanos(8 * Scheduler.MILLISECOND, 60 * Scheduler.MILLISECOND);
-    mountProbability = withMounts ? scheduler.drawElement(List.of(0.4, 0.7, 1.0)) : 0;
-    for (int index = 0; clients.size() < clientCount; index++) {
-      startClient(users.get(index % users.size()), clientCount - clients.size());
+    for (int index = 0; index < clientCount; index++) {
+      startClient(users.get(index % users.size()));
     }
-  }
-
-  boolean hasMounts() {
-    return mountProbability > 0;
-  }
-
-  /** Applies {@code fault} to the process of a random mount, if one is running. */
-  void selectMount(Consumer<SimulatedProcess> fault) {
-    List<SimulatedProcess> running =
-        mounts.keySet().stream().filter(SimulatedProcess::isAlive).toList();
-    if (!running.isEmpty()) {
-      fault.accept(scheduler.drawElement(running));
-    }
-  }
-
-  long countCacheHits() {
-    return mounts.values().stream().mapToLong(CacheProber::countHits).sum();
   }
 
   /** Replaces a random client, whose operation may still take effect. */
   void crashClient() {
-    if (!stopped && crashCount < MAX_CRASH_COUNT) {
-      SimulatedClient crashed = scheduler.drawElement(clients);
-      int workerCount = Collections.frequency(clients, crashed);
-      crashCount += workerCount;
-      clients.removeIf(crashed::equals);
-      crashed.getProcess().crash();
-      startClient(crashed.getProcess().getPrincipal(), workerCount);
+    if (!stopped && crashCount++ < MAX_CRASH_COUNT) {
+      SimulatedProcess crashed =
+          clients.remove(scheduler.getRandom().nextInt(clients.size())).getProcess();
+      crashed.crash();
+      startClient(crashed.getPrincipal());
     }
   }
 
@@ -112,18 +80,11 @@ final class Workload {
     }
   }
 
-  private void startClient(Principal user, int maxWorkerCount) {
+  private void startClient(Principal user) {
     SimulatedClient client =
         cluster.addClient(user, scheduler.drawElement(List.of(ClientMode.values())));
-    int workerCount = 1;
-    if (hasMounts() && scheduler.drawBoolean(mountProbability)) {
-      mounts.put(client.getProcess(), new CacheProber(scheduler, client, () -> stopped));
-      workerCount = Math.min(maxWorkerCount, scheduler.getRandom().nextInt(1, 5));
-    }
-    for (int index = 0; index < workerCount; index++) {
-      clients.add(client);
-      startOperation(client);
-    }
+    clients.add(client);
+    startOperation(client);
   }
 
   private void startOperation(SimulatedClient client) {
@@ -137,24 +98,15 @@ final class Workload {
             lockGenerator == null
                 ? generator.drawRequest()
                 : lockGenerator.drawRequest(user, generator::drawRequest);
-    Supplier<ClientRequest.Builder> fileRequests =
-        openFileGenerator == null ? requests : () -> openFileGenerator.drawRequest(user, requests);
     ClientRequest.Builder request =
-        lockGenerator == null && openFileGenerator == null
-            ? fileRequests.get()
-            : sessionGenerator.drawRequest(fileRequests);
-
+        openFileGenerator == null ? requests.get() : openFileGenerator.drawRequest(user, requests);
+    if (staleAnswersAllowed) {
+      DurabilityChecker.restrictRequest(request);
+    }
     client.startOperation(
         request,
         reply -> {
-          if (reply.getStatus() == Status.OK && MetadataCache.isAffectedBy(request)) {
-            mounts.values().forEach(mount -> mount.probeAfter(request));
-          } else if (mounts.containsKey(client.getProcess())
-              && !ClientRequests.isMutation(request)) {
-            mounts.get(client.getProcess()).recordRead(request.build());
-          }
           generator.recordReply(request.build(), reply);
-          sessionGenerator.recordReply(request.build(), reply);
           if (lockGenerator != null) {
             lockGenerator.recordReply(user, request.build(), reply);
           }

@@ -9,10 +9,7 @@ import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.PartitionRequest;
-import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -56,7 +53,10 @@ class AffinityScenarioTest {
   }
 
   private int countMessages(Predicate<Envelope> condition, Runnable action) {
-    return (int) scenario.recordMessages(action).stream().filter(condition).count();
+    List<Envelope> messages = new ArrayList<>();
+    scenario.cluster.getNetwork().setInterceptor((_, envelope) -> !messages.add(envelope));
+    action.run();
+    return (int) messages.stream().filter(condition).count();
   }
 
   private int countRedirects(Runnable action) {
@@ -108,42 +108,6 @@ class AffinityScenarioTest {
     assertThat(countMessages(envelope -> envelope.getPeer().hasRequest(), tasks)).isZero();
   }
 
-  @Test
-  void movesATreeIntoANewerDirectoryOfItsTaskWithoutPeers() {
-    SpatePath task = work.resolve("task");
-    makeDirectories(task.resolve("older/out"));
-    makeDirectories(task.resolve("newer/results"));
-    ClientRequest.Builder move =
-        Requests.rename(task.resolve("older"), task.resolve("newer/results/moved"), false);
-    assertThat(
-            countMessages(
-                envelope -> envelope.getPeer().hasRequest(),
-                () -> runSuccessfully(scenario.first, move)))
-        .isZero();
-  }
-
-  @Test
-  void publishesTreesWithoutAskingTheOwnersOfAncestors() {
-    SpatePath results = scenario.makeDirectory(SpatePath.parse("/results"));
-    listOutputs(work).forEach(this::makeDirectories);
-    Runnable publications =
-        () -> {
-          for (SpatePath output : listOutputs(work)) {
-            SpatePath published = results.resolve(output.getPrefix(2).getName());
-            runSuccessfully(scenario.first, Requests.rename(output.getParent(), published, false));
-          }
-        };
-    Predicate<PartitionRequest> concernsAncestor =
-        request ->
-            request.hasConfirmDirectory()
-                || request.hasConfirmDirectories()
-                || request.hasReduceRanks();
-    assertThat(
-            countMessages(
-                envelope -> concernsAncestor.test(envelope.getPeer().getRequest()), publications))
-        .isZero();
-  }
-
   @ParameterizedTest
   @EnumSource(ClientMode.class)
   void redirectsAReaderOfManyTasksOnce(ClientMode mode) {
@@ -168,38 +132,6 @@ class AffinityScenarioTest {
     SpatePath added = renamed.resolve("added/attempt");
     makeDirectories(added);
     assertThat(countRedirects(() -> listDirectories(scenario.second, List.of(added)))).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refetchesOnlyTheChangedEntryAfterAChangeNearTheRoot(boolean renames) {
-    List<SpatePath> projects = scenario.makeDirectories(work, "project", 5);
-    projects.forEach(project -> listOutputs(project).forEach(this::makeDirectories));
-    projects.forEach(project -> listDirectories(scenario.second, listOutputs(project)));
-    SpatePath top = renames ? SpatePath.parse("/renamed") : work;
-    runSuccessfully(
-        scenario.first,
-        renames
-            ? Requests.rename(work, top, false)
-            : Requests.stat(work)
-                .setSetAttributes(SetAttributesRequest.newBuilder().setMode(0750)));
-
-    List<Envelope> messages =
-        scenario.recordMessages(
-            () ->
-                projects.forEach(
-                    project ->
-                        listDirectories(
-                            scenario.second, listOutputs(top.resolve(project.getName())))));
-
-    // Each other instance fetches the entry. One misrouted request fetches its path of four names.
-    int sharerCount = scenario.cluster.getNamenodes().size() - 1;
-    assertThat(messages)
-        .filteredOn(envelope -> envelope.getPeer().hasRequest())
-        .hasSizeBetween(sharerCount, sharerCount + (renames ? 4 : 0));
-    assertThat(messages)
-        .filteredOn(envelope -> envelope.getClientReply().getStatus() == Status.REDIRECT)
-        .hasSize(renames ? 1 : 0);
   }
 
   /** A mount looks up each name on a path, and a recursive listing lists each ancestor. */

@@ -62,7 +62,7 @@ class DeepPathScenarioTest {
     scenario
         .cluster
         .getNetwork()
-        .setInterceptor((_, envelope) -> envelope.getPeer().getRequest().getFetch().hasEntry());
+        .setInterceptor((_, envelope) -> envelope.getPeer().getRequest().hasShareEntryWith());
     ClientRequest.Builder stat =
         Requests.stat(directory.resolve("file"))
             .setPartition(

@@ -16,7 +16,6 @@ import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -64,23 +63,6 @@ class DepartureScenarioTest {
     assertThat(reply.getXattrsList())
         .extracting(xattr -> xattr.getValue().toStringUtf8())
         .containsExactly("last");
-  }
-
-  @Test
-  void findsTheInodeAfterAnotherNameHasLeftThePartitionOfTheHandle() {
-    SpatePath moved = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("moved");
-    SpatePath link = FILE.getParent().resolve("link");
-    SpatePath movedLink = FILE.getParent().resolve("moved-link");
-    assertThat(scenario.getPartition(moved.getParent()))
-        .isNotEqualTo(scenario.getPartition(FILE.getParent()));
-    runSuccessfully(scenario.second, Requests.rename(FILE, moved, false));
-    runSuccessfully(scenario.second, Requests.link(moved, link));
-    runSuccessfully(scenario.second, Requests.rename(link, movedLink, false));
-    runSuccessfully(scenario.second, Requests.delete(movedLink, false));
-
-    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
-
-    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.INODE);
   }
 
   @ParameterizedTest

@@ -51,17 +51,6 @@ class FragmentScenarioTest {
   }
 
   @Test
-  void listsALargePageInOneRound() {
-    splitDirectory();
-    createFiles("new", 3_000);
-    ClientReply reply =
-        scenario.second.runOperation(Requests.list(directory, Requests.MAX_PAGE_SIZE));
-    assertThat(Messages.parse(ListingPage.parser(), reply.getPage()))
-        .returns(SPLIT_THRESHOLD + 3_000, ListingPage::getNamesCount)
-        .returns(false, ListingPage::getHasMore);
-  }
-
-  @Test
   void listsEachFileOnceWhileAllMoveBetweenFragments() {
     splitDirectory();
     AtomicInteger renameCount = new AtomicInteger();

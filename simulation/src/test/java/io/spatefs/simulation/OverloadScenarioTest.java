@@ -28,7 +28,7 @@ class OverloadScenarioTest {
           createFile(directory.resolve("f" + index)), reply -> statuses.add(reply.getStatus()));
     }
     var fetch =
-        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().getFetch().hasEntry());
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasShareEntryWith());
     scenario.scheduler.runFor(Scheduler.SECOND / 20);
     assertThat(statuses).isEmpty();
     List<Long> renewalGapsNanos = recordRenewalGaps(scenario);

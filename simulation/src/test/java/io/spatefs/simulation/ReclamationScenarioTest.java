@@ -9,7 +9,6 @@ import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -41,16 +40,6 @@ class ReclamationScenarioTest {
   }
 
   @Test
-  void directoriesThatNeverHadAChildAreReclaimedWithoutStoreReads() {
-    Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 16));
-    List<SpatePath> directories = makeSubdirectories(scenario, 50);
-    long readCount = scenario.cluster.getStore().getReadCount();
-    directories.forEach(path -> runSuccessfully(scenario.first, Requests.delete(path, true)));
-    awaitReclamation(scenario);
-    assertThat(scenario.cluster.getStore().getReadCount()).isEqualTo(readCount);
-  }
-
-  @Test
   void reclaimsThousandsOfDirectoriesPerDeferredCommit() {
     Scenario scenario =
         new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, 0));
@@ -67,8 +56,19 @@ class ReclamationScenarioTest {
 
   @Test
   void successorServesBeforeItHasReadTheBacklog() {
+    ClusterOptions defaults = ClusterOptions.createDefault(3, 8).withSetting(Setting.SPLIT_RATE, 0);
     // Reads of two records make the backlog take seconds to load.
-    Scenario scenario = createScenario(1 << 28, 2);
+    Scenario scenario =
+        new Scenario(
+            new ClusterOptions(
+                defaults.settings(),
+                defaults.cacheBytes(),
+                2,
+                defaults.latencyNanos(),
+                defaults.storeLatencyNanos(),
+                defaults.iterationNanos(),
+                0,
+                0));
     List<SpatePath> directories = makeSubdirectories(scenario, 2_000);
     scenario.runConcurrently(
         directories.stream().map(path -> Requests.delete(path, true)).toList());
@@ -82,52 +82,6 @@ class ReclamationScenarioTest {
     runSuccessfully(scenario.first, Requests.delete(later, true));
     assertThat(readNamespace(scenario).getPendingRecords()).hasSizeGreaterThan(1_000);
     awaitReclamation(scenario);
-  }
-
-  @Test
-  void reclaimsInBatchesAndReportsABacklogThatExceedsItsMemory() {
-    // This cache allows 256 records in memory.
-    Scenario scenario = createScenario(1 << 20, 100);
-    makeSubdirectories(scenario, 2_000);
-
-    List<Envelope> messages =
-        scenario.recordMessages(
-            () -> {
-              runSuccessfully(scenario.first, Requests.delete(TOP, true));
-              awaitReclamation(scenario);
-            });
-
-    assertThat(messages)
-        .filteredOn(message -> message.getPeer().getRequest().hasReclaimDirectories())
-        .hasSizeBetween(1, 200);
-    assertThat(getMaxReportedBacklog(messages)).isBetween(1_000L, 2_001L);
-    assertThat(
-            getMaxReportedBacklog(
-                scenario.recordMessages(() -> scenario.scheduler.runFor(Scheduler.SECOND))))
-        .isZero();
-  }
-
-  private static long getMaxReportedBacklog(List<Envelope> messages) {
-    return messages.stream()
-        .mapToLong(
-            message ->
-                message.getCoordinator().getRenewal().getReport().getReclamationRecordCount())
-        .max()
-        .orElseThrow();
-  }
-
-  private static Scenario createScenario(long cacheBytes, int scanSize) {
-    ClusterOptions defaults = ClusterOptions.createDefault(3, 8).withSetting(Setting.SPLIT_RATE, 0);
-    return new Scenario(
-        new ClusterOptions(
-            defaults.settings(),
-            cacheBytes,
-            scanSize,
-            defaults.latencyNanos(),
-            defaults.storeLatencyNanos(),
-            defaults.iterationNanos(),
-            0,
-            0));
   }
 
   private static List<SpatePath> makeSubdirectories(Scenario scenario, int count) {

@@ -4,18 +4,15 @@ import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
 import io.spatefs.client.Requests;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -137,8 +134,8 @@ class RenameScenarioTest {
               PartitionRequest request = envelope.getPeer().getRequest();
               if (request.hasInspectDirectory()) {
                 inspections.add(new Scenario.Intercepted(sender, envelope));
-              } else if (envelope.getPeer().getReply().getStep().getIntentId() != 0) {
-                intentIds.add(envelope.getPeer().getReply().getStep().getIntentId());
+              } else if (envelope.getPeer().getReply().getIntentId() != 0) {
+                intentIds.add(envelope.getPeer().getReply().getIntentId());
               }
               return request.hasInspectDirectory()
                   || request.hasPrepare()
@@ -157,122 +154,5 @@ class RenameScenarioTest {
     scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
     assertThat(firstOutcome.get().getStatus()).isEqualTo(Status.OK);
     assertThat(secondOutcome.get().getStatus()).isEqualTo(Status.OK);
-  }
-
-  @Test
-  void movesALinkWhoseOtherNameAtTheDestinationWasJustDeleted() {
-    Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
-    SpatePath source = SpatePath.parse("/link");
-    SpatePath destination = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("f");
-    runSuccessfully(scenario.second, createFile(destination));
-    runSuccessfully(scenario.second, Requests.link(destination, source));
-
-    var outcome = scenario.startOperation(Requests.rename(source, destination, true));
-    var sameFile =
-        scenario.interceptNext(
-            envelope -> envelope.getPeer().getReply().getStatus() == Status.SAME_FILE);
-    runSuccessfully(scenario.second, Requests.delete(destination, false));
-    sameFile.deliverMessage();
-
-    assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
-    ClusterChecker.checkCluster(scenario.cluster);
-  }
-
-  /** Each move has to reduce the rank of the directory that the other one moves (L9). */
-  @Test
-  void oppositeMovesEndAfterFewRankReductions() {
-    Scenario scenario = new Scenario(ClusterOptions.createDefault(4, 64));
-    for (int round = 0; round < 200; round++) {
-      List<SpatePath> parents = scenario.makeDirectories(SpatePath.ROOT, round + "-", 2);
-      SpatePath older = scenario.makeDirectory(parents.getFirst().resolve("older"));
-      SpatePath newer = scenario.makeDirectory(parents.getLast().resolve("newer"));
-      SpatePath olderChild = scenario.makeDirectory(older.resolve("child"));
-      SpatePath newerChild = scenario.makeDirectory(newer.resolve("child"));
-      List<ClientRequest.Builder> moves =
-          List.of(
-              Requests.rename(older, newerChild.resolve("moved"), false),
-              Requests.rename(newer, olderChild.resolve("moved"), false));
-
-      Duration duration =
-          scenario.measureDuration(
-              () ->
-                  assertThat(scenario.runConcurrently(moves))
-                      .containsExactlyInAnyOrder(Status.OK, Status.NOT_FOUND));
-
-      assertThat(duration).isLessThan(Duration.ofMillis(150));
-    }
-  }
-
-  /** Each rename outdates the other one's error, so only a random delay orders them. */
-  @Test
-  void oppositeReplacementsOfParentsBothFailPromptly() {
-    ClusterOptions defaults = ClusterOptions.createDefault(4, 64);
-    // Loop iterations that are longer than the network's jitter keep the two renames synchronized.
-    Scenario scenario =
-        new Scenario(
-            new ClusterOptions(
-                defaults.settings(),
-                defaults.cacheBytes(),
-                defaults.nameScanSize(),
-                /* latencyNanos= */ 50_000,
-                /* storeLatencyNanos= */ 1_000_000,
-                /* iterationNanos= */ 1_000_000,
-                /* maxSkewMicros= */ 0,
-                /* maxDrift= */ 0));
-    for (int round = 0; round < 200; round++) {
-      List<SpatePath> parents = scenario.makeDirectories(SpatePath.ROOT, round + "-", 2);
-      SpatePath firstChild = scenario.makeDirectory(parents.getFirst().resolve("child"));
-      SpatePath secondChild = scenario.makeDirectory(parents.getLast().resolve("child"));
-      List<ClientRequest.Builder> renames =
-          List.of(
-              Requests.rename(firstChild, parents.getLast(), true),
-              Requests.rename(secondChild, parents.getFirst(), true));
-
-      Duration duration =
-          scenario.measureDuration(
-              () ->
-                  assertThat(scenario.runConcurrently(renames))
-                      .containsExactly(Status.NOT_EMPTY, Status.NOT_EMPTY));
-
-      assertThat(duration).isLessThan(Duration.ofMillis(250));
-    }
-  }
-
-  @Test
-  void concurrentMovesShareTheConfirmationsOfTheirAncestors() {
-    Scenario scenario =
-        new Scenario(
-            ClusterOptions.createDefault(3, 8),
-            cluster -> ImportedDirectory.storeFiles(cluster, 0, /* inRoot= */ false));
-    SpatePath source = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
-    SpatePath destination = scenario.makeDirectory(SpatePath.parse("/destination"));
-    List<SpatePath> moved = scenario.makeDirectories(source, "task", 100);
-    // Only unranked directories need confirmations, and a parent of an imported one is unranked.
-    for (SpatePath directory : Iterables.concat(moved, List.of(destination))) {
-      scenario.moveInAndOut(/* directory= */ SpatePath.parse("/a"), /* parent= */ directory);
-    }
-    List<PartitionRequest> requests = new ArrayList<>();
-    scenario
-        .cluster
-        .getNetwork()
-        .setInterceptor(
-            (_, envelope) -> {
-              requests.add(envelope.getPeer().getRequest());
-              return false;
-            });
-
-    List<Status> statuses =
-        scenario.runConcurrently(
-            IntStream.range(0, moved.size())
-                .mapToObj(
-                    index ->
-                        Requests.rename(
-                            moved.get(index), destination.resolve("task" + index), false))
-                .toList());
-
-    assertThat(statuses).containsOnly(Status.OK);
-    assertThat(requests)
-        .filteredOn(request -> request.hasConfirmDirectory() || request.hasConfirmDirectories())
-        .hasSizeBetween(1, 3);
   }
 }

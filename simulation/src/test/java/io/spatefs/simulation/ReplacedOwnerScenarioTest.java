@@ -31,11 +31,13 @@ class ReplacedOwnerScenarioTest {
   private final PartitionState replaced =
       scenario.cluster.getStore().getContents().getState(partition);
   private final PartitionRequest.Builder request =
-      PartitionRequest.newBuilder().setPartition(partition).setTimeoutMillis(1_000);
-  private final TransactionId.Builder laterTransaction =
-      TransactionId.newBuilder()
-          .setSourcePartition(partition)
-          .setSourceEpoch(replaced.getEpoch() + 1);
+      PartitionRequest.newBuilder()
+          .setPartition(partition)
+          .setTimeoutMillis(1_000)
+          .setTransactionId(
+              TransactionId.newBuilder()
+                  .setSourcePartition(partition)
+                  .setSourceEpoch(replaced.getEpoch() + 1));
 
   private Status askReplacedOwner() {
     scenario
@@ -56,27 +58,21 @@ class ReplacedOwnerScenarioTest {
 
   @Test
   void doesNotAbortARenameOfALaterEpoch() {
-    request.setQueryOutcome(laterTransaction);
+    request.setQueryOutcome(true);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
   void doesNotAcknowledgeADecisionWhoseIntentItLacks() {
-    request
-        .getResolveBuilder()
-        .setTransactionId(laterTransaction)
-        .setResolution(Resolution.newBuilder().setCommittedIntentId(1));
+    request.setResolve(Resolution.newBuilder().setCommittedIntentId(1));
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }
 
   @Test
   void doesNotReportADirectoryAsEmpty() {
-    request
-        .setDirectory(EntryRows.fromAttributes(directory))
-        .getInspectDirectoryBuilder()
-        .setLimit(1);
+    request.setDirectory(EntryRows.fromAttributes(directory)).setInspectDirectory(true).setLimit(1);
 
     assertThat(askReplacedOwner()).isEqualTo(Status.UNAVAILABLE);
   }

@@ -7,6 +7,10 @@ import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.CoordinatorMessage;
+import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -40,7 +44,14 @@ class ReroutingScenarioTest {
                   });
               return true;
             });
-    scenario.resizeFleet(1);
+    var limits = FleetLimits.newBuilder().setMinInstances(1).setMaxInstances(1);
+    for (String address : scenario.cluster.getCoordinatorAddresses()) {
+      scenario.callServer(
+          address,
+          Principal.SERVER,
+          Envelope.newBuilder()
+              .setCoordinator(CoordinatorMessage.newBuilder().setOverrideLimits(limits)));
+    }
     scenario.waitUntil(() -> releasedCount > 0);
 
     Duration duration =
@@ -73,7 +84,8 @@ class ReroutingScenarioTest {
 
     runSuccessfully(scenario.second, createFile(SpatePath.parse("/file")));
 
-    assertThat(refusals).isEmpty();
+    // The client also resends to the successor, which then drops the relayed attempt.
+    assertThat(refusals).isSubsetOf("superseded by a later attempt");
     ClusterChecker.checkCluster(scenario.cluster);
   }
 }

@@ -41,7 +41,7 @@ class RestoredIntentScenarioTest {
         envelope ->
             committed
                 ? envelope.getPeer().getRequest().hasResolve()
-                : envelope.getPeer().getReply().getStep().getIntentId() != 0);
+                : envelope.getPeer().getReply().getIntentId() != 0);
     scenario.first.getProcess().crash();
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
 

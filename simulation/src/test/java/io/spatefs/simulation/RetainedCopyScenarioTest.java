@@ -41,7 +41,7 @@ class RetainedCopyScenarioTest {
         .getNetwork()
         .setInterceptor(
             (_, envelope) -> {
-              if (envelope.getPeer().getRequest().getFetch().hasEntry()) {
+              if (envelope.getPeer().getRequest().hasShareEntryWith()) {
                 fetchedNames.add(envelope.getPeer().getRequest().getName().toStringUtf8());
               }
               return false;

@@ -14,10 +14,8 @@ import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
@@ -33,10 +31,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,13 +54,7 @@ final class Scenario {
   }
 
   Scenario(ClusterOptions options) {
-    this(options, _ -> {});
-  }
-
-  /** {@code importer} writes to the store before the cluster starts. */
-  Scenario(ClusterOptions options, Consumer<SimulatedCluster> importer) {
     cluster = new SimulatedCluster(scheduler, options);
-    importer.accept(cluster);
     first = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
     second = cluster.addClient(Principal.SERVER, ClientMode.DIRECT);
     runSuccessfully(first, Requests.stat(SpatePath.ROOT));
@@ -110,37 +100,20 @@ final class Scenario {
 
   /** Makes a directory whose children belong to an instance that owns none of their ancestors. */
   SpatePath makeDirectoryOnOtherInstance(SpatePath parent) {
-    return makeDirectory(findPathOnOtherInstance(parent));
-  }
-
-  /** Returns the path that {@link #makeDirectoryOnOtherInstance} would make. */
-  SpatePath findPathOnOtherInstance(SpatePath parent) {
     Set<SimulatedProcess> ancestorOwners = new HashSet<>();
     for (int depth = 0; depth <= parent.getDepth(); depth++) {
       ancestorOwners.add(getOwner(parent.getPrefix(depth)));
     }
     for (int index = 0; index < 1_000; index++) {
       if (!ancestorOwners.contains(getOwner(parent.resolve("d" + index)))) {
-        return parent.resolve("d" + index);
+        return makeDirectory(parent.resolve("d" + index));
       }
     }
     throw new AssertionError("every instance owns an ancestor of " + parent);
   }
 
-  /** Moves {@code directory} into {@code parent} and back, which reduces the parent's rank. */
-  void moveInAndOut(SpatePath directory, SpatePath parent) {
-    runSuccessfully(second, Requests.rename(directory, parent.resolve("moved"), false));
-    runSuccessfully(second, Requests.rename(parent.resolve("moved"), directory, false));
-  }
-
   /** Returns the stored child partition of {@code directory}, or its hash if it is missing. */
   int getPartition(SpatePath directory) {
-    return findStoredEntry(directory)
-        .map(EntryRow::getChildPartition)
-        .orElseGet(() -> Partitioning.hashDirectory(directory, cluster.getPartitionCount()));
-  }
-
-  Optional<EntryRow> findStoredEntry(SpatePath directory) {
     InMemoryStore store = cluster.getStore().getContents();
     EntryRow entry = RecordKeys.DEFAULT_ROOT;
     for (int index = 0; index < directory.getDepth(); index++) {
@@ -149,11 +122,11 @@ final class Scenario {
               .copyRows(entry.getChildPartition(), Table.NAMESPACE)
               .get(RecordKeys.encodeEntryKey(entry.getId(), directory.getNameBytes(index)));
       if (row == null) {
-        return Optional.empty();
+        return Partitioning.hashDirectory(directory, cluster.getPartitionCount());
       }
       entry = Messages.parse(EntryRow.parser(), row);
     }
-    return Optional.of(entry);
+    return entry.getChildPartition();
   }
 
   /** Returns the owner of the partition of {@link #getPartition}. */
@@ -199,23 +172,10 @@ final class Scenario {
     return awaitElement(replies);
   }
 
-  SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
+  private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
     int partition = getPartition(directory);
     LeaseId owner = cluster.getStore().getContents().getState(partition).getOwner();
     return cluster.getPlatform().findInstance(owner.getInstanceId());
-  }
-
-  /** Has the assigner start or drain instances until there are {@code instanceCount}. */
-  void resizeFleet(int instanceCount) {
-    var limits =
-        FleetLimits.newBuilder().setMinInstances(instanceCount).setMaxInstances(instanceCount);
-    for (String address : cluster.getCoordinatorAddresses()) {
-      callServer(
-          address,
-          Principal.SERVER,
-          Envelope.newBuilder()
-              .setCoordinator(CoordinatorMessage.newBuilder().setOverrideLimits(limits)));
-    }
   }
 
   Status getStatStatus(SpatePath path) {
@@ -240,14 +200,6 @@ final class Scenario {
                     && condition.test(envelope)
                     && intercepted.add(new Intercepted(sender, envelope)));
     return awaitElement(intercepted);
-  }
-
-  /** Returns the messages that are sent during {@code action}. */
-  List<Envelope> recordMessages(Runnable action) {
-    List<Envelope> messages = new ArrayList<>();
-    cluster.getNetwork().setInterceptor((_, envelope) -> !messages.add(envelope));
-    action.run();
-    return List.copyOf(messages);
   }
 
   Duration measureDuration(Runnable action) {
@@ -275,7 +227,7 @@ final class Scenario {
         .isTrue();
   }
 
-  <T> T awaitElement(List<T> results) {
+  private <T> T awaitElement(List<T> results) {
     waitUntil(() -> !results.isEmpty());
     return results.getFirst();
   }

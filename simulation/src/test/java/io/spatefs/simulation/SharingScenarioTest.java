@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.PartitionRequest;
@@ -23,8 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durations here are simulated, with a round trip of about 2 ms. */
 class SharingScenarioTest {
@@ -62,7 +59,7 @@ class SharingScenarioTest {
     Supplier<ClientReply> listing = scenario.startOperation(Requests.list(leaf, 1));
     Scenario.Intercepted reply =
         scenario.interceptNext(
-            envelope -> envelope.getPeer().getReply().getEntry().getDirectoryId() == parentId);
+            envelope -> envelope.getPeer().getReply().getDirectoryId() == parentId);
 
     runSuccessfully(scenario.second, Requests.rename(leaf, MOVED, false));
     reply.deliverMessage();
@@ -103,42 +100,6 @@ class SharingScenarioTest {
         .isLessThanOrEqualTo(Duration.ofMillis(350));
     assertThat(listEach(scenario, directories)).containsOnly(Status.NOT_FOUND);
     ClusterChecker.checkCluster(scenario.cluster);
-  }
-
-  @ParameterizedTest(name = "lease.duration={0}")
-  @ValueSource(strings = {"100ms", "2s"})
-  void frozenRelayIsTheOnlyRevokedSharer(String leaseDuration) {
-    Scenario scenario =
-        new Scenario(
-            ClusterOptions.createDefault(12, 128)
-                .withSetting(Setting.MAX_DIRECT_INVALIDATIONS, 0)
-                .withSetting(Setting.LEASE_DURATION, leaseDuration));
-    scenario.scheduler.runFor(10 * Scheduler.SECOND);
-    scenario.makeDirectory(TOP);
-    assertThat(listEach(scenario, scenario.makeDirectories(TOP, "d", 60))).containsOnly(Status.OK);
-    List<SimulatedProcess> frozenRelays = new ArrayList<>();
-    Set<Long> revokedIds = new LinkedHashSet<>();
-    scenario
-        .cluster
-        .getNetwork()
-        .setInterceptor(
-            (sender, envelope) -> {
-              if (frozenRelays.isEmpty()
-                  && envelope.getPeer().getGroupInvalidation().getAddressesCount() > 0) {
-                frozenRelays.add(sender.getPeer().getProcess());
-                frozenRelays.getFirst().freeze(20 * Scheduler.SECOND, StoppedClocks.NONE);
-              } else if (envelope.getCoordinator().hasRevokeRequest()) {
-                revokedIds.add(
-                    envelope.getCoordinator().getRevokeRequest().getTarget().getInstanceId());
-              }
-              return false;
-            });
-
-    runSuccessfully(scenario.second, Requests.setAttributes(TOP, update -> update.setMode(0750)));
-
-    assertThat(frozenRelays).hasSize(1);
-    // A joining replacement revokes the id 0, to load the classes of a takeover.
-    assertThat(revokedIds).filteredOn(id -> id != 0).hasSize(1);
   }
 
   @Test
@@ -188,7 +149,7 @@ class SharingScenarioTest {
 
   private static boolean isPrefetch(Envelope envelope) {
     PartitionRequest request = envelope.getPeer().getRequest();
-    return request.getFetch().hasEntry() && !request.hasDirectory();
+    return request.hasShareEntryWith() && !request.hasDirectory();
   }
 
   private static SpatePath makeDeepDirectory(Scenario scenario, SpatePath top) {

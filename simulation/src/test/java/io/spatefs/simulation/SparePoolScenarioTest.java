@@ -92,20 +92,7 @@ class SparePoolScenarioTest {
   }
 
   @Test
-  void spareServesForAWholeLifetimeAfterItsSuspension() {
-    List<SimulatedProcess> spares = listSuspended();
-
-    scenario.scheduler.runFor(240 * SECOND);
-    assertThat(listOwners()).containsExactlyInAnyOrderElementsOf(spares);
-
-    scenario.scheduler.runFor(130 * SECOND);
-    assertThat(processes).noneMatch(SimulatedProcess::isAlive);
-    assertThat(listSuspended()).hasSize(2);
-  }
-
-  @Test
-  void sparesOfAnEarlierInvokerExpireAndAreReplaced() {
-    scenario.cluster.getPlatform().restartInvoker();
+  void expiredSparesAreReplaced() {
     scenario.scheduler.runFor(190 * SECOND);
     assertThat(processes).noneMatch(SimulatedProcess::isAlive);
     assertThat(listSuspended()).hasSize(2);

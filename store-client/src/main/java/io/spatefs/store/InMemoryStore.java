@@ -1,12 +1,10 @@
 package io.spatefs.store;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -14,14 +12,12 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.MetadataStore.CommitResult;
 import io.spatefs.store.PartitionRules.CommitAction;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -66,16 +62,6 @@ public final class InMemoryStore {
         submitCall(() -> applyCommit(commit), callback);
       }
 
-      @Override
-      public List<Integer> listShardStarts() {
-        return List.of(0);
-      }
-
-      @Override
-      public void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback) {
-        submitCall(() -> applyFence(_ -> true, owners), callback);
-      }
-
       private <T> void submitCall(Supplier<T> call, Consumer<T> callback) {
         requestExecutor.execute(
             () -> {
@@ -102,11 +88,6 @@ public final class InMemoryStore {
     return state;
   }
 
-  public synchronized Owners applyFence(IntPredicate partitions, Owners owners) {
-    return PartitionRules.applyFence(
-        new TreeMap<>(Maps.filterKeys(states, partitions::test)), owners, states::put);
-  }
-
   public synchronized CommitResult applyCommit(Commit commit) {
     PartitionState state = getState(commit.getPartition());
     CommitAction action = PartitionRules.checkCommit(state, commit);
@@ -121,8 +102,7 @@ public final class InMemoryStore {
     return switch (PartitionRules.checkRead(getState(read.getPartition()), read)) {
       case FENCE -> PartitionRules.FENCED_READ;
       case RETRY -> throw new IllegalArgumentException("read is ahead of the store: " + read);
-      case SERVE ->
-          KeyFilter.summarizeIfRequested(read, PathRead.readRows(read, this::collectRows));
+      case SERVE -> KeyFilter.summarizeIfRequested(read, collectRows(read));
     };
   }
 
@@ -137,7 +117,8 @@ public final class InMemoryStore {
         if (filter.skipRow(row.getValue().toByteArray())) {
           continue;
         }
-        if (!filter.addRow(result, row.getKey(), row.getValue())) {
+        result.addKeys(row.getKey()).addValues(row.getValue());
+        if (result.getKeysCount() == read.getLimit()) {
           break;
         }
       }

@@ -2,15 +2,13 @@ package io.spatefs.store;
 
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A partitioned, transactional key-value store with fencing. Only {@link PathRead} knows of files.
+ * A partitioned, transactional key-value store with fencing. It knows nothing of files.
  *
  * <p>An instance belongs to one event loop. Every callback runs on that loop, once and never
  * inline, with a definite result: the implementation retries through timeouts and failovers for as
@@ -41,29 +39,15 @@ public interface MetadataStore {
 
   /**
    * Applies {@code commit} atomically if it has the current epoch and the next sequence. A repeat
-   * is acknowledged without being applied. A commit that overtakes its predecessor is fenced, and
-   * may be sent again.
+   * is acknowledged without being applied. A caller has one commit in flight per partition.
    */
   void commit(Commit commit, Consumer<CommitResult> callback);
-
-  /** Returns the first partition of each shard. */
-  List<Integer> listShardStarts();
-
-  /**
-   * Durably refuses all further commits, until the next claim, in each partition that one of {@code
-   * owners} has in the shard that begins at {@code shardStart}. Returns the owners that can still
-   * commit in that shard. The result is never stale.
-   */
-  void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback);
 
   /** The result of a commit. */
   enum CommitResult {
     /** A majority of replicas has fsynced the commit. */
     DURABLE,
-    /**
-     * The partition has a later epoch, is fenced, or lacks the previous commit. An earlier attempt
-     * of this commit may have been applied.
-     */
+    /** The partition has a later epoch. The commit may have been applied before that claim. */
     FENCED
   }
 }

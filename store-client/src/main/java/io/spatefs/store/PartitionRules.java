@@ -3,16 +3,10 @@ package io.spatefs.store;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreOperation;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
 
 /** The epoch and sequence rules (S2) that every store implementation applies. */
 public final class PartitionRules {
@@ -44,52 +38,20 @@ public final class PartitionRules {
     if (state.getEpoch() != expectedEpoch) {
       return state;
     }
-    return state.toBuilder()
-        .setEpoch(expectedEpoch + 1)
-        .setSequence(0)
-        .setOwner(claimant)
-        .clearFenced()
-        .build();
-  }
-
-  /**
-   * Passes {@code updater} the new state of each partition in {@code states} that {@code fence}
-   * changes. Returns the owners that can still commit.
-   */
-  public static Owners applyFence(
-      Map<Integer, PartitionState> states,
-      Owners fence,
-      BiConsumer<Integer, PartitionState> updater) {
-    Set<LeaseId> fenced = new HashSet<>(fence.getOwnersList());
-    Set<LeaseId> unfenced = new LinkedHashSet<>();
-    states.forEach(
-        (partition, state) -> {
-          if (state.getEpoch() == 0 || state.getFenced()) {
-            return;
-          }
-          if (fenced.contains(state.getOwner())) {
-            updater.accept(partition, state.toBuilder().setFenced(true).build());
-          } else {
-            unfenced.add(state.getOwner());
-          }
-        });
-    return Owners.newBuilder().addAllOwners(unfenced).build();
+    return state.toBuilder().setEpoch(expectedEpoch + 1).setSequence(0).setOwner(claimant).build();
   }
 
   /** An epoch never granted or a skipped sequence is fenced too, so its writer claims again. */
   public static CommitAction checkCommit(PartitionState state, Commit commit) {
-    return checkCommit(state, state.getSequence(), commit);
-  }
-
-  /** Uses {@code sequence} instead of that of {@code state}. */
-  public static CommitAction checkCommit(PartitionState state, long sequence, Commit commit) {
     if (commit.getEpoch() != state.getEpoch()
         || state.getEpoch() == 0
         || commit.getSequence() < 1
-        || commit.getSequence() > sequence + (state.getFenced() ? 0 : 1)) {
+        || commit.getSequence() > state.getSequence() + 1) {
       return CommitAction.FENCE;
     }
-    return commit.getSequence() > sequence ? CommitAction.APPLY : CommitAction.ACKNOWLEDGE_REPEAT;
+    return commit.getSequence() > state.getSequence()
+        ? CommitAction.APPLY
+        : CommitAction.ACKNOWLEDGE_REPEAT;
   }
 
   /** Returns the state after a commit whose action is {@link CommitAction#APPLY}. */

@@ -5,14 +5,12 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,19 +67,6 @@ public final class RemoteStore implements MetadataStore {
     submitOperation(
         StoreOperation.newBuilder().setPartition(commit.getPartition()).setCommit(commit),
         result -> result.getDurable() ? CommitResult.DURABLE : CommitResult.FENCED,
-        callback);
-  }
-
-  @Override
-  public List<Integer> listShardStarts() {
-    return layout.listFirstPartitions();
-  }
-
-  @Override
-  public void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback) {
-    submitOperation(
-        StoreOperation.newBuilder().setPartition(shardStart).setFence(owners),
-        StoreResult::getUnfenced,
         callback);
   }
 

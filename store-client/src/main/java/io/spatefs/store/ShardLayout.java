@@ -31,10 +31,6 @@ public record ShardLayout(int partitionCount, int shardCount) {
     return Partitioning.getRangeStart(shard, partitionCount, shardCount);
   }
 
-  public List<Integer> listFirstPartitions() {
-    return IntStream.range(0, shardCount).mapToObj(this::getFirstPartition).toList();
-  }
-
   /** Returns a route that has only the partition range of {@code shard}. */
   public ShardRoute.Builder createRoute(int shard) {
     return ShardRoute.newBuilder()

@@ -29,10 +29,6 @@ public final class StoreCut implements AutoCloseable {
 
   private static final int MAX_ATTEMPTS = 20;
   private static final int PAGE_ROWS = 8192;
-
-  /** Bounds the memory of a scan of large rows, such as inline contents. */
-  private static final int PAGE_BYTES = 2 << 20;
-
   private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RENEW_INTERVAL = Duration.ofSeconds(30);
 
@@ -154,13 +150,12 @@ public final class StoreCut implements AutoCloseable {
             .setTable(table)
             .setKey(startKey)
             .setEndKey(endKey)
-            .setLimit(PAGE_ROWS)
-            .setMaxBytes(PAGE_BYTES);
+            .setLimit(PAGE_ROWS);
     CompletableFuture<StoreResult> nextPage = submitRead(read.build());
     while (nextPage != null) {
       ReadResult page = admin.awaitSuccess(nextPage).getRows();
       nextPage =
-          page.getKeysCount() < PAGE_ROWS && !page.getTruncated()
+          page.getKeysCount() < PAGE_ROWS
               ? null
               : submitRead(
                   read.setKey(page.getKeysList().getLast().concat(ByteString.fromHex("00")))

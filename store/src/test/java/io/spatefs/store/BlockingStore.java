@@ -5,7 +5,6 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -62,19 +61,6 @@ public record BlockingStore(EventLoop loop, MetadataStore store) {
     return this.<PartitionState>submitCall(
             callback -> store.claim(partition, expectedEpoch, createLeaseId(instanceId), callback))
         .join();
-  }
-
-  /** Returns the owners that can still commit, in any shard. */
-  public List<LeaseId> fenceOwner(long instanceId) {
-    Owners owners = Owners.newBuilder().addOwners(createLeaseId(instanceId)).build();
-    return store.listShardStarts().stream()
-        .map(start -> submitFence(start, owners))
-        .flatMap(result -> result.join().getOwnersList().stream())
-        .toList();
-  }
-
-  public CompletableFuture<Owners> submitFence(int shardStart, Owners owners) {
-    return submitCall(callback -> store.fenceOwners(shardStart, owners, callback));
   }
 
   public ReadResult read(Read.Builder read) {

@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -64,38 +63,6 @@ public abstract class MetadataStoreConformance {
     assertThat(store.claim(partition, 1, 2)).isEqualTo(expected);
     assertThat(store.claim(partition, 1, 2)).isEqualTo(expected);
     assertThat(store.claim(partition, 7, 3)).isEqualTo(expected);
-  }
-
-  @Test
-  void fenceRefusesNewCommitsOfOneOwnerUntilTheNextClaim() {
-    BlockingStore store = getStore();
-    store.claim(partition, 0, 101);
-    store.claim(partition + 1, 0, 102);
-    store.commit(partition, 1, 1, createPut("a", "1"));
-
-    assertThat(store.fenceOwner(101))
-        .contains(createLeaseId(102))
-        .doesNotContain(createLeaseId(101));
-    assertThat(store.commit(partition, 1, 1, createPut("a", "1"))).isEqualTo(DURABLE);
-    assertThat(store.commit(partition, 1, 2, createPut("b", "2"))).isEqualTo(FENCED);
-    assertThat(store.commit(partition + 1, 1, 1)).isEqualTo(DURABLE);
-    assertThat(store.claim(partition, 1, 101).getEpoch()).isEqualTo(2);
-    assertThat(store.commit(partition, 2, 1)).isEqualTo(DURABLE);
-    assertThat(scanKeys(createScan(partition, 2, 1))).containsExactly("a");
-  }
-
-  @Test
-  void commitThatRacesWithAFenceIsAcknowledgedOnlyIfApplied() {
-    BlockingStore store = getStore();
-    Owners owners = Owners.newBuilder().addOwners(createLeaseId(103)).build();
-    for (int epoch = 1; epoch <= 20; epoch++) {
-      store.claim(partition, epoch - 1, 103);
-      var fence = store.submitFence(0, owners);
-      var result = store.submitCommit(createCommit(partition, epoch, 1)).join();
-      fence.join();
-      assertThat(store.claim(partition, MetadataStore.IMPOSSIBLE_EPOCH, 103).getSequence())
-          .isEqualTo(result == DURABLE ? 1 : 0);
-    }
   }
 
   @Test
@@ -197,18 +164,6 @@ public abstract class MetadataStoreConformance {
         .containsExactly("a", "ab");
     assertThat(scanKeys(scan.setLimit(1))).containsExactly("a");
     assertThat(scanKeys(scan.setEndKey(ByteString.EMPTY))).isEmpty();
-  }
-
-  @Test
-  void scanEndsWithTheRowThatReachesMaxBytes() {
-    BlockingStore store = claimPartition();
-    store.commit(partition, 1, 1, createPut("a", "x"), createPut("b", "x"), createPut("c", "x"));
-    assertThat(store.read(createScan(partition, 1, 1).setMaxBytes(3)))
-        .returns(2, ReadResult::getKeysCount)
-        .returns(true, ReadResult::getTruncated);
-    assertThat(store.read(createScan(partition, 1, 1).setMaxBytes(7)))
-        .returns(3, ReadResult::getKeysCount)
-        .returns(false, ReadResult::getTruncated);
   }
 
   @Test

@@ -1,21 +1,22 @@
 package io.spatefs.admin.backup;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.store.disk.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,27 +27,39 @@ import org.jspecify.annotations.Nullable;
 record BackupDirectory(Path root) {
   private static final String LOCK_FILE_NAME = "backup.lock";
   private static final String GENERATION_PREFIX = "generation-";
-  private static final Pattern GENERATION_NAME = Pattern.compile(GENERATION_PREFIX + "\\d{1,9}");
+  private static final Pattern GENERATION_NAME = Pattern.compile(GENERATION_PREFIX + "(\\d{1,9})");
 
-  /** Creates the directory if necessary, and locks {@code share} until the result is closed. */
-  ShareLocks lockShare(WorkShare share) throws IOException {
+  /** Creates the directory if necessary, and excludes other writers until the result is closed. */
+  Closeable lockForWriting() throws IOException {
     DurableFiles.createDirectory(root);
-    // Listed first, because another share may create the lock file, and then others, at any time.
-    List<Path> children = listChildren("*");
     if (!Files.exists(root.resolve(LOCK_FILE_NAME)) && listGenerations().isEmpty()) {
-      for (Path child : children) {
+      for (Path child : listChildren("*")) {
         if (!child.endsWith("lost+found")) {
           throw new IOException(root + " is not empty, and holds no backup");
         }
       }
     }
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-    return new ShareLocks(
-        root.resolve(LOCK_FILE_NAME), share, "another backup is writing to " + root);
+    FileChannel channel =
+        FileChannel.open(
+            root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!tryLock(channel)) {
+      channel.close();
+      throw new IOException("another backup is writing to " + root);
+    }
+    return channel;
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
   }
 
   BlobArchive openArchive() {
-    return new BlobArchive(root);
+    return new BlobArchive(root.resolve("blobs"));
   }
 
   /** Returns the directories of the complete generations, by number. */
@@ -60,11 +73,6 @@ record BackupDirectory(Path root) {
   /** Opens generation {@code number}, or the latest if it is null. */
   Generation openGeneration(@Nullable Integer number) throws IOException {
     NavigableMap<Integer, Path> generations = listGenerations();
-    Path pending = findIncompleteGeneration();
-    if (pending != null
-        && (number == null ? generations.isEmpty() : number == getNumber(pending))) {
-      throw new IOException(describeIncompleteGeneration(pending));
-    }
     if (generations.isEmpty()) {
       throw new IOException(root + " is not a complete backup: it has no " + Manifest.FILE_NAME);
     }
@@ -75,29 +83,6 @@ record BackupDirectory(Path root) {
           "--generation is %d; expected one of %s".formatted(selected, generations.keySet()));
     }
     return new Generation(directory, Manifest.readFrom(directory));
-  }
-
-  /** Returns the directory of the latest generation if it has no manifest. */
-  @Nullable Path findIncompleteGeneration() throws IOException {
-    Map.Entry<Integer, Path> latest = listNumberedDirectories().lastEntry();
-    return latest == null || Manifest.existsIn(latest.getValue()) ? null : latest.getValue();
-  }
-
-  static String describeIncompleteGeneration(Path directory) throws IOException {
-    BackupPlan plan = BackupPlan.findIn(directory);
-    String reason = "it has no " + Manifest.FILE_NAME;
-    if (plan != null && plan.shareCount() > 1) {
-      List<Integer> missingShares = plan.getResults(directory).listMissingShares();
-      if (!missingShares.isEmpty()) {
-        reason = "shares " + missingShares + " of " + plan.shareCount() + " are missing";
-      }
-    }
-    return directory + " is not a complete backup: " + reason;
-  }
-
-  static int getNumber(Path generationDirectory) {
-    return Integer.parseInt(
-        String.valueOf(generationDirectory.getFileName()).substring(GENERATION_PREFIX.length()));
   }
 
   /** Deletes what interrupted commands left, and returns the next generation's new directory. */
@@ -125,7 +110,7 @@ record BackupDirectory(Path root) {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, directory.equals(root) ? Segment.GLOB : "*")) {
       for (Path file : files) {
-        MoreFiles.deleteRecursively(file, RecursiveDeleteOption.ALLOW_INSECURE);
+        Files.delete(file);
       }
     }
     if (!directory.equals(root)) {
@@ -136,8 +121,9 @@ record BackupDirectory(Path root) {
   private NavigableMap<Integer, Path> listNumberedDirectories() throws IOException {
     NavigableMap<Integer, Path> directories = new TreeMap<>();
     for (Path child : listChildren(GENERATION_PREFIX + "*")) {
-      if (GENERATION_NAME.matcher(String.valueOf(child.getFileName())).matches()) {
-        directories.put(getNumber(child), child);
+      Matcher matcher = GENERATION_NAME.matcher(String.valueOf(child.getFileName()));
+      if (matcher.matches()) {
+        directories.put(Integer.parseInt(matcher.group(1)), child);
       }
     }
     return directories;

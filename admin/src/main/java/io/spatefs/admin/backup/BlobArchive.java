@@ -1,48 +1,132 @@
 package io.spatefs.admin.backup;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
-/** The copies of blobs and adopted sources in the backup directory {@code root}, by bucket. */
+/**
+ * The copies of blobs and adopted sources in a backup. Each is a file {@code XXX/FILE_ID-KEY} with
+ * the bytes as they were, followed by their CRC-32C. It has that name only once it is durable.
+ */
 record BlobArchive(Path root) {
-  static final int FILE_MODE = 0400;
+  private static final int TRAILER_BYTES = Integer.BYTES;
+  private static final int OBJECT_MODE = 0400;
+  private static final int SUBDIRECTORY_COUNT = 1024;
 
-  private static final String PACKS_NAME = "packs";
-  private static final String OBJECTS_NAME = "blobs";
-
-  /** Several buckets share a subdirectory of {@link ObjectFile}s, as format 2 has laid them out. */
-  private static final int OBJECT_SUBDIRECTORY_COUNT = 1024;
-
-  static ContentException createDamageError(Path file) {
-    return new ContentException(ContentException.Kind.DAMAGED, file + " is truncated or corrupt");
+  static String getObjectName(long fileId, ByteString key) {
+    return fileId + "-" + HexFormat.of().formatHex(key.toByteArray());
   }
 
-  boolean exists() {
-    return Files.exists(root.resolve(PACKS_NAME)) || Files.exists(root.resolve(OBJECTS_NAME));
+  boolean hasObject(long fileId, ByteString key) {
+    return Files.exists(getPath(fileId, key));
   }
 
-  ArchiveBucket openBucket(int index) {
-    return new ArchiveBucket(
-        index,
-        root.resolve(PACKS_NAME, HexFormat.of().toHexDigits(index, 3)),
-        root.resolve(
-            OBJECTS_NAME, HexFormat.of().toHexDigits(index % OBJECT_SUBDIRECTORY_COUNT, 3)));
+  /**
+   * Copies {@code source}, and returns its length.
+   *
+   * @throws IOException only if reading fails. A failure to write is unchecked.
+   */
+  long addObject(long fileId, ByteString key, InputStream source, Path temporaryDirectory)
+      throws IOException {
+    CheckedInputStream checked = new CheckedInputStream(source, new CRC32C());
+    try (StagedFile file =
+        new StagedFile(
+            temporaryDirectory.resolve(getObjectName(fileId, key)), getPath(fileId, key))) {
+      long length = file.appendAll(checked);
+      file.append(
+          ByteBuffer.allocate(TRAILER_BYTES).putInt((int) checked.getChecksum().getValue()).flip());
+      file.publish(OBJECT_MODE);
+      return length;
+    }
   }
 
-  /** Makes the names of the buckets' directories durable. */
+  /** Returns a stream that throws {@link ContentException} at its end if the copy is damaged. */
+  InputStream openObject(long fileId, ByteString key) throws IOException {
+    Path path = getPath(fileId, key);
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(path, StandardOpenOption.READ);
+    } catch (NoSuchFileException _) {
+      throw new ContentException(ContentException.Kind.MISSING, "the backup has no " + path);
+    }
+    long length = Math.max(0, channel.size() - TRAILER_BYTES);
+    return new CheckedInputStream(
+        ByteStreams.limit(Channels.newInputStream(channel), length), new CRC32C()) {
+      @Override
+      public int read(byte[] buffer, int offset, int count) throws IOException {
+        int readCount = super.read(buffer, offset, count);
+        if (readCount < 0) {
+          ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
+          if (length == 0
+              || channel.read(trailer, length) < TRAILER_BYTES
+              || trailer.getInt(0) != (int) getChecksum().getValue()) {
+            throw new ContentException(
+                ContentException.Kind.DAMAGED, path + " is truncated or corrupt");
+          }
+        }
+        return readCount;
+      }
+    };
+  }
+
+  /** Reads the whole copy, and throws {@link ContentException} if it is missing or damaged. */
+  void verifyObject(long fileId, ByteString key) throws IOException {
+    try (InputStream bytes = openObject(fileId, key)) {
+      bytes.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Makes the names of all objects durable, including those of an interrupted backup. */
   void syncDirectories() throws IOException {
-    syncExistingPaths(root.resolve(PACKS_NAME), root.resolve(OBJECTS_NAME), root);
+    if (Files.exists(root)) {
+      try (DirectoryStream<Path> directories = Files.newDirectoryStream(root)) {
+        for (Path directory : directories) {
+          DurableFiles.syncPath(directory);
+        }
+      }
+      DurableFiles.syncPath(root);
+      DurableFiles.syncPath(root.toAbsolutePath().resolveSibling(""));
+    }
   }
 
-  static void syncExistingPaths(Path... paths) throws IOException {
-    for (Path path : paths) {
-      if (Files.exists(path)) {
-        DurableFiles.syncPath(path);
+  /** Deletes the files whose names {@code isUnused} accepts, and returns their number. */
+  long deleteObjects(Predicate<String> isUnused) throws IOException {
+    long deletedCount = 0;
+    if (Files.exists(root)) {
+      try (DirectoryStream<Path> directories = Files.newDirectoryStream(root)) {
+        for (Path directory : directories) {
+          try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+              if (isUnused.test(String.valueOf(file.getFileName()))) {
+                Files.delete(file);
+                deletedCount++;
+              }
+            }
+          }
+        }
       }
     }
+    return deletedCount;
+  }
+
+  private Path getPath(long fileId, ByteString key) {
+    int index = Math.floorMod(key.asReadOnlyByteBuffer().getInt(), SUBDIRECTORY_COUNT);
+    return root.resolve(HexFormat.of().toHexDigits(index, 3)).resolve(getObjectName(fileId, key));
   }
 }

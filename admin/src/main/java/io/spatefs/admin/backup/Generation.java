@@ -1,13 +1,13 @@
 package io.spatefs.admin.backup;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.FileScanner;
-import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.content.StoredEntry;
+import io.spatefs.admin.content.UnreadableFiles;
+import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.TaskForker;
-import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.Table;
-import io.spatefs.protocol.wire.UnreadableFile;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -73,21 +72,13 @@ record Generation(Path directory, Manifest manifest) {
         });
   }
 
-  /**
-   * Passes every blob and adopted source to {@code visitor} with its extents, on several threads.
-   * Returns the number of files that have a size but no contents.
-   */
-  long visitObjects(
-      int threadCount,
-      BiConsumer<ObjectId, List<Extent>> visitor,
-      Consumer<UnreadableFile> reporter)
+  /** Runs {@code task} for every blob and adopted source of the generation's files. */
+  ScanResult scanFiles(int threadCount, int maxExamples, FileScanner.StorageTask task)
       throws IOException {
     LongAdder sizeOnlyCount = new LongAdder();
-    try (PageIndex pages = PageIndex.withoutInlinePages(this, threadCount)) {
-      FileScanner.StorageTask task =
-          (fileId, extents) ->
-              visitor.accept(new ObjectId(fileId, StorageKeys.getKey(extents.getFirst())), extents);
-      var scanner = new FileScanner(1, pages, task, files -> files.forEach(reporter));
+    try (UnreadableFiles unreadable = new UnreadableFiles();
+        PageIndex pages = new PageIndex(this, threadCount)) {
+      var scanner = new FileScanner(threadCount, pages, task, unreadable::addFiles);
       readPartitions(
           threadCount,
           (_, _, rows) -> {
@@ -96,15 +87,17 @@ record Generation(Path directory, Manifest manifest) {
               sizeOnlyCount.add(scan.getSizeOnlyCount());
             }
           });
+      return new ScanResult(
+          unreadable.listProblems(visitor -> readEntries(threadCount, visitor), maxExamples),
+          sizeOnlyCount.sum());
     }
-    return sizeOnlyCount.sum();
   }
 
   void readEntries(int threadCount, Consumer<StoredEntry> visitor) {
     readPartitions(threadCount, (_, _, rows) -> visitEntries(rows, visitor));
   }
 
-  static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
+  private static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
     while (rows.hasNext()) {
       Mutation row = rows.next();
       if (row.getTable() == Table.NAMESPACE) {
@@ -116,5 +109,41 @@ record Generation(Path directory, Manifest manifest) {
   private static void runSegments(int threadCount, int segmentCount, TaskForker.IndexedTask task) {
     List<Integer> order = Segment.shuffleIndexes(segmentCount);
     TaskForker.runRange(threadCount, 0, segmentCount, position -> task.run(order.get(position)));
+  }
+
+  /** A page may be in any segment, so all are copied to a table when the first one is needed. */
+  static final class PageIndex implements FileScanner.PageRows, AutoCloseable {
+    private final Generation generation;
+    private final int threadCount;
+    private @Nullable ScratchTable table;
+
+    PageIndex(Generation generation, int threadCount) {
+      this.generation = generation;
+      this.threadCount = threadCount;
+    }
+
+    @Override
+    public synchronized @Nullable ByteString readRow(int partition, ByteString key) {
+      if (table == null) {
+        ScratchTable pages = new ScratchTable();
+        table = pages;
+        generation.readPartitions(
+            threadCount, (_, _, rows) -> rows.forEachRemaining(row -> addPage(row, pages)));
+      }
+      return table.findValue(key);
+    }
+
+    private static void addPage(Mutation row, ScratchTable pages) {
+      if (Segment.isPage(row)) {
+        pages.putRow(row.getKey(), row.getValue());
+      }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+      if (table != null) {
+        table.close();
+      }
+    }
   }
 }

@@ -1,15 +1,27 @@
 package io.spatefs.admin.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.ExampleOption;
+import io.spatefs.admin.content.StorageKeys;
+import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +44,6 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin ThreadOption threads = new ThreadOption();
   @Mixin ExampleOption examples = new ExampleOption();
-  @Mixin ShareOption shares = new ShareOption();
 
   @Option(names = "--verify-only", description = "Verifies the backup, and contacts no cluster.")
   private boolean verifyOnly;
@@ -73,82 +84,126 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       return 0;
     }
-    if (generationNumber == null) {
-      requireNoMissingShare(backup);
-    }
+    String subject = "the backup of " + generation.manifest().startTime();
     if (verifyOnly) {
-      return verifyBackup(backup.openArchive(), generation);
-    }
-    var options =
-        new ClusterRestore.Options(
-            metadataOnly, omitSecret, takeOverContents, threads.getThreadCount());
-    Settings settings = config.loadSettings();
-    try (StoreAdmin admin = new StoreAdmin(settings);
-        ContentScan scan = new ContentScan(generation, threads.getThreadCount());
-        var restore =
-            new ClusterRestore(
-                backup, generation, scan, settings, admin, options, command.commandLine())) {
-      List<Integer> missingShares = restore.restoreShare(getShare());
-      ScanResult result = scan.createResult(examples.getMaxExamples());
-      if (!missingShares.isEmpty()) {
-        return result.printShareVerdict(getOutput(), getShare(), "the restore", missingShares);
-      }
-      String subject = "the backup of " + generation.manifest().startTime();
-      return result.printVerdict(
-          getOutput(),
-          subject + " is restored" + (metadataOnly ? ", without contents" : ""),
-          subject + " is loaded, but lacks the bytes of");
-    }
-  }
-
-  /**
-   * Every share that ran has succeeded, so its operator may take that generation for the latest.
-   */
-  private static void requireNoMissingShare(BackupDirectory backup) throws IOException {
-    Path pending = backup.findIncompleteGeneration();
-    BackupPlan plan = pending == null ? null : BackupPlan.findIn(pending);
-    if (pending != null && plan != null && plan.shareCount() > 1) {
-      throw new IOException(
-          BackupDirectory.describeIncompleteGeneration(pending)
-              + "; for the latest complete one, pass --generation "
-              + backup.listGenerations().lastKey());
-    }
-  }
-
-  private int verifyBackup(BlobArchive archive, Generation generation) throws IOException {
-    WorkShare share = getShare();
-    ContentScope scope = metadataOnly ? ContentScope.NONE : generation.manifest().contents();
-    String subject =
-        (share.count() == 1 ? "" : "share " + share.index() + " of " + share.count() + " of ")
-            + "the backup of "
-            + generation.manifest().startTime();
-    try (ProgressMeter progress =
-            new ProgressMeter("blobs verified", command.commandLine().getErr());
-        ContentScan scan = new ContentScan(generation, threads.getThreadCount())) {
-      scan.scanShare(
-          share,
-          scope,
-          bucket -> {
-            archive
-                .openBucket(bucket.index())
-                .visitCopies(bucket.getIds(), (_, copy) -> copy.verifyChecksum())
-                .forEach(bucket::reportFailure);
-            progress.addCount(bucket.getIds().size());
-          },
-          scan::addRecord);
-      return scan.createResult(examples.getMaxExamples())
+      ContentScope scope = metadataOnly ? ContentScope.NONE : generation.manifest().contents();
+      return verifyBackup(backup.openArchive(), generation, scope)
           .printVerdict(
               getOutput(),
               subject + " is intact, " + scope.getDescription(),
               subject + " lacks the bytes of");
     }
+    return restoreBackup(backup, generation, config.loadSettings())
+        .printVerdict(
+            getOutput(),
+            subject + " is restored" + (metadataOnly ? ", without contents" : ""),
+            subject + " is loaded, but lacks the bytes of");
   }
 
-  private WorkShare getShare() {
-    return shares.getShare(metadataOnly);
+  private ScanResult verifyBackup(BlobArchive archive, Generation generation, ContentScope scope)
+      throws IOException {
+    try (ProgressMeter progress = createProgressMeter("blobs verified")) {
+      return generation.scanFiles(
+          threads.getThreadCount(),
+          examples.getMaxExamples(),
+          (fileId, extents) -> {
+            Extent extent = extents.getFirst();
+            if (scope.includes(extent)) {
+              archive.verifyObject(fileId, StorageKeys.getKey(extent));
+              progress.addCount(1);
+            }
+          });
+    }
+  }
+
+  private ScanResult restoreBackup(BackupDirectory backup, Generation generation, Settings settings)
+      throws IOException {
+    Manifest manifest = generation.manifest();
+    int partitionCount = ShardLayout.fromSettings(settings).partitionCount();
+    checkArgument(
+        partitionCount == manifest.partitionCount(),
+        "partition.count is %s, but the backup has %s partitions",
+        partitionCount,
+        manifest.partitionCount());
+    ContentDirectory contents = new ContentDirectory(settings);
+    ClusterMarker marker = contents.findClusterMarker();
+    List<String> storeAddresses = settings.getAddresses(Setting.STORE_ADDRESSES);
+    if (!metadataOnly && Files.exists(backup.openArchive().root())) {
+      contents.getBlobStore().requireInitialized();
+    }
+    try (StoreAdmin admin = new StoreAdmin(settings);
+        var contentRestore =
+            new ContentRestore(
+                contents, backup.openArchive(), ByteString.fromHex(manifest.keySeed()))) {
+      OfflineStore store = new OfflineStore(admin, settings, WorkShare.WHOLE);
+      long clusterId = StoreRestore.chooseClusterId(store);
+      if (marker != null && marker.clusterId() != clusterId && !takeOverContents) {
+        requireUnusedDirectory(manifest.origin(), contents, marker, storeAddresses);
+      }
+      var storeRestore = new StoreRestore(store, generation, clusterId, threads.getThreadCount());
+      try (ProgressMeter progress = createProgressMeter("partitions verified")) {
+        storeRestore.verifyPartitions(progress);
+      }
+      if (!omitSecret) {
+        new SecretRestore(backup, settings.getPath(Setting.SECRET_FILE), getOutput()).mergeSecret();
+      }
+      storeRestore.markIncomplete();
+      if (marker != null) {
+        marker.replaceFile(clusterId, storeAddresses);
+      }
+      ScanResult result =
+          metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
+      try (ProgressMeter progress = createProgressMeter("rows restored")) {
+        storeRestore.loadPartitions(contentRestore, progress);
+        getOutput().println(progress.formatProgress());
+      }
+      return result;
+    }
+  }
+
+  private ScanResult restoreContents(Generation generation, ContentRestore restore)
+      throws IOException {
+    try (ProgressMeter progress = createProgressMeter("blobs restored or found")) {
+      ScanResult result =
+          generation.scanFiles(
+              threads.getThreadCount(),
+              examples.getMaxExamples(),
+              (fileId, extents) -> {
+                restore.processStorage(fileId, extents);
+                progress.addCount(1);
+              });
+      restore.syncDirectories();
+      getOutput().println(progress.formatProgress());
+      return result;
+    }
+  }
+
+  /** Each of two clusters on one directory would delete blobs that the other still uses. */
+  private static void requireUnusedDirectory(
+      Manifest.Origin origin,
+      ContentDirectory contents,
+      ClusterMarker marker,
+      List<String> storeAddresses)
+      throws IOException {
+    boolean original =
+        !origin.contentDirectory().isEmpty()
+            && origin.contentDirectory().equals(contents.readIdentity());
+    boolean used = original || (marker.clusterId() != 0 && !marker.copied());
+    boolean usedByOriginal = original && marker.storeAddresses().isEmpty();
+    List<String> ownerAddresses =
+        usedByOriginal ? origin.storeAddresses() : marker.storeAddresses();
+    boolean replacesOwner = !Collections.disjoint(ownerAddresses, storeAddresses);
+    checkArgument(
+        !used || replacesOwner,
+        "content.directory belongs to %s cluster; use a new one or, if that cluster will never run again, pass --take-over-contents",
+        usedByOriginal ? "the original" : "another");
   }
 
   private PrintWriter getOutput() {
     return command.commandLine().getOut();
+  }
+
+  private ProgressMeter createProgressMeter(String unit) {
+    return new ProgressMeter(unit, command.commandLine().getErr());
   }
 }

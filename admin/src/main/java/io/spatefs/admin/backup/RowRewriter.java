@@ -15,7 +15,6 @@ import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.SessionRow;
 import io.spatefs.protocol.wire.Table;
 import java.util.List;
 import java.util.function.Function;
@@ -56,12 +55,6 @@ record RowRewriter(
     return switch (tag) {
       case RecordKeys.ENTRY_TAG -> {
         EntryRow entry = EntryRow.parseFrom(value);
-        if (entry.hasSessionRow()) {
-          yield entry.toBuilder()
-              .setSessionRow(revokeRow(entry.getSessionRow()))
-              .build()
-              .toByteString();
-        }
         yield entry.hasContent() ? rewriteEntry(entry).toByteString() : value;
       }
       case RecordKeys.PENDING_TAG -> {
@@ -121,17 +114,6 @@ record RowRewriter(
                         .build()
                     : extent)
         .toList();
-  }
-
-  private SessionRow.Builder revokeRow(SessionRow row) {
-    SessionRow.Builder revoked = row.toBuilder();
-    if (row.hasWriter()) {
-      revoked.setWriter(revokeWriter(row.getWriter()));
-    } else if (row.hasSession()) {
-
-      revoked.getSessionBuilder().setSecret(tokenConverter.apply(row.getSession().getSecret()));
-    }
-    return revoked;
   }
 
   private ContentWriter revokeWriter(ContentWriter writer) {

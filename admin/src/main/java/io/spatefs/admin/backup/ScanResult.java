@@ -1,7 +1,6 @@
 package io.spatefs.admin.backup;
 
 import io.spatefs.admin.task.Problems;
-import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.ProblemGroup;
 import java.io.PrintWriter;
 import java.util.List;
@@ -13,16 +12,7 @@ import java.util.Locale;
  * @param sizeOnlyCount files that had a size but no contents in the cluster, so nothing to copy
  */
 record ScanResult(List<ProblemGroup> problems, long sizeOnlyCount) {
-  /**
-   * Prints the verdict of a share that leaves {@code job} incomplete, and returns the exit status.
-   */
-  int printShareVerdict(
-      PrintWriter output, WorkShare share, String job, List<Integer> missingShares) {
-    String subject = "share " + share.index() + " of " + share.count();
-    int status = printVerdict(output, subject + " is done", subject + " lacks the bytes of");
-    output.println(job + " is incomplete until shares " + missingShares + " are done");
-    return status;
-  }
+  static final ScanResult EMPTY = new ScanResult(List.of(), 0);
 
   /** Returns the exit status. The number of unreadable files follows {@code failurePrefix}. */
   int printVerdict(PrintWriter output, String success, String failurePrefix) {

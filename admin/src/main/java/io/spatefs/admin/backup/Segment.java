@@ -175,7 +175,7 @@ record Segment(Path file, int firstPartition, int endPartition) {
     }
   }
 
-  static final class FastGzipOutputStream extends GZIPOutputStream {
+  private static final class FastGzipOutputStream extends GZIPOutputStream {
     FastGzipOutputStream(OutputStream output) throws IOException {
       super(output, BUFFER_BYTES);
       def.setLevel(Deflater.BEST_SPEED);

@@ -16,8 +16,6 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.FileContent;
-import io.spatefs.protocol.wire.SourceReplacement;
-import io.spatefs.store.PartitionLoader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,53 +35,36 @@ final class SourceReplacements implements AutoCloseable {
   /** Maps the row keys of those files' saved pages to {@link #OBSOLETE} or {@link #REFERENCED}. */
   private final ScratchTable pageStates = new ScratchTable();
 
-  private final RestoredTrees trees;
   private volatile boolean empty = true;
-
-  SourceReplacements(ByteString keySeed) {
-    trees = new RestoredTrees(keySeed);
-  }
 
   boolean isEmpty() {
     return empty;
   }
 
   /** Writes the blob for {@code extents}, which share the source that {@code data} comes from. */
-  static SourceReplacement writeBlob(
-      DerivedBlobs blobs, ObjectId source, List<Extent> extents, DataRuns data) throws IOException {
-    ByteString label = source.key().concat(LABEL_SUFFIX);
-    List<Extent> written = blobs.writeBlob(source.fileId(), label, data);
-    if (replaceExtents(extents, written).isEmpty()) {
+  void addBlob(DerivedBlobs blobs, long fileId, List<Extent> extents, DataRuns data)
+      throws IOException {
+    ByteString sourceKey = StorageKeys.getKey(extents.getFirst());
+    ByteString label = sourceKey.concat(LABEL_SUFFIX);
+    ByteString rowKey = encodeId(fileId).concat(sourceKey);
+    List<Extent> written = blobs.writeBlob(fileId, label, data);
+    if (table.findValue(rowKey) == null && replaceExtents(extents, written).isEmpty()) {
       // The file uses only holes of the source, so nothing would ever collect the blob.
-      blobs.deleteBlob(source.fileId(), label);
+      blobs.deleteBlob(fileId, label);
     }
-    return SourceReplacement.newBuilder()
-        .setFileId(source.fileId())
-        .setSourceKey(source.key())
-        .setExtents(ExtentPage.newBuilder().addAllExtents(written).build().toByteString())
-        .build();
-  }
-
-  /** Synchronized, because concurrent writers of a table spin while they wait for each other. */
-  synchronized void addReplacement(SourceReplacement replacement) {
-    ByteString fileKey = encodeId(replacement.getFileId());
     empty = false;
-    table.putRow(fileKey, replacement.getSourceKey());
-    table.putRow(fileKey.concat(replacement.getSourceKey()), replacement.getExtents());
+    table.putRow(encodeId(fileId), sourceKey);
+    table.putRow(rowKey, ExtentPage.newBuilder().addAllExtents(written).build().toByteString());
   }
 
   /**
    * Records which saved pages {@code file} references after its conversion. A transaction may have
    * left several rows of one file, which share pages and need not all be converted.
    */
-  void classifyPages(int partition, EntryRow file, StoredContents.PageLoader savedPages) {
+  void classifyPages(EntryRow file, StoredContents.PageLoader savedPages) {
     if (hasReplacement(file)) {
       FileContent content = file.getContent();
-      FileContent flat = replaceSource(file, savedPages);
-      if (flat != null) {
-        trees.addReference(partition, file.getId(), flat);
-      }
-      ByteString state = flat == null ? REFERENCED : OBSOLETE;
+      ByteString state = replaceSource(file, savedPages) == null ? REFERENCED : OBSOLETE;
       markPages(content.getExtentsList(), state, savedPages);
       markPages(content.getReferenceCountsList(), state, savedPages);
       markPages(content.getDetachedPagesList(), REFERENCED, savedPages);
@@ -113,15 +94,13 @@ final class SourceReplacements implements AutoCloseable {
 
   /** Returns the contents of {@code file}, in new trees if a blob has replaced its source. */
   FileContent convertContent(
-      EntryRow file, StoredContents.PageLoader savedPages, int partition, PartitionLoader loader) {
+      EntryRow file, StoredContents.PageLoader savedPages, PageWriter newPages) {
     FileContent flat = hasReplacement(file) ? replaceSource(file, savedPages) : null;
-    return flat == null
-        ? file.getContent()
-        : trees.packContent(partition, file.getId(), flat, loader);
+    return flat == null ? file.getContent() : newPages.packContent(flat);
   }
 
   private boolean hasReplacement(EntryRow file) {
-    return !empty && table.findValue(encodeId(file.getId())) != null;
+    return table.findValue(encodeId(file.getId())) != null;
   }
 
   /**
@@ -169,9 +148,7 @@ final class SourceReplacements implements AutoCloseable {
   }
 
   private static List<Extent> countReferences(List<Extent> extents, List<Extent> detached) {
-    return PageWriter.countReferences(
-        Iterables.filter(
-            Iterables.concat(extents, detached), extent -> !ExtentMap.isInline(extent)));
+    return PageWriter.countReferences(Iterables.concat(extents, detached));
   }
 
   /** The file offsets of {@code written} are offsets in the source. */
@@ -201,8 +178,7 @@ final class SourceReplacements implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (pageStates;
-        trees) {
+    try (pageStates) {
       table.close();
     }
   }

@@ -32,16 +32,6 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     }
   }
 
-  /** Returns whether the store has a cluster id, other than from an incomplete restore. */
-  boolean holdsCluster() {
-    try (StoreCut cut = store.openCut()) {
-      PartitionHeader header =
-          Messages.parse(
-              PartitionHeader.parser(), cut.readState(Partitioning.ROOT_PARTITION).getHeader());
-      return header.getClusterIdentity().getId() != 0 && !header.getRestoreIncomplete();
-    }
-  }
-
   /** Verifies all segments, and that the store has nothing but rows of theirs. Writes nothing. */
   void verifyPartitions(ProgressMeter progress) {
     try (StoreCut cut = store.openCut()) {
@@ -60,7 +50,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
   }
 
   void loadPartitions(ContentRestore contents, ProgressMeter progress) throws IOException {
-    try (var savedPages = PageIndex.withAllPages(generation, threadCount)) {
+    try (var savedPages = new Generation.PageIndex(generation, threadCount)) {
       contents.findObsoletePages(generation, threadCount, savedPages);
       generation.readPartitions(
           threadCount,

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.client.content.ClusterMarker;
-import io.spatefs.client.content.CollectionHold;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
@@ -13,6 +13,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.store.StoreCut;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -76,13 +77,7 @@ public final class ContentDirectory {
   }
 
   /** Keeps all blobs of a cut that is opened afterwards, until the result is closed. */
-  public ContentHold acquireHold() throws IOException {
-    return new ContentHold(mounted ? CollectionHold.acquire(root) : null);
-  }
-
-  /** Joins the hold {@code id} of another process, or returns null if it has ended. */
-  public @Nullable ContentHold attachHold(long id) throws IOException {
-    CollectionHold hold = mounted ? CollectionHold.attach(root, id) : null;
-    return mounted && hold == null ? null : new ContentHold(hold);
+  public Closeable suspendCollection() throws IOException {
+    return mounted ? CollectionLock.acquireShared(root) : () -> {};
   }
 }

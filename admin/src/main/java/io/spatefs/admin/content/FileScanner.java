@@ -1,5 +1,6 @@
 package io.spatefs.admin.content;
 
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.content.ContentException;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,9 @@ public final class FileScanner {
   private final StorageTask task;
   private final Consumer<List<UnreadableFile>> reporter;
 
+  /** During a rename, two rows describe one file. */
+  private final Striped<Lock> fileLocks = Striped.lazyWeakLock(1 << 16);
+
   public FileScanner(
       int threadCount, PageRows pages, StorageTask task, Consumer<List<UnreadableFile>> reporter) {
     forker = new TaskForker(threadCount, Thread.ofPlatform().factory());
@@ -83,7 +88,13 @@ public final class FileScanner {
   private void processBatch(List<EntryRow> files, LongAdder adoptedCount) {
     List<UnreadableFile> failures = new ArrayList<>();
     for (EntryRow file : files) {
-      processFile(file, failures, adoptedCount);
+      Lock lock = fileLocks.get(file.getId());
+      lock.lock();
+      try {
+        processFile(file, failures, adoptedCount);
+      } finally {
+        lock.unlock();
+      }
     }
     if (!failures.isEmpty()) {
       reporter.accept(failures);
@@ -97,13 +108,10 @@ public final class FileScanner {
       StoredContents.visitExtents(
           file.getContent().getExtentsList(),
           pages::loadPage,
-          extent -> {
-            if (!ExtentMap.isInline(extent)) {
+          extent ->
               extentsByKey
                   .computeIfAbsent(StorageKeys.getKey(extent), _ -> new ArrayList<>())
-                  .add(extent);
-            }
-          });
+                  .add(extent));
       task.checkFile(file, pages::loadPage);
     } catch (IOException e) {
       failure = e;
@@ -119,7 +127,7 @@ public final class FileScanner {
       }
     }
     if (failure != null) {
-      failures.add(createFailure(file.getId(), failure));
+      failures.add(createFailure(file, classifyFailure(failure), describeFailure(failure)));
     }
   }
 
@@ -138,11 +146,11 @@ public final class FileScanner {
         + FileErrors.getReason(failure);
   }
 
-  public static UnreadableFile createFailure(long fileId, IOException failure) {
+  private static UnreadableFile createFailure(EntryRow file, ProblemKind kind, String cause) {
     return UnreadableFile.newBuilder()
-        .setKind(classifyFailure(failure))
-        .setFileId(fileId)
-        .setCause(describeFailure(failure))
+        .setKind(kind)
+        .setFileId(file.getId())
+        .setCause(cause)
         .build();
   }
 

@@ -1,7 +1,5 @@
 package io.spatefs.admin.content;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -18,19 +16,15 @@ import io.spatefs.store.ReferenceCountItems;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Gives contents their stored form without a namenode, and loads their pages into a partition. */
 public final class PageWriter {
   private final ByteString keySeed;
   private final int partition;
-  private final @Nullable PartitionLoader loader;
+  private final PartitionLoader loader;
   private long pageCount;
 
-  /**
-   * With a null {@code loader}, only computes the references to pages that another writer loads.
-   */
-  public PageWriter(ByteString keySeed, int partition, @Nullable PartitionLoader loader) {
+  public PageWriter(ByteString keySeed, int partition, PartitionLoader loader) {
     this.keySeed = keySeed;
     this.partition = partition;
     this.loader = loader;
@@ -64,8 +58,7 @@ public final class PageWriter {
     }
     // In descending order, so that an interruption leaves no gap.
     while (storedCount > 0) {
-      requireNonNull(loader)
-          .deleteRow(Table.NAMESPACE, RecordKeys.encodePageKey(deriveKey(--storedCount)));
+      loader.deleteRow(Table.NAMESPACE, RecordKeys.encodePageKey(deriveKey(--storedCount)));
     }
   }
 
@@ -82,7 +75,7 @@ public final class PageWriter {
 
   private List<Extent> packItems(List<Extent> items) {
     List<Extent> level = items;
-    while (level.size() > ExtentMap.MAX_ROOT_EXTENTS) {
+    while (level.size() > ExtentMap.MAX_INLINE_EXTENTS) {
       level =
           Lists.partition(level, ExtentPages.MAX_PAGE_EXTENTS).stream()
               .map(this::writePage)
@@ -93,12 +86,10 @@ public final class PageWriter {
 
   private Extent writePage(List<Extent> children) {
     ByteString key = deriveKey(pageCount++);
-    if (loader != null) {
-      loader.addRow(
-          Table.NAMESPACE,
-          RecordKeys.encodePageKey(key),
-          ExtentPage.newBuilder().addAllExtents(children).build().toByteString());
-    }
+    loader.addRow(
+        Table.NAMESPACE,
+        RecordKeys.encodePageKey(key),
+        ExtentPage.newBuilder().addAllExtents(children).build().toByteString());
     return ExtentPages.createParent(
         children, PageReference.newBuilder().setPartition(partition).setKey(key).build());
   }

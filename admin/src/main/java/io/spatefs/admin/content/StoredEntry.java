@@ -3,8 +3,8 @@ package io.spatefs.admin.content;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.admin.storage.Intents;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -24,7 +24,7 @@ public record StoredEntry(ByteString key, EntryRow attributes, boolean intent) {
   private static List<StoredEntry> parseRow(ByteString key, ByteString value)
       throws InvalidProtocolBufferException {
     if (key.byteAt(0) == RecordKeys.ENTRY_TAG) {
-      return SessionKeys.isSessionDirectory(RecordKeys.decodeDirectoryId(key))
+      return RecordKeys.decodeDirectoryId(key) == FileLocks.LOCK_DIRECTORY_ID
           ? List.of()
           : List.of(new StoredEntry(key, EntryRow.parseFrom(value), false));
     }

@@ -35,12 +35,7 @@ record FileCheck(FileScanner.StorageTask storageCheck) implements FileScanner.St
       return;
     }
     Multiset<ByteString> storageKeys = HashMultiset.create();
-    ExtentVisitor counter =
-        extent -> {
-          if (!ExtentMap.isInline(extent)) {
-            storageKeys.add(StorageKeys.getKey(extent));
-          }
-        };
+    ExtentVisitor counter = extent -> storageKeys.add(StorageKeys.getKey(extent));
     checkPageRanges(content.getExtentsList(), pages, counter);
     StoredContents.visitExtents(content.getDetachedPagesList(), pages, counter);
     // Only a blob or source with several extents has a stored count.

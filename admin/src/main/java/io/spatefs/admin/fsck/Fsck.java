@@ -3,7 +3,6 @@ package io.spatefs.admin.fsck;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentCheck;
 import io.spatefs.admin.content.ContentDirectory;
-import io.spatefs.admin.content.ContentHold;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.content.UnreadableFiles;
@@ -20,6 +19,7 @@ import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,11 +38,10 @@ public final class Fsck {
     int threadCount = new ThreadOption().getThreadCount();
     ContentDirectory contents = new ContentDirectory(settings);
     try (StoreAdmin store = new StoreAdmin(settings);
-        ContentHold hold = contents.acquireHold();
+        Closeable _ = contents.suspendCollection();
         StoreCut cut = store.openCut();
         UnreadableFiles unreadable = new UnreadableFiles()) {
       NamespaceRows rows = new CutRows(cut);
-      hold.narrowTo(rows);
       SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
       var files =
           new FileScanner(

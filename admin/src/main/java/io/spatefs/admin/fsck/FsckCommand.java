@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.admin.content.ContentCheck;
 import io.spatefs.admin.content.ContentDirectory;
-import io.spatefs.admin.content.ContentHold;
 import io.spatefs.admin.content.ExampleOption;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.UnreadableFiles;
@@ -22,6 +21,7 @@ import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.UnreadableFile;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -133,11 +133,10 @@ public final class FsckCommand implements Callable<Integer> {
       Consumer<ScanSummary> counter)
       throws IOException {
     int threadCount = threads.getThreadCount();
-    try (ContentHold hold = metadataOnly ? ContentHold.NONE : contents.acquireHold();
+    try (Closeable _ = metadataOnly ? () -> {} : contents.suspendCollection();
         StoreCut cut = store.openCut();
         UnreadableFiles unreadable = new UnreadableFiles();
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
-      hold.narrowTo(new CutRows(cut));
       int partitionCount = cut.getLayout().partitionCount();
       SummaryMerger merger = new SummaryMerger(partitionCount);
       Consumer<ScanSummary> receiver = counter.andThen(merger::addSummary);

@@ -13,12 +13,12 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.EntryTypes;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
@@ -28,6 +28,7 @@ import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.ScanSummary.PendingName;
@@ -125,7 +126,7 @@ final class PartitionScanner {
             writer.addBaseFilter(RecordKeys.decodeDirectoryId(key), value);
         case RecordKeys.GARBAGE_TAG -> requireParsable(Garbage.parser(), value);
         case RecordKeys.PAGE_TAG -> requireParsable(ExtentPage.parser(), value);
-        case RecordKeys.PIN_SET_TAG -> {} // Of format 2. The collector deletes it unread.
+        case RecordKeys.PIN_SET_TAG -> requireParsable(PinSet.parser(), value);
         case RecordKeys.IMPORT_PLAN_TAG -> visitImportPlan(ImportPlan.parseFrom(value));
 
         default -> throw new IllegalArgumentException("the tag is unknown");
@@ -145,11 +146,9 @@ final class PartitionScanner {
   }
 
   private void visitEntry(ByteString key, EntryRow attributes) {
-    if (SessionKeys.isSessionDirectory(RecordKeys.decodeDirectoryId(key))) {
+    if (RecordKeys.decodeDirectoryId(key) == FileLocks.LOCK_DIRECTORY_ID) {
       checkArgument(
-          attributes.hasSessionRow()
-              || RecordKeys.decodeDirectoryId(key) != SessionKeys.DIRECTORY_ID,
-          "the entry of the session directory has no session_row");
+          attributes.hasLockRow(), "the entry is neither a lock session nor a file's locks");
       return;
     }
     if (partition == Partitioning.ROOT_PARTITION && key.equals(ROOT_KEY)) {
@@ -224,15 +223,12 @@ final class PartitionScanner {
     List<Integer> fragmentPartitions = attributes.getFragmentPartitionsList();
     checkArgument(
         fragmentPartitions.isEmpty()
-            || (fragmentPartitions.size() > 1
-                && rows.getPartitionCount() > 1
-                && fragmentPartitions.equals(
-                    Fragments.placeFragments(
-                        attributes.getId(),
-                        attributes.getChildPartition(),
-                        fragmentPartitions.size() - 1,
-                        rows.getPartitionCount()))),
-        "fragment_partitions %s are not those of the id and the child partition",
+            || fragmentPartitions.equals(
+                Fragments.placeFragments(
+                    attributes.getChildPartition(),
+                    fragmentPartitions.size(),
+                    rows.getPartitionCount())),
+        "fragment_partitions %s are not evenly spaced from the child partition",
         fragmentPartitions);
     checkArgument(
         attributes.getDevice() == 0 || EntryTypes.isDevice(attributes.getType()),

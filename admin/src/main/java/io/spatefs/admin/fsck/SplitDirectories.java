@@ -11,8 +11,6 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.Reclamation;
 import io.spatefs.protocol.wire.ScanSummary;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,17 +58,18 @@ final class SplitDirectories {
 
   /** Reads the fragments again, and reports the names that a lookup would seek in another one. */
   void checkNames(NamespaceRows rows, int threadCount, Problems problems) {
-    List<Runnable> checks = new ArrayList<>();
     for (EntryRow stored : directories.values()) {
       ByteString filter = findFilter(stored);
       if (filter != null) {
         EntryRow directory = stored.toBuilder().setBaseFilter(filter).build();
-        for (int partition : directory.getFragmentPartitionsList()) {
-          checks.add(() -> checkFragment(rows, directory, partition, problems));
-        }
+        TaskForker.runRange(
+            threadCount,
+            0,
+            directory.getFragmentPartitionsCount(),
+            index ->
+                checkFragment(rows, directory, directory.getFragmentPartitions(index), problems));
       }
     }
-    TaskForker.runRange(threadCount, 0, checks.size(), index -> checks.get(index).run());
   }
 
   private static void checkFragment(

@@ -99,7 +99,7 @@ public final class BulkImport {
           0,
           rows.getPartitionCount(),
           partition -> pollUntilPresent(partition, () -> rows.readRow(partition, markerKey)));
-      publishTop(plan, adaptAncestors(plan.getTop()));
+      publishTop(plan, clearRemovableFlags(plan.getTop()));
       progress.addCount(1);
     }
     return publisher;
@@ -201,11 +201,10 @@ public final class BulkImport {
   }
 
   /**
-   * Clears, from the root down, the flags and ranks that {@code top} would contradict. They may be
-   * in other shares' partitions, which are complete by now. Returns the store that has the latest
-   * claims.
+   * Clears, from the root down, the flags that {@code top} would contradict. They may be in other
+   * shares' partitions, which are complete by now. Returns the store that has the latest claims.
    */
-  private OfflineStore adaptAncestors(EntryRow top) {
+  private OfflineStore clearRemovableFlags(EntryRow top) {
     if (!destination.isContradictedBy(top)) {
       return store;
     }
@@ -215,11 +214,11 @@ public final class BulkImport {
           ImportDestination.resolve(wholeStore.getRows(), destination.path().getPrefix(depth));
       try (PartitionLoader loader = wholeStore.claimPartition(ancestor.getPartition())) {
         EntryRow entry = ancestor.findEntry();
-        if (entry != null) {
+        if (entry != null && entry.getOwnerRemovable()) {
           loader.addRow(
               Table.NAMESPACE,
               ancestor.getEntryKey(),
-              destination.adaptAncestor(entry, top).toByteString());
+              entry.toBuilder().clearOwnerRemovable().build().toByteString());
           loader.commitHeader(loader.getHeader());
         }
       }

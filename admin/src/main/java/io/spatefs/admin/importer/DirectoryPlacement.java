@@ -31,16 +31,10 @@ final class DirectoryPlacement {
   /** Enough subtrees to balance threads or partitions, although their sizes are uneven. */
   private static final int MIN_SUBTREE_COUNT = 10_000;
 
-  /** The range of the limit on a group's directories. */
-  private static final int MIN_GROUP_LIMIT = 256;
+  /** Both count directories. */
+  private static final int MAX_GROUP_SIZE = 256;
 
-  private static final int MAX_GROUP_LIMIT = 16_384;
-
-  /** In between, the limit keeps a group a negligible part of its source. */
-  private static final int SOURCE_ENTRIES_PER_GROUP_DIRECTORY = 16_384;
-
-  /** Sizes are skewed, so the mean subtree must be this much smaller than the limit. */
-  private static final int LIMIT_TO_MEAN_RATIO = 8;
+  private static final int MAX_MEAN_GROUP_SIZE = 32;
 
   @SuppressWarnings("ArrayRecordComponent") // Subtrees are never compared.
   private record Subtree(long directory, byte[] path, int depth) {}
@@ -77,23 +71,15 @@ final class DirectoryPlacement {
   /** Returns the first depth below the top of {@code source} that has many small subtrees, or 0. */
   static int selectGroupDepth(SourceTree source) {
     LongList levelSizes = estimateLevelSizes(source);
-    int maxMeanSize = computeGroupLimit(source) / LIMIT_TO_MEAN_RATIO;
     long remainingCount = levelSizes.longStream().sum();
     for (int depth = 0; depth < levelSizes.size(); depth++) {
       long size = levelSizes.getLong(depth);
-      if (size >= MIN_SUBTREE_COUNT && remainingCount <= size * maxMeanSize) {
+      if (size >= MIN_SUBTREE_COUNT && remainingCount <= size * MAX_MEAN_GROUP_SIZE) {
         return depth;
       }
       remainingCount -= size;
     }
     return 0;
-  }
-
-  private static int computeGroupLimit(SourceTree source) {
-    return Math.clamp(
-        source.getEntryCount() / SOURCE_ENTRIES_PER_GROUP_DIRECTORY,
-        MIN_GROUP_LIMIT,
-        MAX_GROUP_LIMIT);
   }
 
   /** Returns the number of directories at each depth, from an even sample of the depth above. */
@@ -167,12 +153,11 @@ final class DirectoryPlacement {
   private void placeTop(Subtree subtree, Consumer<Subtree> childConsumer) {
     int partition = Partitioning.hashEncodedDirectory(subtree.path, partitionCount);
     if (subtree.depth >= groupDepth) {
-      int limit = computeGroupLimit(source);
       LongList group = LongArrayList.of(subtree.directory);
-      for (int index = 0; index < group.size() && group.size() <= limit; index++) {
+      for (int index = 0; index < group.size() && group.size() <= MAX_GROUP_SIZE; index++) {
         source.visitSubdirectories(group.getLong(index), (_, child) -> group.add(child));
       }
-      if (group.size() <= limit) {
+      if (group.size() <= MAX_GROUP_SIZE) {
         addDirectories(group, partition);
         return;
       }

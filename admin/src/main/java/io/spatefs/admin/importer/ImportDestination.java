@@ -91,18 +91,10 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
         .toList();
   }
 
-  /** Returns whether the parent has a flag or a rank that it must not have above {@code top}. */
+  /** Returns whether the parent has {@code owner_removable}, and must not with {@code top}. */
   boolean isContradictedBy(EntryRow top) {
-    return !adaptAncestor(parent, top).equals(parent);
-  }
-
-  /** Returns {@code ancestor} as it must be above {@code top}, which has no rank (D1, L9). */
-  EntryRow adaptAncestor(EntryRow ancestor, EntryRow top) {
-    boolean compatible = RemovableSubtrees.isCompatibleChild(parent.getOwner(), top);
-    return ancestor.toBuilder()
-        .setOwnerRemovable(ancestor.getOwnerRemovable() && compatible)
-        .clearTopologicalRank()
-        .build();
+    return parent.getOwnerRemovable()
+        && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), top);
   }
 
   @Nullable EntryRow findEntry() {

@@ -3,7 +3,6 @@ package io.spatefs.admin.storage;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
@@ -19,15 +18,14 @@ public final class Intents {
   private Intents() {}
 
   /**
-   * Returns one intent for each entry of the namespace that {@code intent} writes, with {@code
-   * directory_id}, {@code name} and, unless it removes the entry, {@code attributes}.
+   * Returns one intent for each entry that {@code intent} writes, with {@code directory_id}, {@code
+   * name} and, unless it removes the entry, {@code attributes}.
    */
   public static List<Intent> splitByEntry(Intent intent) {
     if (!intent.hasWrites()) {
       return intent.hasAttributes() ? List.of(intent) : List.of();
     }
     return intent.getWrites().getEntriesList().stream()
-        .filter(entry -> !SessionKeys.isSessionDirectory(entry.getDirectoryId()))
         .map(
             entry -> {
               Intent.Builder single =

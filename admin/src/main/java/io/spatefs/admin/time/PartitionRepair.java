@@ -46,7 +46,6 @@ public final class PartitionRepair {
         .setTimeEpoch(plan.getTimeEpoch())
         .setOutcomeHorizonMicros(Math.min(header.getOutcomeHorizonMicros(), plan.getNowMicros()))
         .setNewestOutcomeMicros(Math.min(header.getNewestOutcomeMicros(), plan.getNowMicros()))
-        .setNewestDepartureMicros(Math.min(header.getNewestDepartureMicros(), plan.getNowMicros()))
         .setRetryWatermarkMicros(Math.min(header.getRetryWatermarkMicros(), plan.getNowMicros()))
         .setCreationWatermarkMicros(limitTime(header.getCreationWatermarkMicros()))
         .setRemovalWatermarkMicros(limitTime(header.getRemovalWatermarkMicros()))

@@ -5,15 +5,18 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.Intents;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.SessionRow;
-import io.spatefs.protocol.wire.SessionState;
+import io.spatefs.protocol.wire.PinSet;
 import java.util.function.LongUnaryOperator;
 
-/** Locates the values of fleet time in the rows of the NAMESPACE table. */
+/**
+ * Locates the values of fleet time in the rows of the NAMESPACE table. A writer's expiry is not
+ * among them: its client derives the key of a forwarding record from it.
+ */
 final class StoredTimes {
   private StoredTimes() {}
 
@@ -33,6 +36,14 @@ final class StoredTimes {
         yield mapped.equals(entry) ? value : mapped.toByteString();
       }
       case RecordKeys.CHILD_CHANGE_TAG -> mapLong(value, timestampMapper);
+      case RecordKeys.MAINTENANCE_TAG -> mapLong(value, delayStartMapper);
+      case RecordKeys.PIN_SET_TAG -> {
+        PinSet pins = Messages.parse(PinSet.parser(), value);
+        yield pins.toBuilder()
+            .setRenewalMicros(delayStartMapper.applyAsLong(pins.getRenewalMicros()))
+            .build()
+            .toByteString();
+      }
       case RecordKeys.GARBAGE_TAG -> {
         Garbage garbage = Messages.parse(Garbage.parser(), value);
         yield garbage.toBuilder()
@@ -78,25 +89,20 @@ final class StoredTimes {
     if (entry.hasAtimeMicros() && entry.getAtimeMicros() <= entry.getCtimeMicros()) {
       mapped.setAtimeMicros(mapper.applyAsLong(entry.getAtimeMicros()));
     }
-    if (entry.hasSessionRow()) {
-      mapSessionRow(mapped.getSessionRowBuilder(), delayStartMapper);
+    if (entry.getContent().getWritersCount() > 0) {
+      for (ContentWriter.Builder writer : mapped.getContentBuilder().getWritersBuilderList()) {
+        writer.setRenewalMicros(delayStartMapper.applyAsLong(writer.getRenewalMicros()));
+      }
+    }
+    if (entry.getLockRow().hasRenewalMicros()) {
+      mapped
+          .getLockRowBuilder()
+          .setRenewalMicros(delayStartMapper.applyAsLong(entry.getLockRow().getRenewalMicros()));
+    }
+    for (int index = 0; index < entry.getLockRow().getLocksCount(); index++) {
+      FileLock.Builder lock = mapped.getLockRowBuilder().getLocksBuilder(index);
+      lock.setClosingMicros(delayStartMapper.applyAsLong(lock.getClosingMicros()));
     }
     return mapped.build();
-  }
-
-  private static void mapSessionRow(SessionRow.Builder row, LongUnaryOperator mapper) {
-    if (row.hasSession()) {
-      SessionState.Builder session = row.getSessionBuilder();
-      if (session.hasSilentSinceMicros()) {
-        session.setSilentSinceMicros(mapper.applyAsLong(session.getSilentSinceMicros()));
-      }
-      if (session.hasHoldSinceMicros()) {
-        session.setHoldSinceMicros(mapper.applyAsLong(session.getHoldSinceMicros()));
-      }
-    } else if (row.hasLocks()) {
-      for (FileLock.Builder lock : row.getLocksBuilder().getLocksBuilderList()) {
-        lock.setClosingMicros(mapper.applyAsLong(lock.getClosingMicros()));
-      }
-    }
   }
 }

@@ -6,16 +6,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
-import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.SessionRow;
 import io.spatefs.protocol.wire.StagedPublication;
 import io.spatefs.protocol.wire.Table;
 import java.util.List;
@@ -27,29 +24,6 @@ class RowRewriterTest {
   private static ByteString rewriteRow(ByteString key, Message value) {
     return new RowRewriter(EntryRow::getContent)
         .rewriteValue(Segment.createRow(Table.NAMESPACE, key, value.toByteString()));
-  }
-
-  @Test
-  void revokesWritersAndSessions() throws Exception {
-    EntryRow.Builder writer = EntryRow.newBuilder();
-    writer.getSessionRowBuilder().getWriterBuilder().setToken(KEY).addReservedKeys(KEY);
-    EntryRow.Builder session = EntryRow.newBuilder();
-    session.getSessionRowBuilder().getSessionBuilder().setSecret(KEY);
-
-    ContentWriter revoked = rewriteSessionRow(writer).getWriter();
-    assertThat(revoked.getToken()).isNotEqualTo(KEY);
-    assertThat(revoked.getReservedKeysList()).isEmpty();
-    assertThat(rewriteSessionRow(session).getSession().getSecret()).isNotEqualTo(KEY);
-  }
-
-  private static SessionRow rewriteSessionRow(EntryRow.Builder entry) throws Exception {
-    Mutation row =
-        Mutation.newBuilder()
-            .setKey(RecordKeys.encodeEntryKey(SessionKeys.DIRECTORY_ID, KEY.toByteArray()))
-            .setValue(entry.build().toByteString())
-            .build();
-    return EntryRow.parseFrom(new RowRewriter(EntryRow::getContent).rewriteValue(row))
-        .getSessionRow();
   }
 
   @Test

@@ -308,8 +308,7 @@ class FsckTest {
     EntryRow.Builder split =
         inner.toBuilder()
             .addAllFragmentPartitions(
-                Fragments.placeFragments(
-                    inner.getId(), inner.getChildPartition(), 16, PARTITION_COUNT))
+                Fragments.placeFragments(inner.getChildPartition(), 16, PARTITION_COUNT))
             .setFilterPartition(1);
     putEntry(outer, "inner", split.build());
     split.setBaseFilter(

@@ -14,8 +14,7 @@ class DirectoryPlacementTest {
 
   @Test
   void groupsOnlyALargeSource() {
-    assertThat(DirectoryPlacement.selectGroupDepth(createTree("files=2000000000"))).isEqualTo(3);
-    assertThat(DirectoryPlacement.selectGroupDepth(createTree("files=3000000"))).isEqualTo(4);
+    assertThat(DirectoryPlacement.selectGroupDepth(createTree("files=2000000000"))).isEqualTo(4);
     assertThat(DirectoryPlacement.selectGroupDepth(createTree("files=50000"))).isZero();
   }
 

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
-import io.spatefs.protocol.wire.LockList;
+import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.SessionRow;
+import io.spatefs.protocol.wire.PinSet;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -38,29 +40,32 @@ class StoredTimesTest {
             .setAtimeMicros(timestampMicros)
             .setCreationTimeMicros(timestampMicros)
             .setMtimeSetMicros(timestampMicros)
-            .setSessionRow(
-                SessionRow.newBuilder()
-                    .setLocks(
-                        LockList.newBuilder()
-                            .addLocks(FileLock.newBuilder().setClosingMicros(delayStartMicros))))
+            .setLockRow(
+                LockRow.newBuilder()
+                    .setRenewalMicros(delayStartMicros)
+                    .addLocks(FileLock.newBuilder().setClosingMicros(delayStartMicros)))
+            .setContent(
+                FileContent.newBuilder()
+                    .addWriters(
+                        ContentWriter.newBuilder()
+                            .setExpiryMicros(9)
+                            .setRenewalMicros(delayStartMicros)))
             .build();
-    EntryRow.Builder session = entry.toBuilder();
-    session
-        .getSessionRowBuilder()
-        .getSessionBuilder()
-        .setSilentSinceMicros(delayStartMicros)
-        .setHoldSinceMicros(delayStartMicros);
     return Map.of(
         RecordKeys.ENTRY_TAG,
         entry.toByteString(),
         RecordKeys.PENDING_TAG,
         PendingRecord.newBuilder()
-            .setIntent(Intent.newBuilder().setAttributes(session))
+            .setIntent(Intent.newBuilder().setAttributes(entry))
             .build()
             .toByteString(),
         RecordKeys.CHILD_CHANGE_TAG,
         ByteString.copyFrom(Longs.toByteArray(timestampMicros)),
+        RecordKeys.MAINTENANCE_TAG,
+        ByteString.copyFrom(Longs.toByteArray(delayStartMicros)),
         RecordKeys.GARBAGE_TAG,
-        Garbage.newBuilder().setTimestampMicros(delayStartMicros).build().toByteString());
+        Garbage.newBuilder().setTimestampMicros(delayStartMicros).build().toByteString(),
+        RecordKeys.PIN_SET_TAG,
+        PinSet.newBuilder().setRenewalMicros(delayStartMicros).build().toByteString());
   }
 }

@@ -64,23 +64,19 @@ public final class ClientOptions {
 
   /** Validates the options, so that a mistake does not surface after a long run. */
   public ClientPlan createPlan() {
-    validateReportFile("--report", reportFile);
+    if (reportFile != null) {
+      checkArgument(
+          !Files.isDirectory(reportFile)
+              && Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("")),
+          "--report is %s; expected a file in an existing directory",
+          reportFile);
+    }
     return new ClientPlan(
         threadCount,
         clientKind == ClientKind.SEPARATE,
         Shard.parse(shard),
         startEpochSecond == null ? null : Instant.ofEpochSecond(startEpochSecond),
         timeout);
-  }
-
-  static void validateReportFile(String option, @Nullable Path file) {
-    checkArgument(
-        file == null
-            || (!Files.isDirectory(file)
-                && Files.isDirectory(file.toAbsolutePath().resolveSibling(""))),
-        "%s is %s; expected a file in an existing directory",
-        option,
-        file);
   }
 
   public void printProgress(Progress progress) {

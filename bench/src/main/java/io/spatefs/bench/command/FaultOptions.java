@@ -7,8 +7,6 @@ import io.spatefs.bench.load.Progress;
 import io.spatefs.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +24,9 @@ final class FaultOptions {
   @Option(
       names = "--fault-interval",
       paramLabel = "DURATION",
-      description = "Injects the next of --faults at this interval. Only shard 0 does.")
-  private @Nullable Duration interval;
-
-  @Option(
-      names = "--faults",
-      paramLabel = "KIND",
-      split = ",",
-      defaultValue = "KILL,FREEZE",
       description =
-          "kill or kill_all; or, for 20 s, freeze or throttle to a fifth. Default: kill,freeze.")
-  private List<FaultInjector.Kind> kinds = new ArrayList<>();
+          "Kills one instance, or freezes one for 20 s, in turn at this interval. Only shard 0 does.")
+  private @Nullable Duration interval;
 
   void validateInterval() {
     checkArgument(
@@ -51,7 +41,7 @@ final class FaultOptions {
         FaultInjector faults =
             interval == null || client.createPlan().shard().index() != 0
                 ? null
-                : new FaultInjector(target.loadSettings(), kinds, interval, seed)) {
+                : new FaultInjector(target.loadSettings(), interval, seed)) {
       Consumer<Progress> listener = client::printProgress;
       Report report =
           load.run(

@@ -88,9 +88,7 @@ final class ClusterObserver implements AutoCloseable {
               "resident_bytes",
               spares.stream().mapToLong(InstanceProcess::getResidentBytes).sum(),
               "training_cpu_seconds",
-              fleet.getTotals().getTrainingCpuMicros() / 1_000_000,
-              "failed_training_count",
-              (long) fleet.getTotals().getFailedTrainingCount());
+              fleet.getTotals().getTrainingCpuMicros() / 1_000_000);
     }
     for (CoordinatorStatus coordinator : fleet.getCoordinatorsList()) {
       cpuMicros.put(

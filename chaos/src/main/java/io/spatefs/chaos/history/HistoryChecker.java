@@ -57,7 +57,7 @@ public final class HistoryChecker {
     }
     return new LinearizationSearch(history, creators.keySet())
         .findOrder(
-            new ModelState(root, ModelLocks.EMPTY, ModelSessions.EMPTY),
+            new ModelState(root, ModelLocks.EMPTY, ModelPins.EMPTY),
             4L * history.size() + MAX_EXTRA_CONFIGURATION_COUNT);
   }
 }

@@ -25,24 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class ModelLocks {
   static final ModelLocks EMPTY = new ModelLocks(Map.of(), Map.of());
 
-  private record LockSession(String user, long clientSessionId) {}
-
   private record Owner(long fileId, long sessionId, long ownerId, boolean flock) {
     Owner(long fileId, FileLock lock) {
       this(fileId, lock.getSessionId(), lock.getOwnerId(), lock.getFlock());
     }
   }
 
-  private final Map<Long, LockSession> sessionsById;
+  private final Map<Long, String> usersBySession;
   private final Map<Owner, RangeMap<Long, Mode>> modesByOwner;
   private final long fingerprint;
 
   private ModelLocks(
-      Map<Long, LockSession> sessionsById, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
-    this.sessionsById = sessionsById;
+      Map<Long, String> usersBySession, Map<Owner, RangeMap<Long, Mode>> modesByOwner) {
+    this.usersBySession = usersBySession;
     this.modesByOwner = modesByOwner;
     fingerprint =
-        Stream.concat(sessionsById.keySet().stream(), modesByOwner.entrySet().stream())
+        Stream.concat(usersBySession.keySet().stream(), modesByOwner.entrySet().stream())
             .mapToLong(item -> Hashing.murmur3_128().hashUnencodedChars(item.toString()).asLong())
             .sum();
   }
@@ -56,14 +54,14 @@ final class ModelLocks {
   }
 
   boolean hasSessions(List<Long> sessionIds) {
-    return sessionsById.keySet().containsAll(sessionIds);
+    return usersBySession.keySet().containsAll(sessionIds);
   }
 
   /** Returns the state after {@code operation}, or null if this one cannot yield its reply. */
-  @Nullable ModelLocks applyOperation(Operation operation, ModelSessions clientSessions) {
+  @Nullable ModelLocks applyOperation(Operation operation) {
     ClientRequest request = operation.request();
     ClientReply reply = operation.reply();
-    Status status = computeStatus(request, operation.caller().user(), clientSessions);
+    Status status = computeStatus(request, operation.caller().user());
     if (reply != null && reply.getStatus() != status) {
       return null;
     }
@@ -76,51 +74,35 @@ final class ModelLocks {
         : requestLock(request, result);
   }
 
-  /** Ends the lock sessions whose client sessions have ended. */
-  ModelLocks retainSessions(ModelSessions clientSessions) {
-    ModelLocks retained = this;
-    for (var session : sessionsById.entrySet()) {
-      if (!clientSessions.isLive(session.getValue().clientSessionId())) {
-        retained = retained.removeSession(session.getKey());
-      }
-    }
-    return retained;
-  }
-
-  private Status computeStatus(ClientRequest request, String user, ModelSessions clientSessions) {
+  private Status computeStatus(ClientRequest request, String user) {
     LockSessionRequest change = request.getChangeLockSession();
-    if (change.hasClientSession() && !clientSessions.isLive(change.getClientSession().getId())) {
-      return Status.SESSION_ENDED;
-    }
-    if (!request.hasSetLock() && change.getAction() != LockSessionRequest.Action.CLOSE) {
+    if (!request.hasSetLock()
+        && change.getAction() != LockSessionRequest.Action.RENEW
+        && change.getAction() != LockSessionRequest.Action.CLOSE) {
       return Status.OK;
     }
-    LockSession session =
-        sessionsById.get(
+    String owner =
+        usersBySession.get(
             request.hasSetLock()
                 ? request.getSetLock().getLock().getSessionId()
                 : change.getSessionId());
-    if (session == null) {
+    if (owner == null) {
       return Status.LOCK_LOST;
     }
-    return session.user().equals(user) ? Status.OK : Status.PERMISSION_DENIED;
+    return owner.equals(user) ? Status.OK : Status.PERMISSION_DENIED;
   }
 
   private @Nullable ModelLocks changeSession(
       LockSessionRequest change, String user, @Nullable LockReply result) {
     long id = change.getSessionId();
     return switch (change.getAction()) {
-      case OPEN ->
-          result == null
-              ? this
-              : addSession(
-                  result.getSessionId(), new LockSession(user, change.getClientSession().getId()));
+      case OPEN -> result == null ? this : addSession(result.getSessionId(), user);
       case CLOSE -> removeSession(id);
       case EXPIRE -> {
-        if (!sessionsById.containsKey(id)) {
-          yield result != null && !result.getOverdue() ? null : this;
+        if (!usersBySession.containsKey(id)) {
+          yield result != null && result.getExpired() ? null : this;
         }
-        yield result == null || result.getOverdue() ? removeSession(id) : this;
+        yield result == null || result.getExpired() ? removeSession(id) : this;
       }
       default -> this;
     };
@@ -165,20 +147,20 @@ final class ModelLocks {
     }
     Map<Owner, RangeMap<Long, Mode>> changed = new HashMap<>(modesByOwner);
     changed.compute(owner, (_, _) -> modes.asMapOfRanges().isEmpty() ? null : modes);
-    return changed.equals(modesByOwner) ? this : new ModelLocks(sessionsById, changed);
+    return changed.equals(modesByOwner) ? this : new ModelLocks(usersBySession, changed);
   }
 
-  private @Nullable ModelLocks addSession(long id, LockSession session) {
-    Map<Long, LockSession> sessions = new HashMap<>(sessionsById);
-    return sessions.put(id, session) != null ? null : new ModelLocks(sessions, modesByOwner);
+  private @Nullable ModelLocks addSession(long id, String user) {
+    Map<Long, String> users = new HashMap<>(usersBySession);
+    return users.put(id, user) != null ? null : new ModelLocks(users, modesByOwner);
   }
 
   private ModelLocks removeSession(long id) {
-    Map<Long, LockSession> sessions = new HashMap<>(sessionsById);
-    sessions.remove(id);
+    Map<Long, String> users = new HashMap<>(usersBySession);
+    users.remove(id);
     Map<Owner, RangeMap<Long, Mode>> remaining = new HashMap<>(modesByOwner);
     remaining.keySet().removeIf(owner -> owner.sessionId == id);
-    return new ModelLocks(sessions, remaining);
+    return new ModelLocks(users, remaining);
   }
 
   private RangeMap<Long, Mode> copyModes(Owner owner) {
@@ -195,6 +177,6 @@ final class ModelLocks {
 
   @Override
   public String toString() {
-    return "lock sessions " + sessionsById + ", locks " + modesByOwner;
+    return "lock sessions " + usersBySession + ", locks " + modesByOwner;
   }
 }

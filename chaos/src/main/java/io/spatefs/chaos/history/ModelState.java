@@ -1,16 +1,15 @@
 package io.spatefs.chaos.history;
 
 import io.spatefs.protocol.wire.ClientReply;
-import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The namespace, the locks and the sessions. A fenced commit observes all three at once. */
-record ModelState(ModelNode root, ModelLocks locks, ModelSessions sessions) {
+/** The pins, the namespace and the locks. A fenced mutation observes the last two at once. */
+record ModelState(ModelNode root, ModelLocks locks, ModelPins pins) {
   long computeFingerprint() {
-    return root.fingerprint() + locks.getFingerprint() + sessions.computeFingerprint();
+    return root.fingerprint() + locks.getFingerprint() + pins.computeFingerprint();
   }
 
   /**
@@ -18,38 +17,23 @@ record ModelState(ModelNode root, ModelLocks locks, ModelSessions sessions) {
    * state cannot yield the reply.
    */
   @Nullable ModelState applyOperation(Operation operation, Set<Long> acknowledgedIds) {
-    if (ModelSessions.isSessionOperation(operation.request())) {
-      ModelSessions changed = sessions.applyOperation(operation);
-      return changed == null
-          ? null
-          : changed == sessions
-              ? this
-              : new ModelState(root, locks.retainSessions(changed), changed);
+    if (ModelPins.isPinOperation(operation.request())) {
+      ModelPins changed = pins.applyOperation(operation);
+      return changed == null ? null : changed == pins ? this : new ModelState(root, locks, changed);
     }
     if (ModelLocks.isLockOperation(operation.request())) {
-      ModelLocks changed = locks.applyOperation(operation, sessions);
-      return changed == null
-          ? null
-          : changed == locks ? this : new ModelState(root, changed, sessions);
+      ModelLocks changed = locks.applyOperation(operation);
+      return changed == null ? null : changed == locks ? this : new ModelState(root, changed, pins);
     }
-    ClientReply reply = operation.reply();
     if (!locks.hasSessions(operation.request().getLockSessionIdsList())) {
+      ClientReply reply = operation.reply();
       // A malformed request is refused before its sessions are read.
       if (reply == null || reply.getStatus() != Status.INVALID_ARGUMENT) {
         return reply == null || reply.getStatus() == Status.LOCK_LOST ? this : null;
       }
     }
-    CommitContentRequest commit = operation.request().getCommitContent();
-    if (sessions.endedWriterTokens().contains(commit.getWriter().getToken())) {
-      return reply == null || reply.getStatus() == Status.ID_MISMATCH ? this : null;
-    }
     ModelNode changed = ModelStep.applyOperation(root, operation, acknowledgedIds);
-    if (changed != null && commit.getClose() && reply != null && reply.getStatus() == Status.OK) {
-      return new ModelState(changed, locks, sessions.endWriter(operation.request()));
-    }
-    return changed == null
-        ? null
-        : changed == root ? this : new ModelState(changed, locks, sessions);
+    return changed == null ? null : changed == root ? this : new ModelState(changed, locks, pins);
   }
 
   /** Returns the other state that a recursive mkdir of unknown outcome can leave. */
@@ -57,11 +41,11 @@ record ModelState(ModelNode root, ModelLocks locks, ModelSessions sessions) {
     return new ModelState(
         Objects.requireNonNull(ModelStep.applyFirstLevel(root, operation, acknowledgedIds)),
         locks,
-        sessions);
+        pins);
   }
 
   @Override
   public String toString() {
-    return root + "\n" + locks + "\n" + sessions;
+    return root + "\n" + locks + "\n" + pins;
   }
 }

@@ -1,13 +1,10 @@
 package io.spatefs.chaos.load;
 
 import io.spatefs.chaos.history.Operation;
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.client.core.Call;
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.ClientMode;
 import io.spatefs.client.core.Session;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.Token;
@@ -20,10 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A client on its own event loop, whose blocking calls return entries of a history. */
 public final class RecordingClient implements AutoCloseable {
@@ -37,20 +32,18 @@ public final class RecordingClient implements AutoCloseable {
   private volatile Incarnation incarnation;
 
   /** All the state that the crash of a client process would lose. */
-  private record Incarnation(
-      int number, ClientCore core, List<Session> sessions, @Nullable MetadataCache cache) {}
+  private record Incarnation(int number, ClientCore core, List<Session> sessions) {}
 
   public RecordingClient(Settings settings, Token token) {
     this.settings = settings;
     principal = token.getPrincipal();
     NettyRuntime newRuntime = NettyRuntime.createClient(settings, token);
     runtime = newRuntime;
-    incarnation =
-        runtime.callAndWait(() -> createIncarnation(0, newRuntime, settings, token.getPrincipal()));
+    incarnation = runtime.callAndWait(() -> createIncarnation(0, newRuntime, settings));
   }
 
   private static Incarnation createIncarnation(
-      int number, NettyRuntime runtime, Settings settings, Principal principal) {
+      int number, NettyRuntime runtime, Settings settings) {
     ClientCore core = new ClientCore(runtime, runtime, settings);
     List<Session> sessions = new ArrayList<>();
     for (int index = 0; index < SESSION_COUNT; index++) {
@@ -58,14 +51,7 @@ public final class RecordingClient implements AutoCloseable {
           core.openSession(
               index % SESSIONS_PER_LIGHT_SESSION == 0 ? ClientMode.LIGHT : ClientMode.DIRECT));
     }
-    return new Incarnation(
-        number,
-        core,
-        sessions,
-        settings.getBoolean(Setting.CLIENT_CACHE)
-            ? new MetadataCache(
-                runtime, core, () -> principal, MetadataCache.getConfiguredBytes(settings))
-            : null);
+    return new Incarnation(number, core, sessions);
   }
 
   /** Runs {@code builder} on the next session. The reply is null if there was no outcome. */
@@ -78,8 +64,7 @@ public final class RecordingClient implements AutoCloseable {
         () ->
             startCall(
                 sessionIndex,
-                request,
-                /* resumed= */ false,
+                (session, callback) -> session.execute(builder, callback),
                 reply ->
                     result.complete(
                         new Operation(
@@ -93,34 +78,29 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   private void startCall(
-      int sessionIndex, ClientRequest request, boolean resumed, Consumer<ClientReply> callback) {
+      int sessionIndex,
+      BiFunction<Session, Consumer<ClientReply>, Call> starter,
+      Consumer<ClientReply> callback) {
     int number = incarnation.number;
-    BiConsumer<Supplier<ClientRequest>, ClientReply> handler =
-        (lastAttempt, reply) -> {
-          if (number == incarnation.number) {
-            callback.accept(reply);
-          } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN) {
-            startCall(sessionIndex, lastAttempt.get(), /* resumed= */ true, callback);
-          } else {
-            startCall(sessionIndex, request, /* resumed= */ false, callback);
-          }
-        };
-    Session session = incarnation.sessions.get(sessionIndex);
-    MetadataCache cache = incarnation.cache;
-    CacheAnswer hit = cache == null ? null : cache.find(request);
-    if (cache == null || resumed) {
-      Call[] call = new Call[1];
-      Consumer<ClientReply> listener = reply -> handler.accept(call[0]::getRequest, reply);
-      call[0] =
-          resumed
-              ? session.resume(request, listener)
-              : session.execute(request.toBuilder(), listener);
-    } else if (hit != null) {
-      callback.accept(hit.getStoredReply());
-    } else {
-      cache.execute(
-          session, request, answer -> handler.accept(answer::getRequest, answer.getStoredReply()));
-    }
+    Call[] call = new Call[1];
+    call[0] =
+        starter.apply(
+            incarnation.sessions.get(sessionIndex),
+            reply -> {
+              if (number == incarnation.number) {
+                callback.accept(reply);
+              } else if (reply.getStatus() == Status.OUTCOME_UNKNOWN) {
+                startCall(
+                    sessionIndex,
+                    (session, next) -> session.resume(call[0].getRequest(), next),
+                    callback);
+              } else {
+                startCall(
+                    sessionIndex,
+                    (session, next) -> session.execute(call[0].getRequest().toBuilder(), next),
+                    callback);
+              }
+            });
   }
 
   /** Drops every connection and session. New sessions resume the calls that were in flight. */
@@ -128,7 +108,7 @@ public final class RecordingClient implements AutoCloseable {
     runtime.runAndWait(
         () -> {
           Incarnation crashed = incarnation;
-          incarnation = createIncarnation(crashed.number + 1, runtime, settings, principal);
+          incarnation = createIncarnation(crashed.number + 1, runtime, settings);
           crashed.core.close();
         });
   }

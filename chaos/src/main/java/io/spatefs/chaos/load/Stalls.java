@@ -42,9 +42,6 @@ public final class Stalls {
   public record Summary(
       int count, double medianStallMs, double longestStallMs, double longestRecoveryMs) {}
 
-  /** The stall of the fault that began at {@code second} of the run. */
-  public record Stall(double second, String kind, double stallMs) {}
-
   public Fault beginFault(String kind) {
     Fault fault = new Fault(kind);
     faultsByStartNanos.put(System.nanoTime(), fault);
@@ -60,19 +57,6 @@ public final class Stalls {
         entry.getValue().lastSlowEndNanos.accumulate(endNanos);
       }
     }
-  }
-
-  /** Returns the stall of each fault, in order. The run began at {@code runStartNanos}. */
-  public List<Stall> listStalls(long runStartNanos) {
-    return faultsByStartNanos.entrySet().stream()
-        .filter(entry -> entry.getValue().ended)
-        .map(
-            entry ->
-                new Stall(
-                    (entry.getKey() - runStartNanos) / 1e9,
-                    entry.getValue().kind,
-                    entry.getValue().longestNanos.get() / 1e6))
-        .toList();
   }
 
   public Map<String, Summary> summarizeByKind() {

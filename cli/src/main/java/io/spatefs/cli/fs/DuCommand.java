@@ -2,9 +2,7 @@ package io.spatefs.cli.fs;
 
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.UsageTotals;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -75,38 +73,16 @@ final class DuCommand extends OperandCommand {
     long startTotal = runningTotal;
     runningTotal += inodes ? 1 : attributes.getSize();
     boolean directory = Entries.isDirectory(attributes);
-    if (directory && (summarize || depth >= maxDepth)) {
-      runStep(() -> sumDescendants(client, path, attributes));
-    } else if (directory) {
+    if (directory) {
       visitChildren(
           client,
           path,
           attributes.getId(),
           (childPath, child) -> sumTree(client, childPath, child, depth + 1));
     }
-    if (depth == 0 || directory || all) {
+    if (depth == 0 || (!summarize && depth <= maxDepth && (directory || all))) {
       printLine(formatTotal(runningTotal - startTotal) + "\t" + path);
     }
-  }
-
-  private void sumDescendants(SpateClient client, String path, Attributes directory)
-      throws IOException {
-    UsageWalk walk = new UsageWalk(client.getAsyncClient(), SpatePath.parse(path), directory);
-    while (walk.hasNext()) {
-      runStep(() -> addTotals(walk.takeNext()));
-    }
-  }
-
-  private void addTotals(UsageTotals totals) {
-    runningTotal += inodes ? totals.getEntryCount() : totals.getByteCount();
-    totals
-        .getLinkedFileSizesMap()
-        .forEach(
-            (id, size) -> {
-              if (linkedFileIds.add(id)) {
-                runningTotal += inodes ? 1 : size;
-              }
-            });
   }
 
   private String formatTotal(long total) {

@@ -103,7 +103,7 @@ abstract class OperandCommand implements Callable<Integer> {
             if (!page.getHasMore()) {
               return;
             }
-            request = Requests.listAfter(path, Requests.MAX_PAGE_SIZE, page);
+            request = Requests.listAfter(path, Requests.DEFAULT_PAGE_SIZE, page);
           }
         });
   }

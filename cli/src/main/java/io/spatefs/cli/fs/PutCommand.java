@@ -8,17 +8,13 @@ import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.client.content.Upload;
-import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
-import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.Status;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -48,27 +44,10 @@ final class PutCommand extends TransferCommand {
             source.equals("-")
                 ? Requests.DEFAULT_FILE_MODE
                 : (int) Files.getAttribute(FileNames.toLocalPath(source), MODE_ATTRIBUTE) & 0755;
-        createFile(
-            contents,
-            Requests.create(path, mode, force),
-            input,
-            !source.equals("-") && Files.isRegularFile(FileNames.toLocalPath(source)));
+        Upload upload = new Upload(contents, Requests.create(path, mode, force));
+        runWithCleanup(contents, () -> upload.complete(input), upload::abort);
       }
     }
-  }
-
-  /** A small regular file takes one commit. A pipe is read only after {@code create} is checked. */
-  private static void createFile(
-      FileContents contents, ClientRequest.Builder create, InputStream input, boolean regular)
-      throws IOException {
-    byte[] prefix = input.readNBytes(regular ? ExtentMap.MAX_INLINE_FILE_SIZE + 1 : 0);
-    if (regular && contents.canInline(prefix.length)) {
-      contents.upload(create, prefix);
-      return;
-    }
-    Upload upload = new Upload(contents, create);
-    InputStream source = new SequenceInputStream(new ByteArrayInputStream(prefix), input);
-    runWithCleanup(contents, () -> upload.complete(source), upload::abort);
   }
 
   /** As cp does, keeps the file with its owner and mode. Its bytes change in one commit. */

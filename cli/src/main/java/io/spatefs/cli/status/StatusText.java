@@ -6,7 +6,6 @@ import io.spatefs.observability.ClusterStatus.Deployment;
 import io.spatefs.observability.ClusterStatus.Directory;
 import io.spatefs.observability.ClusterStatus.Instance;
 import io.spatefs.observability.ClusterStatus.Load;
-import io.spatefs.observability.ClusterStatus.Sender;
 import io.spatefs.observability.ClusterStatus.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,29 +63,17 @@ final class StatusText {
             status.shards().stream().sorted(Comparator.comparing(Shard::healthy)).toList(),
             maxRowCount)
         + DIRECTORIES.formatRows(status.hotDirectories(), maxRowCount)
-        + formatSenders("BUSIEST USER", status.busiestUsers(), maxRowCount)
-        + formatSenders("BUSIEST HOST", status.busiestHosts(), maxRowCount)
         + CLOCKS.formatRows(status.outlyingClocks(), maxRowCount);
-  }
-
-  private static String formatSenders(String title, List<Sender> senders, int maxRowCount) {
-    return new TextTable<Sender>()
-        .addColumn("OPS/S", sender -> Math.round(sender.operationsPerSecond()))
-        .addColumn(title, Sender::name)
-        .formatRows(senders, maxRowCount);
   }
 
   private static String formatPool(ClusterStatus.Pool pool) {
     return String.format(
-            Locale.ROOT,
-            "Spares: %d of %d suspended, in %,d MiB; training has used %,.0f s of CPU time",
-            pool.spares().stream().filter(ClusterStatus.Spare::suspended).count(),
-            pool.spares().size(),
-            pool.spares().stream().mapToLong(ClusterStatus.Spare::residentBytes).sum() >> 20,
-            pool.trainingCpuSeconds())
-        + (pool.failedTrainings() == 0
-            ? ""
-            : "; " + pool.failedTrainings() + " TRAININGS FAILED, see the namenodes' logs");
+        Locale.ROOT,
+        "Spares: %d of %d suspended, in %,d MiB; training has used %,.0f s of CPU time",
+        pool.spares().stream().filter(ClusterStatus.Spare::suspended).count(),
+        pool.spares().size(),
+        pool.spares().stream().mapToLong(ClusterStatus.Spare::residentBytes).sum() >> 20,
+        pool.trainingCpuSeconds());
   }
 
   private static String formatSummary(ClusterStatus status) {
@@ -120,12 +107,6 @@ final class StatusText {
               autoscaler.maxInstances(),
               autoscaler.startingInstances(),
               lastAction));
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "Backlog: %,d deleted directories to reclaim, %,d garbage records to collect",
-              status.backlog().deletedDirectories(),
-              status.backlog().garbageRecords()));
       if (!status.pool().spares().isEmpty()) {
         lines.add(formatPool(status.pool()));
       }

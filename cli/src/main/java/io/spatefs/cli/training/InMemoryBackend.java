@@ -47,7 +47,6 @@ final class InMemoryBackend implements StoreBackend {
                       partition,
                       operation.getClaim().getExpectedEpoch(),
                       operation.getClaim().getClaimant()));
-          case FENCE -> result.setUnfenced(store.applyFence(_ -> true, operation.getFence()));
           default -> result.setState(store.getState(partition));
         });
   }

@@ -27,6 +27,7 @@ import java.util.function.Consumer;
  */
 public final class TrainingDriver implements FunctionPlatform {
   private static final int INSTANCE_COUNT = 3;
+  private static final int TASK_COUNT = 1_500;
   private static final Duration MAX_DURATION = Duration.ofSeconds(20);
 
   /** Ends a training whose operations do not finish. */
@@ -39,7 +40,7 @@ public final class TrainingDriver implements FunctionPlatform {
 
   private TrainingDriver() {}
 
-  /** Takes a {@code tls.mode} and the number of tasks. */
+  /** Takes a {@code tls.mode}. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     BufferedReader input =
         new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
@@ -58,6 +59,7 @@ public final class TrainingDriver implements FunctionPlatform {
         TrainingHost.createSettings(arguments[0], coordinatorAddress, storeAddress)
             .with(Setting.MIN_INSTANCES, INSTANCE_COUNT)
             .with(Setting.MAX_INSTANCES, INSTANCE_COUNT)
+            .with(Setting.SPLIT_RATE, TrainingWorkload.SPLIT_RATE)
             .with(Setting.INSTANCE_LIFETIME, "5s");
     NettyRuntime runtime = NettyRuntime.createClient(settings, secret);
     int partitionCount = settings.getInt(Setting.PARTITION_COUNT, 1, Integer.MAX_VALUE);
@@ -70,9 +72,7 @@ public final class TrainingDriver implements FunctionPlatform {
       workload.createInputs();
       runtime.scheduleRepeating(FAULT_INTERVAL, driver::injectFault);
       System.err.println(
-          "The training ran "
-              + workload.runTasks(Integer.parseInt(arguments[1]), MAX_DURATION)
-              + " tasks");
+          "The training ran " + workload.runTasks(TASK_COUNT, MAX_DURATION) + " tasks");
     }
     runtime.runAndWait(() -> List.copyOf(driver.addresses.keySet()).forEach(driver::stopInstance));
   }

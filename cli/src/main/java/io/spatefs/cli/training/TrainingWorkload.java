@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Repeats a pipeline's task as an ordinary user, to give a namenode typical method profiles. */
 final class TrainingWorkload implements AutoCloseable {
+  /** The directory that all tasks share exceeds this rate, and a task's own does not. */
+  static final int SPLIT_RATE = 50;
+
   private static final int WORKER_COUNT = 64;
   private static final int INPUT_DIRECTORY_COUNT = 32;
   private static final int FILES_PER_DIRECTORY = 16;
@@ -168,16 +171,7 @@ final class TrainingWorkload implements AutoCloseable {
     client.stat("/training/shared");
     client.rename(attempt + "/part", part);
     client.delete(attempt);
-    // The tree's children stay in the first fragment, which has to fetch its new entry.
-    String published = "/training/shared/task-" + taskId;
-    client.mkdirs(attempt + "/stage/output");
-    client.rename(attempt, published);
-    client.rename(part, published + "/stage/output/part");
-    client.listPage(published + "/stage/output", FILES_PER_DIRECTORY, null);
-    client.rename(published + "/stage", attempt);
-    client.stat(attempt + "/output/part");
-    client.delete(attempt, true);
-    client.delete(published, true);
+    client.delete(part);
   }
 
   private static void readInputs(SpateClient reader) throws SpateException {

@@ -19,9 +19,11 @@ public interface BlobStore {
   /** Deletes a blob, and returns whether it existed. */
   boolean deleteBlob(long fileId, ByteString key) throws IOException;
 
-  /** Returns what backups and checks need of the garbage that was fetched before this call. */
-  default CollectionHolds readCollectionHolds() throws IOException {
-    return CollectionHolds.NONE;
+  /**
+   * Returns whether a backup or a check needs the blobs that have become garbage since it began.
+   */
+  default boolean isCollectionSuspended() throws IOException {
+    return false;
   }
 
   Capacity getCapacity() throws IOException;

@@ -58,12 +58,9 @@ public record ClusterMarker(
   public static void bindDirectory(SpateClient client, DirectoryBlobStore store)
       throws IOException {
     store.requireInitialized();
-    ClusterIdentity cluster = new ClusterCheck(client).fetchIdentity();
-    if (!cluster.getDirectoryBound()) {
-      cluster =
-          ClusterCheck.proposeIdentity(
-              client, ClusterIdentity.newBuilder().setId(generateClusterId()));
-    }
+    ClusterIdentity cluster =
+        ClusterCheck.proposeIdentity(
+            client, ClusterIdentity.newBuilder().setId(generateClusterId()));
     ClusterMarker marker = store.readClusterMarker();
     if (marker.clusterId != 0 || (cluster.getDirectoryBound() && store.hasBlobs())) {
       marker.requireCluster(cluster);

@@ -13,7 +13,7 @@ final class Compaction {
   /** Larger extents are never merged: reading them costs more than opening their blobs. */
   private static final long MAX_SMALL_BYTES = 256 << 10;
 
-  private static final int MAX_NEIGHBOR_COUNT = 2 * ExtentMap.MAX_ROOT_EXTENTS;
+  private static final int MAX_NEIGHBOR_COUNT = 2 * ExtentMap.MAX_INLINE_EXTENTS;
 
   /** The extents with the indexes {@code [start, end)}. */
   record Range(int start, int end) {}
@@ -25,17 +25,6 @@ final class Compaction {
         && second != null
         && ExtentMap.getEnd(first) == second.getFileOffset()
         && Math.max(first.getLength(), second.getLength()) < MAX_SMALL_BYTES;
-  }
-
-  /**
-   * Returns whether the appender that has published {@code version} on top of {@code baseVersion}
-   * compacts. Concurrent appenders would all copy the same extents, so the version selects a few.
-   * An append at a small {@code offset} may have to move inline bytes to a blob.
-   */
-  static boolean isDueAfterAppend(long baseVersion, long version, long offset) {
-    return offset <= ExtentMap.MAX_INLINE_FILE_SIZE
-        || version <= baseVersion + 1
-        || version % ExtentMap.MAX_ROOT_EXTENTS == 0;
   }
 
   /** Returns adjacent small extents around {@code position}, or none if there are few. */
@@ -59,7 +48,7 @@ final class Compaction {
       }
       run.addLast(next);
     }
-    if (run.size() < ExtentMap.MAX_ROOT_EXTENTS) {
+    if (run.size() < ExtentMap.MAX_INLINE_EXTENTS) {
       return List.of();
     }
     List<Extent> candidates = List.copyOf(run);
@@ -74,7 +63,7 @@ final class Compaction {
    */
   static Range selectRange(List<Extent> extents) {
     int count = extents.size();
-    int minCount = Math.max(2, count - ExtentMap.MAX_ROOT_EXTENTS + 2);
+    int minCount = Math.max(2, count - ExtentMap.MAX_INLINE_EXTENTS + 2);
     Range best = new Range(0, count);
     double bestShare = 1;
     for (int start = 0; start + minCount <= count; start++) {

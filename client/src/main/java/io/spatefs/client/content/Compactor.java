@@ -76,15 +76,6 @@ final class Compactor {
             2 * usedBytes.getOrDefault(extent.getBlobKey(), 0L) < extent.getSeal().getLength());
   }
 
-  /**
-   * Moves the inline bytes of a file that has grown into a blob, so that edits stop storing them.
-   */
-  boolean evictInlineExtents() throws IOException {
-    return view.getBaseSize() <= ExtentMap.MAX_INLINE_FILE_SIZE
-        || ExtentMap.countInlineBytes(view.getBase().getExtents()) == 0
-        || copyMatches(ExtentMap::isInline);
-  }
-
   boolean copyMatches(Predicate<Extent> filter) throws IOException {
     return copyExtents(
         (extents, visitor) ->
@@ -111,8 +102,6 @@ final class Compactor {
                       .addAllExtents(blobs.sealBlobs(batch))
                       .setMinSize(ExtentMap.getEnd(batch.get(batch.size() - 1)))
                       .build();
-              // The commit may wait behind thousands, and the copied blobs each hold a descriptor.
-              blobs.retainReaders(view.getBase().getExtents());
               FileSnapshot result = registration.commitCompaction(edit, blobs);
               latest.set(result);
               blobs.deleteUnpublishedBlobs(pendingKeys);

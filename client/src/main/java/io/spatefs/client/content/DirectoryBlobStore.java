@@ -34,7 +34,6 @@ public final class DirectoryBlobStore implements BlobStore {
   private static final int SUBDIRECTORY_MODE = 01733;
   private static final int BLOB_MODE = 0444;
   private static final String MARKER_NAME = "spate-contents";
-  private static final String MIGRATION_MARKER_NAME = "spate-sources-migrated";
   private static final String MARKER_TEXT = "format 2\n";
 
   /** File systems on which the name of a new file is durable once the file has been synced. */
@@ -43,17 +42,15 @@ public final class DirectoryBlobStore implements BlobStore {
 
   private final Path root;
   private final @Nullable ClusterCheck clusterCheck;
-  private final boolean syncDeferred;
   private volatile @Nullable String fileSystemType;
 
   public DirectoryBlobStore(Path root) {
-    this(root, null, false);
+    this(root, null);
   }
 
-  private DirectoryBlobStore(Path root, @Nullable ClusterCheck clusterCheck, boolean syncDeferred) {
+  private DirectoryBlobStore(Path root, @Nullable ClusterCheck clusterCheck) {
     this.root = root;
     this.clusterCheck = clusterCheck;
-    this.syncDeferred = syncDeferred;
   }
 
   public DirectoryBlobStore(Settings settings) {
@@ -61,23 +58,7 @@ public final class DirectoryBlobStore implements BlobStore {
   }
 
   DirectoryBlobStore withCheck(ClusterCheck check) {
-    return new DirectoryBlobStore(root, check, syncDeferred);
-  }
-
-  /** Returns a store whose sealed blobs are durable only after {@link #syncFileSystem}. */
-  public DirectoryBlobStore withDeferredSync() {
-    return new DirectoryBlobStore(root, clusterCheck, true);
-  }
-
-  /** Makes all that this machine has written to the directory's file system durable. */
-  public void syncFileSystem() throws IOException {
-    // Java has no binding of syncfs.
-    String marker = root.resolve(MARKER_NAME).toAbsolutePath().toString();
-    Process sync = new ProcessBuilder("sync", "-f", marker).redirectErrorStream(true).start();
-    String output = new String(sync.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (sync.onExit().join().exitValue() != 0) {
-      throw new IOException("'sync -f " + marker + "' failed: " + output.strip());
-    }
+    return new DirectoryBlobStore(root, check);
   }
 
   public ClusterMarker readClusterMarker() throws IOException {
@@ -122,7 +103,6 @@ public final class DirectoryBlobStore implements BlobStore {
     if (isInitialized()) {
       return;
     }
-    boolean upgraded = Files.exists(getSubdirectory(0));
     setMode(Files.createDirectories(root), ROOT_MODE);
     for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
       // Private from the start: a descriptor opened before the chmod could list it later.
@@ -133,23 +113,11 @@ public final class DirectoryBlobStore implements BlobStore {
           SUBDIRECTORY_MODE);
     }
     // A backup may mount the directory read-only.
-    CollectionHold.prepareLockFile(root);
-    if (!upgraded) {
-      markSourcesMigrated();
-    }
+    CollectionLock.prepareFile(root);
     syncDirectory(root);
     Files.writeString(root.resolve(MARKER_NAME), MARKER_TEXT);
     setMode(root.resolve(MARKER_NAME), BLOB_MODE);
     syncDirectory(root);
-  }
-
-  public boolean needsSourceMigration() {
-    return Files.notExists(root.resolve(MIGRATION_MARKER_NAME));
-  }
-
-  /** Records that {@link SourceMigration} has nothing left to do. */
-  public void markSourcesMigrated() throws IOException {
-    Files.write(root.resolve(MIGRATION_MARKER_NAME), new byte[0]);
   }
 
   /** Throws unless the directory {@linkplain #isInitialized is initialized}. */
@@ -204,12 +172,8 @@ public final class DirectoryBlobStore implements BlobStore {
 
   @Override
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
-    Path path = getBlobPath(fileId, key);
-    // One system call. The rest tells a missing blob from a failure.
-    if (path.toFile().delete()) {
-      return true;
-    }
     requireInitialized();
+    Path path = getBlobPath(fileId, key);
     // A user who put a directory there must not block the collection of a partition.
     if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path)) {
       return true;
@@ -220,14 +184,14 @@ public final class DirectoryBlobStore implements BlobStore {
   }
 
   @Override
-  public CollectionHolds readCollectionHolds() throws IOException {
+  public boolean isCollectionSuspended() throws IOException {
     requireInitialized();
     if (clusterCheck != null) {
       // A collector registers no writer, so no other reply tells it of a restore.
       clusterCheck.fetchIdentity();
       clusterCheck.requireOwnDirectory(root);
     }
-    return CollectionHold.readHolds(root);
+    return CollectionLock.isHeld(root);
   }
 
   @Override
@@ -268,16 +232,21 @@ public final class DirectoryBlobStore implements BlobStore {
   /** Makes the name of a synced blob durable. Only its owner can open a subdirectory to sync it. */
   private void syncName(Path blob) throws IOException {
     Path directory = requireNonNull(blob.getParent());
+    if (Files.isReadable(directory)) {
+      syncDirectory(directory);
+      return;
+    }
     if (fileSystemType == null) {
       fileSystemType = Files.getFileStore(directory).type();
     }
-    if (NAME_SYNCING_TYPES.contains(fileSystemType)) {
-      return;
-    }
-    if (Files.isReadable(directory)) {
-      syncDirectory(directory);
-    } else {
-      syncFileSystem();
+    if (!NAME_SYNCING_TYPES.contains(fileSystemType)) {
+      // Java has no binding of syncfs.
+      String marker = root.resolve(MARKER_NAME).toAbsolutePath().toString();
+      Process sync = new ProcessBuilder("sync", "-f", marker).redirectErrorStream(true).start();
+      String output = new String(sync.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (sync.onExit().join().exitValue() != 0) {
+        throw new IOException("'sync -f " + marker + "' failed: " + output.strip());
+      }
     }
   }
 
@@ -323,10 +292,8 @@ public final class DirectoryBlobStore implements BlobStore {
 
     @Override
     public synchronized void seal() throws IOException {
-      if (!syncDeferred) {
-        channel.force(true);
-        syncName(path);
-      }
+      channel.force(true);
+      syncName(path);
     }
 
     @Override

@@ -13,7 +13,7 @@ final class ExtentCopier {
   private final FileBlobs blobs;
   private final WriterRegistration owner;
   private final BatchConsumer consumer;
-  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private ExtentMap batch = new ExtentMap(List.of());
   private BlobAppender appender;
   private long copiedEnd;
@@ -37,15 +37,13 @@ final class ExtentCopier {
     }
     // A source or a blob of format 1 may be a sparse file.
     boolean maybeSparse =
-        !extent.hasSeal()
-            && !ExtentMap.isInline(extent)
-            && !blobs.getUnpublishedKeys().contains(extent.getBlobKey());
+        !extent.hasSeal() && !blobs.getUnpublishedKeys().contains(extent.getBlobKey());
     copiedEnd = extent.getFileOffset();
     for (long done = 0; done < extent.getLength(); done += BUFFER_BYTES) {
       int length = (int) Math.min(BUFFER_BYTES, extent.getLength() - done);
       blobs
           .getReader(extent)
-          .readFully(extent, extent.getBlobOffset() + done, prepareBuffer(length));
+          .readFully(extent, extent.getBlobOffset() + done, buffer.clear().limit(length));
       buffer.flip();
       long fileOffset = extent.getFileOffset() + done;
       if (maybeSparse) {
@@ -61,17 +59,9 @@ final class ExtentCopier {
   void copyRange(FileView view, long start, long end) throws IOException {
     copiedEnd = start;
     for (long offset = start; offset < end; offset += BUFFER_BYTES) {
-      view.readFully(prepareBuffer((int) Math.min(BUFFER_BYTES, end - offset)), offset);
+      view.readFully(buffer.clear().limit((int) Math.min(BUFFER_BYTES, end - offset)), offset);
       copyRun(offset, buffer.flip());
     }
-  }
-
-  /** Grows the buffer on demand: thousands of appenders may each be copying one line. */
-  private ByteBuffer prepareBuffer(int length) {
-    if (buffer.capacity() < length) {
-      buffer = ByteBuffer.allocate(length);
-    }
-    return buffer.clear().limit(length);
   }
 
   private void copyRun(long fileOffset, ByteBuffer bytes) throws IOException {

@@ -9,26 +9,8 @@ import java.nio.file.NoSuchFileException;
 
 /** An open blob or source, from which any of its extents can be read. Not thread-safe. */
 interface ExtentReader extends Closeable {
-  /** Reads all inline extents. */
-  ExtentReader INLINE =
-      new ExtentReader() {
-        @Override
-        public void readFully(Extent extent, long blobOffset, ByteBuffer destination) {
-          int start = (int) blobOffset;
-          extent.getData().substring(start, start + destination.remaining()).copyTo(destination);
-        }
-
-        @Override
-        public void close() {}
-      };
-
   /** Fills {@code destination} with the bytes of {@code extent} from {@code blobOffset} on. */
   void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
-
-  /** Returns whether a read at {@code blobOffset} needs no seek. */
-  default boolean isPositionedAt(long blobOffset) {
-    return true;
-  }
 
   static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
     return open(store, SourceOpener.DIRECT, fileId, extent);
@@ -41,7 +23,7 @@ interface ExtentReader extends Closeable {
     }
     BlobStore.Blob blob = openBlob(store, fileId, extent);
     if (extent.hasSeal()) {
-      return new PrefetchingReader(() -> new BlobReader(blob, fileId, extent.getSeal()));
+      return new BlobReader(blob, fileId, extent.getSeal());
     }
     return new ExtentReader() {
       @Override

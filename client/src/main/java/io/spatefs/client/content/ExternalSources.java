@@ -86,25 +86,6 @@ public final class ExternalSources {
     return source.toBuilder().setChecksum(checksum.computeValue()).build();
   }
 
-  /**
-   * Like {@link #addChecksum}, but fails unless the ctime proves that the bytes are the adopted
-   * ones.
-   */
-  static ExternalSource addChecksumIfIntact(ExternalSource source, DataSeeker seeker)
-      throws IOException {
-    SourceReader.checkSource(source);
-    // A listing recorded no ctime. Without one, every reader would verify the checksum.
-    ExternalSource dated =
-        source.getCtimeNanos() != 0
-            ? source
-            : source.toBuilder()
-                .setCtimeNanos(readIdentity(getPath(source)).getCtimeNanos())
-                .build();
-    SourceChecksum checksum = new SourceChecksum();
-    getData(dated, seeker).visitRuns(checksum);
-    return dated.toBuilder().setChecksum(checksum.computeValue()).build();
-  }
-
   /** Deletes {@code source} unless it has changed. */
   static void deleteSource(ExternalSource source) throws IOException {
     try (SourceReader reader = new SourceReader(source)) {

@@ -4,12 +4,10 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,13 +23,10 @@ final class FileBlobs {
   private final SourceOpener sourceOpener;
   private final long fileId;
 
-  /** The idle readers, most recently used first. Concurrent reads leave several of one blob. */
-  private final Deque<NamedReader> readers = new ArrayDeque<>();
+  /** By blob key, or by the path of a source. The least recently used comes first. */
+  private final Map<ByteString, ExtentReader> readers = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<ByteString, UnpublishedBlob> unpublishedBlobs = new HashMap<>();
-
-  /** {@code name} is a blob key or an encoded source. */
-  record NamedReader(ByteString name, ExtentReader reader) {}
 
   /** {@code owner} has reserved the key. Without one, the blob has no name in the store. */
   private static final class UnpublishedBlob {
@@ -76,47 +71,13 @@ final class FileBlobs {
   }
 
   ExtentReader getReader(Extent extent) throws IOException {
-    if (ExtentMap.isInline(extent)) {
-      return ExtentReader.INLINE;
-    }
     UnpublishedBlob unpublished = unpublishedBlobs.get(extent.getBlobKey());
-    if (unpublished != null) {
-      return unpublished.writer;
+    ExtentReader reader = unpublished != null ? unpublished.writer : readers.get(getName(extent));
+    if (reader == null) {
+      reader = ExtentReader.open(store, sourceOpener, fileId, extent);
+      addReader(getName(extent), reader);
     }
-    NamedReader named = acquireReader(extent);
-    releaseReader(named);
-    return named.reader();
-  }
-
-  /** Returns whether {@code extent} is in a published blob, for {@link #acquireReader}. */
-  boolean isInPublishedBlob(Extent extent) {
-    return !extent.getBlobKey().isEmpty() && !unpublishedBlobs.containsKey(extent.getBlobKey());
-  }
-
-  /** Returns a reader that nothing else uses or closes until {@link #releaseReader}. */
-  NamedReader acquireReader(Extent extent) throws IOException {
-    ByteString name = getName(extent);
-    NamedReader selected = null;
-    for (NamedReader idle : readers) {
-      if (idle.name().equals(name)) {
-        selected = idle;
-        if (idle.reader().isPositionedAt(extent.getBlobOffset())) {
-          break;
-        }
-      }
-    }
-    if (selected == null) {
-      return new NamedReader(name, ExtentReader.open(store, sourceOpener, fileId, extent));
-    }
-    readers.remove(selected);
-    return selected;
-  }
-
-  void releaseReader(NamedReader named) throws IOException {
-    readers.addFirst(named);
-    if (readers.size() > MAX_READER_COUNT) {
-      readers.removeLast().reader().close();
-    }
+    return reader;
   }
 
   /** Returns the number of bytes in the unpublished blobs that {@code extents} use. */
@@ -162,7 +123,7 @@ final class FileBlobs {
         UnpublishedBlob blob = getUnpublished(key);
         unpublishedBlobs.remove(key);
         if (blob.maybePublished) {
-          releaseReader(new NamedReader(key, blob.writer));
+          addReader(key, blob.writer);
         } else {
           blob.writer.close();
           store.deleteBlob(fileId, key);
@@ -176,14 +137,22 @@ final class FileBlobs {
 
   /** Closes the published blobs and the sources that {@code extents} do not use. */
   void retainReaders(List<Extent> extents) throws IOException {
-    List<ByteString> usedNames = extents.stream().map(FileBlobs::getName).toList();
-    for (Iterator<NamedReader> idle = readers.iterator(); idle.hasNext(); ) {
-      NamedReader named = idle.next();
-      if (!usedNames.contains(named.name())) {
-        idle.remove();
-        named.reader().close();
-      }
+    Set<ByteString> unusedNames = new HashSet<>(readers.keySet());
+    extents.forEach(extent -> unusedNames.remove(getName(extent)));
+    for (ByteString name : unusedNames) {
+      closeReader(name);
     }
+  }
+
+  private void addReader(ByteString name, ExtentReader reader) throws IOException {
+    readers.put(name, reader);
+    if (readers.size() > MAX_READER_COUNT) {
+      closeReader(readers.keySet().iterator().next());
+    }
+  }
+
+  private void closeReader(ByteString name) throws IOException {
+    Objects.requireNonNull(readers.remove(name)).close();
   }
 
   private UnpublishedBlob getUnpublished(ByteString key) {
@@ -191,6 +160,6 @@ final class FileBlobs {
   }
 
   private static ByteString getName(Extent extent) {
-    return ExtentMap.isExternal(extent) ? extent.getSource().toByteString() : extent.getBlobKey();
+    return ExtentMap.isExternal(extent) ? extent.getSource().getPath() : extent.getBlobKey();
   }
 }

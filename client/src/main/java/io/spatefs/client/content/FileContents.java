@@ -4,19 +4,13 @@ import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
-import io.spatefs.client.session.LeasedSession;
-import io.spatefs.client.session.WriterReleases;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.ExternalSource;
-import io.spatefs.protocol.wire.PageReference;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -34,14 +28,11 @@ public final class FileContents implements AutoCloseable {
   private final BlobStore blobStore;
   private final ClusterCheck clusterCheck;
   private final @Nullable RequestExecutor resumer;
-  private final InlineFiles inlineFiles;
-  private final LeasedSession session;
-  private final WriterReleases releases;
+  private final Leases leases;
   private volatile SourceOpener sourceOpener = SourceOpener.DIRECT;
 
-  /** Writes all bytes to {@code blobStore}, including those of small files. */
   public FileContents(SpateClient client, BlobStore blobStore) {
-    this(client, blobStore, Settings.DEFAULTS.with(Setting.CONTENT_INLINE_MAX, 0));
+    this(client, blobStore, Settings.DEFAULTS);
   }
 
   /** Uses the directory {@code content.directory}. */
@@ -51,23 +42,20 @@ public final class FileContents implements AutoCloseable {
 
   /** Renews open files often enough for the collector's timeouts in {@code settings}. */
   public FileContents(SpateClient client, BlobStore blobStore, Settings settings) {
-    this.client = client;
-    clusterCheck = new ClusterCheck(client);
-    this.blobStore = clusterCheck.guardStore(blobStore);
-    inlineFiles = new InlineFiles(settings);
-    resumer = null;
-    session = new LeasedSession(client, settings);
-    releases = new WriterReleases(client, session, settings);
+    this(client, blobStore, new ClusterCheck(client), null, new Leases(client::execute, settings));
   }
 
-  private FileContents(FileContents original, RequestExecutor resumer) {
-    client = original.client;
-    blobStore = original.blobStore;
-    clusterCheck = original.clusterCheck;
-    inlineFiles = original.inlineFiles;
+  private FileContents(
+      SpateClient client,
+      BlobStore blobStore,
+      ClusterCheck clusterCheck,
+      @Nullable RequestExecutor resumer,
+      Leases leases) {
+    this.client = client;
+    this.blobStore = clusterCheck.guardStore(blobStore);
+    this.clusterCheck = clusterCheck;
     this.resumer = resumer;
-    session = original.session;
-    releases = original.releases;
+    this.leases = leases;
   }
 
   /**
@@ -95,7 +83,7 @@ public final class FileContents implements AutoCloseable {
                     .setTimestampMicros(timestampMicros)
                     .setFingerprint(fingerprint.getAsLong())
                     .build());
-    return new FileContents(this, executor);
+    return new FileContents(client, blobStore, clusterCheck, executor, leases);
   }
 
   public SpateClient getClient() {
@@ -185,43 +173,18 @@ public final class FileContents implements AutoCloseable {
     new Upload(this, create).complete(source);
   }
 
-  /** Like {@link #upload(ClientRequest.Builder, InputStream)}. A small file takes one commit. */
-  public void upload(ClientRequest.Builder create, byte[] bytes) throws IOException {
-    if (canInline(bytes.length)) {
-      executeMutation(Requests.withData(create, bytes));
-    } else {
-      upload(create, new ByteArrayInputStream(bytes));
-    }
-  }
-
-  /** Returns whether a file of {@code size} bytes is kept in the metadata store, without a blob. */
-  public boolean canInline(long size) {
-    return inlineFiles.canInline(size);
-  }
-
-  ExtentPage readPage(PageReference reference) throws SpateException {
-    return inlineFiles.readPage(client, reference);
-  }
-
   /** Waits briefly for the registrations of closed files to end. Those that do not will expire. */
   @Override
   public void close() {
-    releases.awaitReleases();
-    session.close();
+    leases.awaitRequests();
   }
 
   WriterRegistration registerWriter(ClientRequest.Builder request) throws SpateException {
     // Loaded now, so that the first write needs no request and succeeds during an outage.
     clusterCheck.loadIdentity();
-    WriterRegistration writer = new WriterRegistration(this, releases, request);
+    WriterRegistration writer = new WriterRegistration(client, this::executeMutation, request);
     clusterCheck.observeRegistration(writer.getInitialReply().getContent());
-    try {
-      writer.joinSession();
-    } catch (SpateException e) {
-      writer.scheduleExpiry();
-      throw new OutcomeUnknownException(
-          "the file was opened in another session: " + e.getMessage());
-    }
+    leases.addWriter(writer);
     return writer;
   }
 
@@ -229,8 +192,7 @@ public final class FileContents implements AutoCloseable {
     return resumer != null;
   }
 
-  /** Returns the session that keeps the files of this object open. */
-  public LeasedSession getSession() {
-    return session;
+  Leases getLeases() {
+    return leases;
   }
 }

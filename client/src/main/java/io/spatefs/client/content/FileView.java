@@ -2,7 +2,6 @@ package io.spatefs.client.content;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.SpateException;
-import io.spatefs.client.core.LruMap;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -29,7 +28,7 @@ final class FileView {
     this.contents = contents;
     this.blobs = blobs;
     this.base = base;
-    pinBase();
+    contents.getLeases().pinFile(this, base);
   }
 
   FileSnapshot getBase() {
@@ -48,10 +47,6 @@ final class FileView {
     return pendingEdit.getSize(getBaseSize());
   }
 
-  boolean canInline() {
-    return contents.canInline(getSize());
-  }
-
   PublishedExtents getPublishedExtents() {
     return new PublishedExtents(base.getExtents(), this::loadPage);
   }
@@ -59,7 +54,7 @@ final class FileView {
   /** Continues from {@code snapshot}, with the same unpublished changes. */
   void rebase(FileSnapshot snapshot) throws IOException {
     base = snapshot;
-    pinBase();
+    contents.getLeases().pinFile(this, snapshot);
     if (!snapshot.hasPages()) {
       blobs.retainReaders(snapshot.getExtents());
     }
@@ -72,7 +67,7 @@ final class FileView {
   }
 
   void close() throws IOException {
-    contents.getSession().unpinFile(this);
+    contents.getLeases().unpinFile(this);
     blobs.retainReaders(List.of());
   }
 
@@ -115,14 +110,10 @@ final class FileView {
     }
   }
 
-  private void pinBase() {
-    contents.getSession().pinFile(this, base.attributes().getId(), base.getVersion());
-  }
-
   private ExtentPage loadPage(PageReference reference) throws SpateException {
     ExtentPage page = cachedPages.get(reference.getKey());
     if (page == null) {
-      page = contents.readPage(reference);
+      page = ContentCalls.readPage(contents.getClient(), reference);
       cachedPages.put(reference.getKey(), page);
     }
     return page;

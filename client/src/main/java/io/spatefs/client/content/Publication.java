@@ -35,7 +35,6 @@ final class Publication {
 
   private int partIndex;
   private boolean gapFillingFailed;
-  private boolean inlineRejected;
 
   private interface CopyTask {
     void copyWith(ExtentCopier copier) throws IOException;
@@ -64,25 +63,19 @@ final class Publication {
       result = commitNextPart(closing);
     } while (parts.isEmpty() || partIndex < parts.size());
     registration.clearLockSessions();
-    boolean compactionDue =
-        !view.getPendingEdit().isAppendOnly()
-            || Compaction.isDueAfterAppend(
-                view.getBase().getVersion(),
-                result.getVersion(),
-                result.attributes().getSize() - parts.get(0).getMinSize());
     try {
       view.clearPendingEdit();
     } finally {
       view.rebase(result);
     }
     ContentEdit last = parts.get(parts.size() - 1);
-    if (compactionDue && !registration.isClosedByCommit() && result.reply().getReadable()) {
+    if (!closing && result.reply().getReadable()) {
       compactNear(
           last.getAppend() || last.getExtentsCount() == 0
               ? view.getBaseSize()
               : ExtentMap.getEnd(last.getExtents(last.getExtentsCount() - 1)));
     }
-    return registration.isClosedByCommit();
+    return closing;
   }
 
   private FileSnapshot commitNextPart(boolean closing) throws IOException {
@@ -98,10 +91,6 @@ final class Publication {
     partIndex = result.reply().getResult() == ContentReply.Result.APPLIED ? partIndex + 1 : 0;
     if (result.isConflict() && parts.get(0).hasRequiredVersion()) {
       gapFillingFailed = true;
-      parts = List.of();
-    } else if (result.isConflict() && !view.getPendingEdit().getInlineExtents().isEmpty()) {
-      // Another writer may have extended the file.
-      inlineRejected = true;
       parts = List.of();
     } else if (result.isConflict()) {
       rewritePlaintext(result);
@@ -148,14 +137,12 @@ final class Publication {
 
   /**
    * Makes the pending bytes durable. They are first copied into file order if they are too
-   * fragmented, mostly overwritten, in a blob whose fsync has failed, or inline in a file that has
-   * grown.
+   * fragmented, mostly overwritten, or in a blob whose fsync has failed.
    */
   private List<List<Extent>> sealBatches(PendingEdit pending) throws IOException {
     List<Extent> extents = pending.getExtents();
     long dataBytes = ExtentMap.countDataBytes(extents);
     if (extents.size() <= ExtentMap.MAX_EDIT_EXTENTS
-        && (pending.getInlineExtents().isEmpty() || (!inlineRejected && view.canInline()))
         && blobs.canSeal(extents)
         && !ExtentMap.isMostlyUnused(blobs.countWrittenBytes(extents) - dataBytes, dataBytes)) {
       return List.of(blobs.sealBlobs(extents));
@@ -210,19 +197,14 @@ final class Publication {
   private boolean mayNeedCompaction() {
     FileSnapshot base = view.getBase();
     return base.reply().getReadable()
-        && !(view.canInline() && ExtentMap.isFullyInline(base.getExtents()))
         && (base.hasPages()
-            || base.getExtents().size() + 1 >= ExtentMap.MAX_ROOT_EXTENTS
+            || base.getExtents().size() + 1 >= ExtentMap.MAX_INLINE_EXTENTS
             || view.getPendingEdit().isOverwriting(view.getBaseSize()));
   }
 
   private void compactNear(long position) {
     try {
-      compactor.evictInlineExtents();
-      // The namenode merges adjacent inline extents.
-      if (!ExtentMap.isFullyInline(view.getBase().getExtents())) {
-        compactor.mergeSmallExtentsNear(position);
-      }
+      compactor.mergeSmallExtentsNear(position);
       compactor.reclaimUnusedBytes();
     } catch (IOException e) {
       LOGGER.debug("the writes were published, but the file was not compacted", e);

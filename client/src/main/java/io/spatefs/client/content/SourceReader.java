@@ -3,7 +3,6 @@ package io.spatefs.client.content;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.client.core.LruMap;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.ExternalSourceOrBuilder;
@@ -38,8 +37,8 @@ final class SourceReader implements ExtentReader {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /**
-   * The kernel reuses the lowest free descriptor, so one that a reader has just closed usually
-   * matches. A search of all descriptors takes a millisecond.
+   * The kernel reuses the lowest free descriptor, so one of the last ones found usually matches
+   * again. A search of all descriptors takes a millisecond.
    */
   private static final Map<String, Boolean> RECENT_DESCRIPTORS = new LruMap<>(64);
 
@@ -166,9 +165,6 @@ final class SourceReader implements ExtentReader {
 
   @Override
   public void close() throws IOException {
-    synchronized (RECENT_DESCRIPTORS) {
-      RECENT_DESCRIPTORS.put(String.valueOf(descriptor.getFileName()), true);
-    }
     channel.close();
   }
 
@@ -263,24 +259,23 @@ final class SourceReader implements ExtentReader {
     }
     for (int index = recentNames.size() - 1; index >= 0; index--) {
       if (hasState(recentNames.get(index), expected)) {
-        return claimDescriptor(recentNames.get(index));
+        return rememberDescriptor(recentNames.get(index));
       }
     }
     try (DirectoryStream<Path> links = Files.newDirectoryStream(DESCRIPTORS)) {
       for (Path link : links) {
         String name = String.valueOf(link.getFileName());
         if (hasState(name, expected)) {
-          return claimDescriptor(name);
+          return rememberDescriptor(name);
         }
       }
     }
     throw new IOException("the descriptor of an adopted source is not in " + DESCRIPTOR_STATES);
   }
 
-  /** Spares other readers the test of a descriptor that is in use. */
-  private static Path claimDescriptor(String name) {
+  private static Path rememberDescriptor(String name) {
     synchronized (RECENT_DESCRIPTORS) {
-      RECENT_DESCRIPTORS.remove(name);
+      RECENT_DESCRIPTORS.put(name, true);
     }
     return DESCRIPTORS.resolve(name);
   }

@@ -132,36 +132,6 @@ public final class StoredContents {
   }
 
   /**
-   * Returns the stored bytes of the small, sealed blob that {@code extents} share, in one read.
-   *
-   * @throws ContentException if the bytes of an extent are missing or damaged
-   */
-  public static byte[] readSealedBlob(BlobStore store, long fileId, List<Extent> extents)
-      throws IOException {
-    Extent first = extents.get(0);
-    byte[] bytes = new byte[Math.toIntExact(getStoredLength(first))];
-    try (BlobStore.Blob blob = ExtentReader.openBlob(store, fileId, first)) {
-      blob.readFully(ByteBuffer.wrap(bytes), 0);
-    }
-    BlobStore.Blob buffered =
-        new BlobStore.Blob() {
-          @Override
-          public void readFully(ByteBuffer destination, long position) {
-            destination.put(bytes, (int) position, destination.remaining());
-          }
-
-          @Override
-          public void close() {}
-        };
-    try (BlobReader reader = new BlobReader(buffered, fileId, first.getSeal())) {
-      for (Extent extent : extents) {
-        reader.verifyRange(extent.getBlobOffset(), extent.getBlobOffset() + extent.getLength());
-      }
-    }
-    return bytes;
-  }
-
-  /**
    * Copies the blob of {@code extent} durably and verbatim. A blob of format 1 has no recorded
    * length, so it is copied up to the end of {@code extent}: pass the one that ends last.
    */

@@ -6,8 +6,6 @@ import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
-import io.spatefs.client.session.LeasedSession;
-import io.spatefs.client.session.WriterReleases;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.SpatePath;
@@ -20,6 +18,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,7 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's registration, which lasts until it is ended or its session expires. Thread-safe.
+ * A writer's registration in a file's entry, which it follows through renames. Thread-safe, because
+ * it is renewed in the background.
  *
  * <p>Only the registration and the edits use the executor of a repeatable view. Whether the other
  * requests are sent depends on timing, so they would shift its request ids.
@@ -38,8 +38,6 @@ final class WriterRegistration {
 
   private final SpateClient client;
   private final RequestExecutor executor;
-  private final LeasedSession session;
-  private final WriterReleases releases;
   private final ClientRequest.Builder commitTemplate;
   private final ClientReply initialReply;
   private final Deque<ByteString> releasedKeys = new ArrayDeque<>();
@@ -47,38 +45,29 @@ final class WriterRegistration {
   /** Reserved and unused, so that creating the next blob needs no request. */
   private @Nullable ByteString spareKey;
 
-  /** The last request, if its outcome is unknown. A later one must not overtake it. */
+  /** The last request, if its outcome is unknown. It may have consumed a forwarding record. */
   private @Nullable ClientRequest unresolvedRequest;
 
   /** The lock sessions under which the unpublished writes were made. */
   private final Set<Long> lockSessionIds = ConcurrentHashMap.newKeySet();
 
-  /** Set without the monitor, which a commit holds during an outage. */
+  /** Set without the monitor, which a renewal holds during an outage. */
   private volatile @Nullable ActingUser actingUser;
 
   private long commitCount;
-
-  /** The reply to the commit that has ended the registration. */
-  private @Nullable ClientReply closingReply;
-
-  private long closingCommitNumber;
-
-  /** The session that the stored registration names. */
-  private long storedSessionId;
+  private volatile long renewalNanos = System.nanoTime();
 
   /** Runs {@code request}, a {@code CREATE} or an {@code OPEN_FOR_WRITE}, with a new writer. */
-  WriterRegistration(FileContents contents, WriterReleases releases, ClientRequest.Builder request)
+  WriterRegistration(SpateClient client, RequestExecutor executor, ClientRequest.Builder request)
       throws SpateException {
-    this.client = contents.getClient();
-    this.executor = contents::executeMutation;
-    this.session = contents.getSession();
-    this.releases = releases;
+    this.client = client;
+    this.executor = executor;
     ByteString firstKey = ContentCalls.generateKey();
     ClientRequests.getWriterBuilder(request)
         .clear()
         .setToken(ContentCalls.generateKey())
         .addReservedKeys(firstKey);
-    initialReply = sendOpen(request);
+    initialReply = executor.execute(request);
     commitTemplate =
         ClientRequest.newBuilder()
             .setPath(Requests.getResolvedPath(request, initialReply).encode())
@@ -87,7 +76,6 @@ final class WriterRegistration {
       actingUser = request.getActingUser();
     }
     updateRegistration(initialReply.getContent(), firstKey);
-    releases.cancelExpiry(ClientRequests.getWriter(commitTemplate).getToken());
   }
 
   ClientReply getInitialReply() {
@@ -98,10 +86,10 @@ final class WriterRegistration {
   synchronized @Nullable ByteString reserveKey() throws SpateException {
     try {
       if (spareKey == null) {
-        sendEmptyCommit();
+        renewLease();
       }
     } catch (OperationFailedException e) {
-      if (!isEnded(e)) {
+      if (e.getStatus() != Status.NOT_FOUND) {
         throw e;
       }
     }
@@ -131,10 +119,6 @@ final class WriterRegistration {
     return result;
   }
 
-  synchronized boolean isClosedByCommit() {
-    return closingReply != null;
-  }
-
   /** Keeps the next edit from passing for a repeat of a failed one, which may have been applied. */
   synchronized void skipCommitNumber() {
     commitCount++;
@@ -157,78 +141,16 @@ final class WriterRegistration {
     lockSessionIds.clear();
   }
 
-  /** Fails with {@code NOT_FOUND} if the file was deleted. */
-  synchronized void sendEmptyCommit() throws SpateException {
+  boolean isIdleFor(Duration duration) {
+    return System.nanoTime() - renewalNanos >= duration.toNanos();
+  }
+
+  synchronized void renewLease() throws SpateException {
     sendCommit(client::execute, CommitContentRequest.newBuilder());
   }
 
-  /** Moves the registration to the current session, if a repeated request id returned another's. */
-  synchronized void joinSession() throws SpateException {
-    try {
-      if (storedSessionId != session.getId()) {
-        sendEmptyCommit();
-      }
-    } catch (OperationFailedException e) {
-      if (!isEnded(e)) {
-        throw e;
-      }
-    }
-  }
-
-  /** Records that a commit has ended the registration. */
-  void recordClose() {
-    session.removeReference();
-  }
-
-  /** Ends the registration in the background: that publishes nothing, so no caller has to wait. */
-  synchronized void releaseInBackground() {
-    CommitContentRequest.Builder content = CommitContentRequest.newBuilder().setClose(true);
-    addReleasedKeys(content);
-    releases.sendRelease(createRequest(content));
-  }
-
-  /** Leaves the registration to a repeated call, or else lets it expire. */
-  synchronized void scheduleExpiry() {
-    scheduleExpiry(commitTemplate.getLocator().getPartition(), commitTemplate);
-  }
-
-  private void scheduleExpiry(int partition, ClientRequest.Builder request) {
-    releases.scheduleExpiry(
-        partition, ClientRequests.getWriter(request).getToken(), storedSessionId);
-  }
-
-  private ClientReply sendOpen(ClientRequest.Builder request) throws SpateException {
-    session.addReference();
-    try {
-      storedSessionId = session.awaitCredential().getId();
-      ClientRequests.getWriterBuilder(request).setSessionId(storedSessionId);
-      return executor.execute(request);
-    } catch (SpateException | RuntimeException e) {
-      if (e instanceof OutcomeUnknownException unknown && unknown.getRequest().isPresent()) {
-        scheduleExpiry(unknown.getRequest().get().getPartition(), request);
-      } else {
-        session.removeReference();
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isEnded(OperationFailedException failure) {
-    return failure.getStatus() == Status.NOT_FOUND || failure.getStatus() == Status.ID_MISMATCH;
-  }
-
-  private void addReleasedKeys(CommitContentRequest.Builder content) {
-    if (content.getClose() && spareKey != null) {
-      releasedKeys.add(spareKey);
-      spareKey = null;
-    }
-    releasedKeys.stream().limit(MAX_RELEASED_KEY_COUNT).forEach(content::addReleasedKeys);
-  }
-
-  private ClientRequest.Builder createRequest(CommitContentRequest.Builder content) {
-    ActingUser user = actingUser;
-    ClientRequest.Builder request = commitTemplate.clone().mergeCommitContent(content.build());
-    return user == null ? request : request.setActingUser(user);
+  synchronized void unregister() throws SpateException {
+    sendCommit(client::execute, CommitContentRequest.newBuilder().setClose(true));
   }
 
   private FileSnapshot sendEdit(
@@ -250,24 +172,25 @@ final class WriterRegistration {
 
   private FileSnapshot sendCommit(RequestExecutor sender, CommitContentRequest.Builder content)
       throws SpateException {
-    content.getWriterBuilder().setSessionId(session.awaitCredential().getId());
-    addReleasedKeys(content);
+    if (content.getClose() && spareKey != null) {
+      releasedKeys.add(spareKey);
+      spareKey = null;
+    }
+    releasedKeys.stream().limit(MAX_RELEASED_KEY_COUNT).forEach(content::addReleasedKeys);
     ByteString addedKey =
         spareKey == null && !content.getClose() ? ContentCalls.generateKey() : null;
     if (addedKey != null) {
       content.getWriterBuilder().addReservedKeys(addedKey);
     }
     resolveLastRequest();
-    if (closingReply != null && content.getCommitNumber() == closingCommitNumber) {
-      return FileSnapshot.decode(closingReply);
-    }
-
-    if (content.getClose() && closingReply == null) {
-      closingCommitNumber = content.getCommitNumber();
+    if (actingUser != null) {
+      commitTemplate.setActingUser(actingUser);
     }
     ClientReply reply;
     try {
-      reply = sender.execute(createRequest(content));
+      do {
+        reply = sender.execute(commitTemplate.clone().mergeCommitContent(content.build()));
+      } while (followMove(reply.getContent()));
     } catch (OutcomeUnknownException e) {
       unresolvedRequest = e.getRequest().orElse(null);
       throw e;
@@ -275,7 +198,6 @@ final class WriterRegistration {
     if (reply.getContent().getResult() == ContentReply.Result.APPLIED) {
       releasedKeys.removeAll(content.getReleasedKeysList());
       updateRegistration(reply.getContent(), addedKey);
-      closingReply = content.getClose() ? reply : null;
     }
     return FileSnapshot.decode(reply);
   }
@@ -283,11 +205,9 @@ final class WriterRegistration {
   private void resolveLastRequest() throws SpateException {
     if (unresolvedRequest != null) {
       try {
-        ClientReply reply = client.resume(unresolvedRequest);
-        updateRegistration(reply.getContent(), null);
-        if (unresolvedRequest.getCommitContent().getClose()
-            && reply.getContent().getResult() == ContentReply.Result.APPLIED) {
-          closingReply = reply;
+        ContentReply reply = client.resume(unresolvedRequest).getContent();
+        if (!followMove(reply)) {
+          updateRegistration(reply, null);
         }
       } catch (OperationFailedException e) {
         // The next request gets the same error, if it still holds.
@@ -297,6 +217,18 @@ final class WriterRegistration {
       }
       unresolvedRequest = null;
     }
+  }
+
+  private boolean followMove(ContentReply reply) {
+    if (reply.getResult() != ContentReply.Result.MOVED) {
+      return false;
+    }
+    commitTemplate.setLocator(reply.getLocator());
+    // A forwarding record of storage format 1 has no path.
+    if (!reply.getMovedPath().isEmpty()) {
+      commitTemplate.setPath(reply.getMovedPath());
+    }
+    return true;
   }
 
   /** Under a repeated request id, the reply has the token and the key of the first execution. */
@@ -309,11 +241,12 @@ final class WriterRegistration {
           .setLocator(reply.getLocator())
           .getCommitContentBuilder()
           .getWriterBuilder()
-          .setToken(writer.getToken());
+          .setToken(writer.getToken())
+          .setExpiryMicros(writer.getExpiryMicros());
       if (addedKey != null && writer.getReservedKeysList().contains(addedKey)) {
         spareKey = addedKey;
       }
-      storedSessionId = writer.getSessionId();
+      renewalNanos = System.nanoTime();
     }
   }
 }

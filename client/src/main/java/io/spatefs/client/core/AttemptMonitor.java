@@ -1,15 +1,11 @@
 package io.spatefs.client.core;
 
-import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.Status;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when an attempt of a {@link Call} has failed and when the next is due. Times are of the
- * {@link TimeoutClock}.
- */
+/** The timers of one {@link Call}: decides when an attempt has failed and when the next is due. */
 final class AttemptMonitor {
   /**
    * An attempt that is this old is resent if its partition has a new owner and its link is silent.
@@ -31,6 +27,9 @@ final class AttemptMonitor {
 
   private long attemptStartNanos;
 
+  /** The age of the latest attempt when it pinged its relay, or 0. */
+  private long pingAgeNanos;
+
   private long resendNanos;
   private boolean timeoutExtended;
   private boolean overloaded;
@@ -49,15 +48,15 @@ final class AttemptMonitor {
   }
 
   /** Returns the link on which the caller must send the attempt, or null if there is no route. */
-  @Nullable Link startAttempt(int partition, boolean ownerOnly, long nowNanos) {
+  @Nullable Link startAttempt(int partition, boolean mutation, long nowNanos) {
     this.partition = partition;
-    link = router.selectLink(partition, ownerOnly, failedLink);
+    link = router.selectLink(partition, mutation, failedLink);
     if (link != null) {
       owner = router.getOwner(partition);
       attemptStartNanos = nowNanos;
       resendNanos = nowNanos;
       timeoutExtended = false;
-      link.awaitResponse(nowNanos);
+      pingAgeNanos = 0;
     }
     return link;
   }
@@ -102,13 +101,17 @@ final class AttemptMonitor {
       scheduleResend(nowNanos, 0);
       return false;
     }
-    if (!router.hasReplaced(link) && !checkTimeout(link, nowNanos)) {
+    if (router.hasReplaced(link)) {
+      lastFailure = "no reply from " + link.getAddress();
+      endAttempt(true);
+      return true;
+    }
+    if (nowNanos - attemptStartNanos < REROUTE_SILENCE_NANOS && link.isHealthy()) {
       return false;
     }
-    lastFailure = "no reply from " + link.getAddress();
-    endAttempt(true);
-    keepLiveRelay(nowNanos);
-    return true;
+    return router.usesRelay()
+        ? checkRelay(link, router.getTimeoutFactor(startNanos), nowNanos)
+        : checkTimeout(link, false, nowNanos);
   }
 
   String describeFailure() {
@@ -118,56 +121,78 @@ final class AttemptMonitor {
     return link == null ? core.discovery.describeFailure() : "no reply";
   }
 
+  /** Pings a light session's relay, to tell a frozen relay from a stalled owner behind it. */
+  private boolean checkRelay(Link relay, double timeoutFactor, long nowNanos) {
+    long ageNanos = nowNanos - attemptStartNanos;
+    if (pingAgeNanos == 0) {
+      if (ageNanos >= timeoutFactor * core.timeouts.getPingDelayNanos()) {
+        pingAgeNanos = ageNanos;
+        relay.sendPing();
+      }
+      return false;
+    }
+    // Counted from the ping, or a pause of this process would look like the relay's silence.
+    long sincePingNanos = ageNanos - pingAgeNanos;
+    if (relay.getSilenceNanos(nowNanos) >= sincePingNanos) {
+      if (sincePingNanos
+          >= timeoutFactor * core.timeouts.getPingTimeoutNanos() * (relay.hasAnswered() ? 1 : 2)) {
+        return checkTimeout(relay, false, nowNanos);
+      }
+    } else if (relay.isLeaseLapsed()
+        || nowNanos - startNanos >= timeoutFactor * core.timeouts.getTakeoverNanos()) {
+      return checkTimeout(relay, !relay.isLeaseLapsed(), nowNanos);
+    }
+    return false;
+  }
+
   /** The failure is probably the owner's, and another relay would cost a handshake. */
   private void keepLiveRelay(long nowNanos) {
     if (router.usesRelay()
-        && failedLink != null
-        && !failedLink.isFailing()
-        && nowNanos - startNanos < failedLink.getTimeouts(startNanos).getRelayChangeNanos()) {
+        && nowNanos - startNanos
+            < router.getTimeoutFactor(startNanos) * RetryPolicy.RELAY_TIMEOUT_NANOS) {
       failedLink = null;
     }
   }
 
-  private boolean checkTimeout(Link current, long nowNanos) {
-    long ageNanos = nowNanos - attemptStartNanos;
-    if (ageNanos < REROUTE_SILENCE_NANOS && current.isHealthy()) {
-      return false;
-    }
-    Timeouts timeouts = current.getTimeouts(startNanos);
-    // Without pings, a namenode that waits for a lost peer would look lost itself.
-    current.checkSilence(
-        ageNanos,
-        timeouts.getPingDelayNanos(),
-        router.usesRelay()
-            ? timeouts.getPingTimeoutNanos()
-            : timeouts.getSilenceNanos() - timeouts.getPingDelayNanos(),
-        nowNanos);
+  private boolean checkTimeout(Link current, boolean liveRelay, long nowNanos) {
     long silenceNanos = current.getSilenceNanos(nowNanos);
+    boolean silent = !liveRelay && silenceNanos >= core.timeouts.getSilenceNanos();
     boolean sentToOwner = owner != null && owner.getAddress().equals(current.getAddress());
-    if (owner != null
-        && (!sentToOwner || Math.max(silenceNanos, ageNanos) >= timeouts.getSilenceNanos())) {
-      core.discovery.requestRefresh(router);
+    boolean overdue = nowNanos - attemptStartNanos >= core.timeouts.getSilenceNanos();
+    // A namenode that answers forwards the attempt to the new owner itself.
+    boolean rerouted =
+        hasNewOwner() && (!current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS);
+    if (!rerouted) {
+      long timeoutNanos =
+          RetryPolicy.computeTimeoutNanos(
+              core.timeouts,
+              attemptStartNanos - startNanos,
+              sentToOwner && !silent && !hasNewOwner());
+      if (sentToOwner
+          && Math.min(silenceNanos, nowNanos - attemptStartNanos)
+              >= core.timeouts.getPingDelayNanos()) {
+        // Without other traffic, an owner that waits for a lost peer would look lost itself.
+        current.sendPing();
+      }
+      if (owner != null && (silent || overdue || !sentToOwner)) {
+        core.discovery.requestRefresh(router);
+      }
+      if (nowNanos - attemptStartNanos < timeoutNanos || nowNanos - resendNanos < 0) {
+        return false;
+      }
+      if (silent) {
+        current.probe();
+      }
+      if (!timeoutExtended && !core.retryPolicy.tryAcquireRetry()) {
+        timeoutExtended = true;
+        resendNanos = nowNanos + core.retryPolicy.drawTimeoutExtensionNanos();
+        return false;
+      }
     }
-    // A relay holds the attempt for a takeover, where a resend would only compete with it.
-    if (!sentToOwner
-        && !current.isFailing()
-        && nowNanos - startNanos < timeouts.getTakeoverNanos()) {
-      return false;
-    }
-    if (hasNewOwner() && (!current.isHealthy() || silenceNanos >= REROUTE_SILENCE_NANOS)) {
-      return true;
-    }
-    boolean queuedAtOwner = sentToOwner && current.isHealthy() && !hasNewOwner();
-    if (ageNanos
-            < RetryPolicy.computeTimeoutNanos(
-                timeouts, attemptStartNanos - startNanos, queuedAtOwner)
-        || nowNanos - resendNanos < 0) {
-      return false;
-    }
-    if (!timeoutExtended && !core.retryPolicy.tryAcquireRetry()) {
-      timeoutExtended = true;
-      resendNanos = nowNanos + core.retryPolicy.drawTimeoutExtensionNanos();
-      return false;
+    lastFailure = "no reply from " + current.getAddress();
+    endAttempt(true);
+    if (liveRelay) {
+      keepLiveRelay(nowNanos);
     }
     return true;
   }

@@ -1,14 +1,13 @@
 package io.spatefs.client.core;
 
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.Partitioning;
-import io.spatefs.protocol.SessionKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Statuses;
-import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.NoArguments;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
@@ -34,9 +33,6 @@ public final class Call {
   private final Origin origin;
   private final AttemptMonitor attempts;
   private boolean prepared;
-
-  /** Receives the connection of each attempt, just before that is sent. */
-  private Consumer<Connection> attemptListener = connection -> {};
 
   /** The read that asks the partition's owner for its time, before a mutation's first attempt. */
   private @Nullable Call timeQuery;
@@ -71,9 +67,7 @@ public final class Call {
     path = SpatePath.decode(request.getPath());
     mutation = ClientRequests.isMutation(request);
     startNanos = core.loop.getMonotonicNanos();
-    attempts =
-        new AttemptMonitor(
-            core, router, core.timeoutClock.convertNanos(startNanos), origin != Origin.NEW);
+    attempts = new AttemptMonitor(core, router, startNanos, origin != Origin.NEW);
   }
 
   /** Returns the latest attempt, for {@link Session#resume} after {@code OUTCOME_UNKNOWN}. */
@@ -81,12 +75,7 @@ public final class Call {
     return request.build();
   }
 
-  void start(Consumer<Connection> listener) {
-    attemptListener = listener;
-    start();
-  }
-
-  private void start() {
+  void start() {
     sendAttempt(startNanos);
   }
 
@@ -99,7 +88,7 @@ public final class Call {
     if (origin != Origin.RESUMED) {
       request.clearRedirectedToInode();
     }
-    if (origin == Origin.NEW && !request.getCache().getFragmentOnly()) {
+    if (origin == Origin.NEW) {
       request.setPartition(core.partitions.selectPartition(request, path, partitionCount));
     } else if (origin == Origin.CALLER_ID) {
       request
@@ -108,17 +97,13 @@ public final class Call {
                   PartitionSelector.getDirectory(request, path), partitionCount))
           .setAttempt(1);
     }
-    if (request.hasCache() && request.hasOpenForRead()) {
-      // Any partition can read an inode, but only its own grants it.
-      EntryHandle handle = ClientRequests.findHandle(request, request.getExpectedId());
-      if (handle != null && handle.hasInodePartition()) {
-        request.setPartition(handle.getInodePartition());
-      }
-    }
     if (request.hasLocator()) {
       request.setPartition(request.getLocator().getPartition());
-    } else {
-      request.setPartition(SessionKeys.selectPartition(request, partitionCount));
+    } else if (request.hasSetLock() || request.hasTestLock()) {
+      request.setPartition(FileLocks.getPartition(request.getExpectedId(), partitionCount));
+    } else if (request.hasChangeLockSession()) {
+      request.setPartition(
+          FileLocks.getPartition(request.getChangeLockSession().getSessionId(), partitionCount));
     }
     if (mutation && origin == Origin.NEW) {
       if (!core.clock.hasRecentSample(nowNanos)) {
@@ -128,9 +113,6 @@ public final class Call {
       request
           .setTimestampMicros(core.clock.estimateMicros(nowNanos))
           .setTimeEpoch(core.clock.getTimeEpoch());
-    }
-    if (request.getWithHandle() && !request.hasHandleSession()) {
-      request.setHandleSession(core.handleSession.get());
     }
     prepared = true;
     return true;
@@ -164,10 +146,7 @@ public final class Call {
   private void sendAttempt(long nowNanos) {
     Link link =
         prepared || prepare(nowNanos)
-            ? attempts.startAttempt(
-                request.getPartition(),
-                mutation || request.hasCache(),
-                core.timeoutClock.convertNanos(nowNanos))
+            ? attempts.startAttempt(request.getPartition(), mutation, nowNanos)
             : null;
     if (link != null || callId == 0) {
       // A new call id makes the replies to earlier attempts unroutable (E2).
@@ -184,9 +163,8 @@ public final class Call {
         .setAttempt(attempts.isRefusedAsOverloaded() ? 1 : request.getAttempt() + 1)
         .setObservedMicros(core.clock.getObservedMicros())
         .setClockOffsetSeconds(core.clock.getOutlyingOffsetSeconds());
-    attemptListener.accept(link.getConnection());
     link.startCall(
-        core.requestEnvelope
+        Envelope.newBuilder()
             .setCallId(callId)
             .setClientClockMicros(core.elapsedClock.getMicros())
             .setClientRequest(request)
@@ -202,7 +180,7 @@ public final class Call {
     Status status = reply.getStatus();
     attempts.endAttempt(status == Status.UNAVAILABLE || status == Status.STATUS_UNSPECIFIED);
     if (Statuses.isRetryable(status)) {
-      attempts.handleRefusal(reply, core.timeoutClock.convertNanos(nowNanos));
+      attempts.handleRefusal(reply, nowNanos);
     } else if (status == Status.REDIRECT && origin != Origin.TIME_QUERY) {
       followRedirect(reply, nowNanos);
     } else if (status == Status.OUTCOME_UNKNOWN && !attempts.isInDoubt()) {
@@ -211,9 +189,10 @@ public final class Call {
       prepared = false;
       request.setAttempt(0);
       attempts.restart(request.getPartition(), false, reply.getMessage());
-      attempts.scheduleResend(core.timeoutClock.convertNanos(nowNanos), 0);
+      attempts.scheduleResend(nowNanos, 0);
     } else {
       core.retryPolicy.recordCompletion(nowNanos);
+      router.recordLatency(startNanos, nowNanos);
       core.partitions.recordOutcome(request, path, reply);
       complete(reply);
     }
@@ -236,7 +215,7 @@ public final class Call {
     if (redirectCount <= MAX_IMMEDIATE_REDIRECTS) {
       sendAttempt(nowNanos);
     } else {
-      attempts.scheduleResend(core.timeoutClock.convertNanos(nowNanos), 0);
+      attempts.scheduleResend(nowNanos, 0);
     }
   }
 
@@ -252,7 +231,7 @@ public final class Call {
               + core.deadline.toMillis()
               + " ms (client.deadline); "
               + describeFailure());
-    } else if (attempts.checkResendDue(core.timeoutClock.convertNanos(nowNanos))) {
+    } else if (attempts.checkResendDue(nowNanos)) {
       sendAttempt(nowNanos);
     }
   }

@@ -4,13 +4,10 @@ import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
-import io.spatefs.protocol.wire.CacheRenewal;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.SessionCredential;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * The deterministic, single-threaded client: what the sessions of one event loop share. Every
@@ -36,17 +32,10 @@ public final class ClientCore {
   final Duration deadline;
   final ServerClock clock;
   final ElapsedClock elapsedClock;
-  final TimeoutClock timeoutClock = new TimeoutClock();
   final RetryPolicy retryPolicy;
   final Discovery discovery;
   Timeouts timeouts = Timeouts.DEFAULT;
   final PartitionSelector partitions = new PartitionSelector();
-
-  /** Reused, because a builder is as large as its message. Each attempt sets the same fields. */
-  final Envelope.Builder requestEnvelope = Envelope.newBuilder();
-
-  /** Receives the messages of cache sessions, and the close of every connection. */
-  Network.Handler cacheHandler = (connection, envelope) -> {};
 
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
@@ -55,7 +44,6 @@ public final class ClientCore {
   private boolean checkScheduled;
   private boolean checkExpedited;
   private boolean closed;
-  volatile Supplier<SessionCredential> handleSession = SessionCredential::getDefaultInstance;
 
   public ClientCore(EventLoop loop, Network network, Settings settings) {
     this.loop = loop;
@@ -65,11 +53,6 @@ public final class ClientCore {
     elapsedClock = new ElapsedClock(loop, 0);
     retryPolicy = new RetryPolicy(loop);
     discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
-  }
-
-  /** Sets the session to which new handles are bound. Thread-safe. */
-  public void setHandleSession(Supplier<SessionCredential> session) {
-    handleSession = session;
   }
 
   /** Returns a new session. It opens no connection before its first operation. */
@@ -93,28 +76,8 @@ public final class ClientCore {
     lightRouters.forEach(Router::close);
   }
 
-  public void setCacheHandler(Network.Handler handler) {
-    cacheHandler = handler;
-  }
-
-  /** Returns the call id, with which the reply reaches the cache's handler. */
-  public long sendCacheRenewal(Connection connection, CacheRenewal.Builder renewal) {
-    long callId = allocateCallId();
-    connection.send(
-        Envelope.newBuilder()
-            .setCallId(callId)
-            .setClientClockMicros(elapsedClock.getMicros())
-            .setCacheRenewal(renewal)
-            .build());
-    return callId;
-  }
-
   boolean isClosed() {
     return closed;
-  }
-
-  long readTimeoutClock() {
-    return timeoutClock.convertNanos(loop.getMonotonicNanos());
   }
 
   void releaseRouter(Router router) {
@@ -157,29 +120,25 @@ public final class ClientCore {
         call.handleReply(envelope.getClientReply(), nowNanos);
       }
     } else if (envelope.hasRoutingReply()) {
-      discovery.handleReply(
-          envelope.getReplyTo(), envelope.getRoutingReply(), timeoutClock.convertNanos(nowNanos));
+      discovery.handleReply(envelope.getReplyTo(), envelope.getRoutingReply(), nowNanos);
     }
   }
 
   void scheduleCheck() {
     if (!checkScheduled) {
       checkScheduled = true;
-      Duration interval =
-          Duration.ofMillis(CHECK_INTERVAL_MILLIS + calls.size() / CALLS_PER_EXTRA_MILLISECOND);
-      timeoutClock.stopAt(
-          loop.getMonotonicNanos() + (network.hasConnectBacklog() ? 0 : 2 * interval.toNanos()));
-      loop.schedule(interval, this::checkProgress);
+      loop.schedule(
+          Duration.ofMillis(CHECK_INTERVAL_MILLIS + calls.size() / CALLS_PER_EXTRA_MILLISECOND),
+          this::checkProgress);
     }
   }
 
   private void checkProgress() {
-    timeoutClock.resume(loop.getMonotonicNanos());
     checkScheduled = false;
     checkExpedited = false;
     if (!calls.isEmpty() || discovery.isActive()) {
       scheduleCheck();
-      discovery.checkProgress(readTimeoutClock());
+      discovery.checkProgress(loop.getMonotonicNanos());
       checkCalls();
     }
   }

@@ -25,14 +25,14 @@ final class DirectRouter implements Router {
   }
 
   @Override
-  public @Nullable Link selectLink(int partition, boolean ownerOnly, @Nullable Link failedLink) {
+  public @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink) {
     RoutingView view = core.discovery.getView();
     if (view.getVersion() != tableVersion) {
       tableVersion = view.getVersion();
       removeUnlistedLinks(view);
     }
     RoutedInstance target = view.getOwner(partition);
-    if (!ownerOnly && failedLink == null) {
+    if (!mutation && failedLink == null) {
       List<RoutedInstance> replicas = view.getReadReplicas(partition);
       int index = replicas.isEmpty() ? 0 : core.loop.getRandom().nextInt(replicas.size() + 1);
       if (index < replicas.size() && getLink(replicas.get(index)).isHealthy()) {
@@ -76,7 +76,7 @@ final class DirectRouter implements Router {
 
   /** A namenode that has just frozen is not suspected yet, and asking it would cost a timeout. */
   private @Nullable Link findActiveLink() {
-    long nowNanos = core.readTimeoutClock();
+    long nowNanos = core.loop.getMonotonicNanos();
     return findLink(
         this::findOpenedLink,
         link -> link.isEstablished() && link.getSilenceNanos(nowNanos) < MAX_ACTIVE_SILENCE_NANOS);
@@ -112,7 +112,7 @@ final class DirectRouter implements Router {
 
   private boolean needsReconnect(Link link) {
     return !link.isHealthy()
-        && link.getSilenceNanos(core.readTimeoutClock())
+        && link.getSilenceNanos(core.loop.getMonotonicNanos())
             > (link.isClosed() ? RECONNECT_INTERVAL_NANOS : PROBE_TIMEOUT_NANOS);
   }
 

@@ -86,7 +86,7 @@ final class Discovery {
       }
       address = addresses.get(index).equals(excludedAddress) ? null : addresses.get(index);
     }
-    if (address == null || core.readTimeoutClock() - lastReplyNanos > MAX_SAMPLE_AGE_NANOS) {
+    if (address == null || core.loop.getMonotonicNanos() - lastReplyNanos > MAX_SAMPLE_AGE_NANOS) {
       requestRefresh(router);
     }
     return address;
@@ -99,7 +99,7 @@ final class Discovery {
   /** Queries as soon as the rate limit allows, on a link of {@code router} if it has one. */
   void requestRefresh(Router router) {
     requester = router;
-    sendQueryIfDue(core.readTimeoutClock());
+    sendQueryIfDue(core.loop.getMonotonicNanos());
     core.scheduleCheck();
   }
 
@@ -136,13 +136,7 @@ final class Discovery {
     boolean useCoordinator = ++unansweredCount % FAILURES_PER_COORDINATOR_QUERY == 0;
     Link established = useCoordinator ? null : requester.selectEstablishedLink();
     requester = null;
-    Link link =
-        established != null ? established : connectUnlessPending(selectServer(useCoordinator));
-    long timeoutNanos = established != null ? ESTABLISHED_TIMEOUT_NANOS : CONNECT_TIMEOUT_NANOS;
-    nextQueryNanos = nowNanos + Math.max(timeoutNanos, drawIntervalNanos());
-    if (link == null) {
-      return;
-    }
+    Link link = established != null ? established : new Link(core, selectServer(useCoordinator));
     long callId = core.allocateCallId();
     queries.put(callId, new Query(link, nowNanos));
     var request =
@@ -154,13 +148,8 @@ final class Discovery {
     if (established == null) {
       link.closeWhenIdle();
     }
-  }
-
-  /** A second handshake with a slow server would only lengthen its queue. */
-  private @Nullable Link connectUnlessPending(String address) {
-    return queries.values().stream().anyMatch(query -> query.link.getAddress().equals(address))
-        ? null
-        : new Link(core, address);
+    long timeoutNanos = established != null ? ESTABLISHED_TIMEOUT_NANOS : CONNECT_TIMEOUT_NANOS;
+    nextQueryNanos = nowNanos + Math.max(timeoutNanos, drawIntervalNanos());
   }
 
   private long drawIntervalNanos() {
@@ -186,8 +175,6 @@ final class Discovery {
     refusalCount = 0;
     lastReplyNanos = nowNanos;
     if (partitionCount == 0) {
-      // The calls waited for this reply, and ask again if it does not help.
-      requester = null;
       core.expediteCheck();
     }
     if (reply.getLeaseDurationNanos() > 0) {
@@ -214,7 +201,6 @@ final class Discovery {
     view.getTable().getInstancesList().forEach(instance -> addresses.add(instance.getAddress()));
     if (!addresses.isEmpty()) {
       unansweredCount = 0;
-      cancelQueries();
     }
     nextQueryNanos = query.startNanos + drawIntervalNanos();
     sendQueryIfDue(nowNanos);
@@ -222,10 +208,6 @@ final class Discovery {
 
   void close() {
     requester = null;
-    cancelQueries();
-  }
-
-  private void cancelQueries() {
     queries.values().forEach(query -> query.link.endCall());
     queries.clear();
   }

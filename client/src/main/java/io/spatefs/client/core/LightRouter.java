@@ -13,6 +13,8 @@ final class LightRouter implements Router {
   /** In an outage no namenode is better, so the interval doubles up to this. */
   private static final long MAX_REPLACEMENT_INTERVAL_NANOS = 3_000_000_000L;
 
+  private final TimeoutScale timeouts = new TimeoutScale();
+
   private final ClientCore core;
   private @Nullable Link primary;
   private @Nullable Link fallback;
@@ -32,7 +34,7 @@ final class LightRouter implements Router {
   }
 
   @Override
-  public @Nullable Link selectLink(int partition, boolean ownerOnly, @Nullable Link failedLink) {
+  public @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink) {
     if (moving && fallback != null && fallback.isEstablished()) {
       swapLinks();
       closeFallback();
@@ -69,6 +71,16 @@ final class LightRouter implements Router {
   }
 
   @Override
+  public double getTimeoutFactor(long startNanos) {
+    return timeouts.getFactor(startNanos);
+  }
+
+  @Override
+  public void recordLatency(long startNanos, long endNanos) {
+    timeouts.recordLatency(startNanos, endNanos, core.timeouts.getPingDelayNanos());
+  }
+
+  @Override
   public boolean hasReplaced(Link link) {
     return link.isFailing() && primary != null && primary.isEstablished() && !primary.isFailing();
   }
@@ -86,12 +98,13 @@ final class LightRouter implements Router {
   private boolean isUnreachable(Link link) {
     return link.isClosed()
         || (!link.isHealthy()
-            && link.getSilenceNanos(core.readTimeoutClock()) > MAX_REPLACEMENT_INTERVAL_NANOS);
+            && link.getSilenceNanos(core.loop.getMonotonicNanos())
+                > MAX_REPLACEMENT_INTERVAL_NANOS);
   }
 
   /** Returns whether a link is due for replacement. */
   private boolean recordFailure() {
-    long nowNanos = core.readTimeoutClock();
+    long nowNanos = core.loop.getMonotonicNanos();
     boolean due = failing && nowNanos - failingSinceNanos > replacementIntervalNanos;
     if (due || !failing) {
       replacementIntervalNanos =

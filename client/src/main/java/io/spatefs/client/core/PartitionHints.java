@@ -4,7 +4,9 @@ import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.RouteHint;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * path. A wrong prediction costs a redirect. See journal/affinity.md.
  */
 final class PartitionHints {
-  private static final int MAX_HINT_COUNT = 1 << 17;
+  private static final int MAX_BYTES = 16 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int UNKNOWN = -1;
 
-  private final PathTable<Hint> hints = new PathTable<>(MAX_HINT_COUNT);
+  private final Map<SpatePath, Hint> hints = new LinkedHashMap<>(4, 0.75f, true);
+  private int byteCount;
   private boolean hasChecksums;
   private boolean hasFragments;
 
@@ -105,7 +109,7 @@ final class PartitionHints {
   /** Returns the longest prefix of {@code directory} that has a hint, or else {@code directory}. */
   SpatePath findKnownPrefix(SpatePath directory) {
     for (SpatePath prefix = directory; !prefix.isRoot(); prefix = prefix.getParent()) {
-      if (hints.get(prefix) != null) {
+      if (hints.containsKey(prefix)) {
         return prefix;
       }
     }
@@ -149,7 +153,9 @@ final class PartitionHints {
   }
 
   void removeHint(SpatePath directory) {
-    hints.remove(directory);
+    if (hints.remove(directory) != null) {
+      byteCount -= estimateBytes(directory);
+    }
   }
 
   private void removeChecksums(SpatePath directory, int renamedDepth) {
@@ -168,7 +174,7 @@ final class PartitionHints {
 
   /** Returns the hint of the deepest proper ancestor that has a group depth. */
   private @Nullable Hint findGroupRule(SpatePath directory) {
-    for (int depth = directory.getDepth() - 1; depth >= 0; depth--) {
+    for (int depth = directory.getDepth() - 1; depth >= 0 && !hints.isEmpty(); depth--) {
       Hint hint = hints.get(directory.getPrefix(depth));
       if (hint != null && hint.groupDepth != UNKNOWN) {
         return hint;
@@ -198,7 +204,15 @@ final class PartitionHints {
     if (hint == null) {
       hint = new Hint();
       hints.put(directory, hint);
+      byteCount += estimateBytes(directory);
+      while (byteCount > MAX_BYTES) {
+        removeHint(hints.keySet().iterator().next());
+      }
     }
     return hint;
+  }
+
+  private static int estimateBytes(SpatePath directory) {
+    return ENTRY_OVERHEAD_BYTES + directory.encode().size();
   }
 }

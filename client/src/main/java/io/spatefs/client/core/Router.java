@@ -11,7 +11,7 @@ interface Router {
    *
    * @param failedLink the link on which the previous attempt failed, avoided if possible
    */
-  @Nullable Link selectLink(int partition, boolean ownerOnly, @Nullable Link failedLink);
+  @Nullable Link selectLink(int partition, boolean mutation, @Nullable Link failedLink);
 
   /** Returns an established link, if there is one, on which to ask for routing information. */
   @Nullable Link selectEstablishedLink();
@@ -31,6 +31,13 @@ interface Router {
   default boolean hasReplaced(Link link) {
     return false;
   }
+
+  /** Returns the factor for the timeouts of an operation that began at {@code startNanos}. */
+  default double getTimeoutFactor(long startNanos) {
+    return 1;
+  }
+
+  default void recordLatency(long startNanos, long endNanos) {}
 
   /** Closes each link once its calls have ended. */
   void close();

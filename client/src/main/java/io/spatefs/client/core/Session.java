@@ -3,7 +3,6 @@ package io.spatefs.client.core;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
@@ -38,18 +37,9 @@ public final class Session {
    * @throws IllegalArgumentException if the request's path is not valid and canonical
    */
   public Call execute(ClientRequest.Builder request, Consumer<ClientReply> callback) {
-    return execute(request, connection -> {}, callback);
-  }
-
-  /** {@code attemptListener} receives the connection of each attempt, just before that is sent. */
-  public Call execute(
-      ClientRequest.Builder request,
-      Consumer<Connection> attemptListener,
-      Consumer<ClientReply> callback) {
     return startCall(
         request.setSessionId(sessionId).setSequence(++lastSequence).setAttempt(0),
         Call.Origin.NEW,
-        attemptListener,
         callback);
   }
 
@@ -59,9 +49,8 @@ public final class Session {
    */
   public Call resume(ClientRequest request, Consumer<ClientReply> callback) {
     return startCall(
-        request.toBuilder().clearCache(),
+        request.toBuilder(),
         request.getAttempt() == 0 ? Call.Origin.CALLER_ID : Call.Origin.RESUMED,
-        connection -> {},
         callback);
   }
 
@@ -104,10 +93,7 @@ public final class Session {
   }
 
   private Call startCall(
-      ClientRequest.Builder request,
-      Call.Origin origin,
-      Consumer<Connection> attemptListener,
-      Consumer<ClientReply> callback) {
+      ClientRequest.Builder request, Call.Origin origin, Consumer<ClientReply> callback) {
     Call call = new Call(core, router, request, origin, callback);
     if (core.isClosed()) {
       Status status = origin == Call.Origin.NEW ? Status.UNAVAILABLE : Status.OUTCOME_UNKNOWN;
@@ -119,7 +105,7 @@ public final class Session {
                       .setMessage("the client is closed")
                       .build()));
     } else {
-      call.start(attemptListener);
+      call.start();
     }
     return call;
   }

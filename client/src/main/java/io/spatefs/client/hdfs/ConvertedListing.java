@@ -72,10 +72,7 @@ final class ConvertedListing<T> implements Iterator<T> {
 
   private void fetchPages() throws SpateException {
     while (lastPage.getHasMore() && pendingPages.size() < MAX_PENDING_PAGES) {
-      // Each subdirectory costs a request for its times, and those of all pending pages overlap.
-      int limit =
-          lastPage.getHasSubdirectory() ? Requests.DEFAULT_PAGE_SIZE : Requests.MAX_PAGE_SIZE;
-      ListingPage page = client.listPage(directory, limit, lastPage);
+      ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
       pendingPages.add(
           CompletableFuture.completedFuture(page)
               .thenComposeAsync(

@@ -77,19 +77,6 @@ class BlobFormatTest {
   }
 
   @Test
-  void sequentialReadFailsOnlyAtDamagedChunk() throws IOException {
-    int length = 2 * GROUP_BYTES;
-    int damagedOffset = GROUP_BYTES - ChecksumTree.CHUNK_BYTES;
-    Extent extent = writeBlob(length);
-    invertByte(damagedOffset);
-    try (InputStream input = StoredContents.openExtent(store, FILE_ID, extent)) {
-      assertThat(Arrays.mismatch(input.readNBytes(damagedOffset), createBytes(length)))
-          .isEqualTo(damagedOffset);
-      assertDamaged(input::read);
-    }
-  }
-
-  @Test
   void detectsAlteredByteInDataOrChecksums() throws IOException {
     Extent extent = writeBlob(GROUP_BYTES + 20_000);
     long storedLength = StoredContents.getStoredLength(extent);

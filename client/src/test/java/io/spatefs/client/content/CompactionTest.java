@@ -16,7 +16,7 @@ class CompactionTest {
     for (int offset = 0; offset < appendCount; offset++) {
       file.put(createExtent(offset, offset + 1));
       List<Extent> extents = file.toList();
-      if (extents.size() >= ExtentMap.MAX_ROOT_EXTENTS) {
+      if (extents.size() >= ExtentMap.MAX_INLINE_EXTENTS) {
         Compaction.Range range = Compaction.selectRange(extents);
         Extent merged =
             createExtent(
@@ -24,7 +24,7 @@ class CompactionTest {
                 ExtentMap.getEnd(extents.get(range.end() - 1)));
         file.put(merged);
         copiedBytes += merged.getLength();
-        assertThat(file.toList()).hasSizeLessThan(ExtentMap.MAX_ROOT_EXTENTS);
+        assertThat(file.toList()).hasSizeLessThan(ExtentMap.MAX_INLINE_EXTENTS);
       }
     }
 

@@ -55,7 +55,7 @@ public final class PartitionAssigner {
   };
 
   /** A warm spare's shares, each for half a second. A slow host shows while they are small. */
-  private static final double[] RESUMED_CAPACITIES = {0.2, 0.5, 1};
+  private static final double[] RESUMED_CAPACITIES = {0.2, 0.2, 0.5, 1};
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(40);
@@ -79,6 +79,7 @@ public final class PartitionAssigner {
   private final OutlierDetector outliers;
   private RoutingView viewBeforeFailure;
   private long failureNanos;
+  private Map<Instance, Double> assignedShares = Map.of();
   private List<Instance> balancedInstances = List.of();
   private double[] balancedCapacities = {};
   private long capacityChangeNanos;
@@ -132,6 +133,7 @@ public final class PartitionAssigner {
     updateTable(
         assignment -> {
           assignment.restoreAddedOwners(viewBeforeFailure);
+          assignment.unassignPartitions(owner -> owner.getState() == InstanceState.PROBATION);
           assignUnownedPartitions(assignment);
         });
   }
@@ -207,9 +209,18 @@ public final class PartitionAssigner {
     return placements;
   }
 
-  /** Returns whether the load is too low for the choice of owners to matter. */
-  public boolean isIdle() {
-    return rates.getTotalRate() <= Math.min(targetRate, IDLE_FLEET_RATE);
+  /**
+   * Returns whether other owners would serve the partitions of a delayed instance sooner. An idle
+   * fleet has nothing to gain, and a partition that saturates its owner would saturate any other.
+   */
+  public boolean isRelievable(Instance instance) {
+    return rates.getTotalRate() > Math.min(targetRate, IDLE_FLEET_RATE)
+        && !instance.getLoad().hasSaturatingPartition();
+  }
+
+  /** Returns the load of the partitions of {@code instance}, over the mean of all members. */
+  public double getAssignedShare(Instance instance) {
+    return assignedShares.getOrDefault(instance, 0.0);
   }
 
   private Map<Instance, Double> computeShares(Assignment assignment) {
@@ -232,7 +243,7 @@ public final class PartitionAssigner {
     Assignment assignment =
         new Assignment(publisher.getView(), partitionCount, fleet.listMembers());
     change.accept(assignment);
-    outliers.setAssignedShares(computeShares(assignment));
+    assignedShares = computeShares(assignment);
     RoutingDelta.Builder delta = assignment.computeDelta(publisher.isClientAhead());
     if (delta != null) {
       publisher.publishDelta(delta);
@@ -309,6 +320,9 @@ public final class PartitionAssigner {
   }
 
   private double computeCapacity(Instance instance, boolean gradual) {
+    if (instance.getState() == InstanceState.PROBATION) {
+      return 0;
+    }
     boolean active = instance.getState() == InstanceState.ACTIVE;
     double speed = outliers.isSlow(instance) ? SLOW_CAPACITY : 1;
     if (active && instance.isWarm() && !instance.hasRejoined()) {

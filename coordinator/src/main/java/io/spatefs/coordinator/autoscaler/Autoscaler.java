@@ -1,16 +1,19 @@
 package io.spatefs.coordinator.autoscaler;
 
 import io.spatefs.coordinator.fleet.Fleet;
+import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.InstanceLoad;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
+import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -58,9 +61,6 @@ public final class Autoscaler {
   private static final double MAX_BACKLOG_SECONDS = 0.1;
 
   private static final double QUEUE_GROWTH_FACTOR = 1.5;
-
-  /** Saturated event loops hide how far the demand exceeds the capacity. */
-  private static final double SATURATED_GROWTH_FACTOR = 2;
 
   /** Repeated faults keep a fleet from settling, and delay its next growth for this long. */
   private static final int MAX_STEP_SAMPLE_COUNT = 20;
@@ -159,9 +159,17 @@ public final class Autoscaler {
     resizeFleet(clampToLimits(Math.max(desiredCount, liveCount)), "adopted the running instances");
   }
 
-  /** Takes a sample of {@code fleet}. */
-  public void evaluateLoad(Fleet fleet, FleetResources resources) {
-    addSample(FleetSample.measure(fleet.listMembers()), resources);
+  /**
+   * Takes a sample of {@code fleet}, which runs on {@code coreCount} cores.
+   *
+   * @param settled whether every instance has had its present share for some seconds
+   */
+  public void evaluateLoad(Fleet fleet, int coreCount, boolean settled) {
+    List<Instance> members = fleet.listMembers();
+    int spareCount = fleet.listInstances(InstanceState.SUSPENDED, InstanceState.RESUMING).size();
+    addSample(
+        FleetSample.measure(members),
+        new FleetResources(members.size(), spareCount, coreCount, fleet.isStarved(), settled));
   }
 
   void addSample(FleetSample sample, FleetResources resources) {
@@ -222,16 +230,11 @@ public final class Autoscaler {
         && risenRate > MIN_RISEN_FRACTION * targetRate * desiredCount;
   }
 
-  /**
-   * Operations wait longer for the store than for their instances, or wait although the event loops
-   * have time. Utilization alone does not tell, because small packets keep a loop busy at any load.
-   */
+  /** Operations wait although the event loops have time, or commits are slow. */
   private boolean isStoreBottleneck(FleetSample sample) {
-    double storeDelayMicros =
-        sample.throttlingDelayMicros() + Math.max(0, sample.medianCommitMicros() - maxCommitMicros);
-    return storeDelayMicros > Math.max(sample.queueingDelayMicros(), (double) targetDelayMicros)
-        || (sample.utilization() < targetUtilization
-            && sample.medianPendingCount() > MAX_PENDING_COUNT);
+    return sample.utilization() < targetUtilization
+        && (sample.medianCommitMicros() > maxCommitMicros
+            || sample.medianPendingCount() > MAX_PENDING_COUNT);
   }
 
   private Demand computeDemand(FleetSample sample, FleetResources resources) {
@@ -286,17 +289,18 @@ public final class Autoscaler {
     double utilization = computeWindowMedian(0, FleetSample::utilization);
     double delayMicros = computeWindowMedian(0, FleetSample::queueingDelayMicros);
     if (delayMicros > targetDelayMicros && utilization > MIN_LOADED_UTILIZATION) {
-      boolean saturated = utilization > InstanceLoad.SATURATED_UTILIZATION;
-      double growthFactor = saturated ? SATURATED_GROWTH_FACTOR : QUEUE_GROWTH_FACTOR;
       // Unless the event loops are the limit, only an instance with cores of its own helps.
-      int usefulCount = saturated ? resources.saturatedCapacity() : resources.getUncontendedCount();
+      int usefulCount =
+          utilization > InstanceLoad.SATURATED_UTILIZATION
+              ? resources.coreCount()
+              : resources.getUncontendedCount();
       boolean lastStepApplied =
           instanceCount >= desiredCount
               && samplesSinceResize
                   > (resources.settled() ? WINDOW_SAMPLE_COUNT : MAX_STEP_SAMPLE_COUNT);
       double grownCount =
           lastStepApplied && !resources.starved()
-              ? Math.min(usefulCount, growthFactor * desiredCount)
+              ? Math.min(usefulCount, QUEUE_GROWTH_FACTOR * desiredCount)
               : 0;
       return new Demand(
           Math.max(desiredCount, grownCount),

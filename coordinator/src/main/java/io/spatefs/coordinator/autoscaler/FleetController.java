@@ -4,7 +4,6 @@ import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.coordinator.fleet.Isolation;
-import io.spatefs.coordinator.fleet.OutlierDetector;
 import io.spatefs.platform.FunctionPlatform;
 import io.spatefs.protocol.RoutingView;
 import io.spatefs.protocol.config.ConfigurationException;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +33,6 @@ import java.util.stream.Stream;
  *
  * <pre>
  * SILENT            -> ACTIVE    it renews, for the first time or again
- * SILENT            -> PROBATION the same, before the end of its probation
  * ACTIVE, DRAINING  -> PROBATION the {@code OutlierDetector} ejects it
  * PROBATION         -> ACTIVE    its probation has ended
  * PROBATION         -> STOPPING  the same, but it has been replaced
@@ -62,14 +61,10 @@ public final class FleetController {
   private static final double MAX_LIFETIME_FRACTION = 0.95;
   private static final double MAX_REPLACED_FRACTION = 0.1;
 
-  /** In a fleet this small a join is cheap, because it opens few connections. */
-  private static final int MIN_CONCURRENT_JOIN_COUNT = 10;
-
   private final RunningClock clock;
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final ProcessTracker processes;
-  private final OutlierDetector outliers;
   private final SparePool pool;
   private final Duration lifetime;
   private Set<Long> expiredIds = Set.of();
@@ -80,21 +75,13 @@ public final class FleetController {
       Settings settings,
       Fleet fleet,
       FunctionPlatform platform,
-      OutlierDetector outliers) {
-    this.outliers = outliers;
+      Supplier<Set<String>> avoidedHosts) {
     this.clock = clock;
     this.fleet = fleet;
     this.platform = platform;
     processes = new ProcessTracker(loop, clock, fleet, platform);
     pool =
-        new SparePool(
-            clock,
-            settings,
-            fleet,
-            platform,
-            processes,
-            this::isExpired,
-            outliers::listAvoidedHosts);
+        new SparePool(clock, settings, fleet, platform, processes, this::isExpired, avoidedHosts);
     lifetime = settings.getDuration(Setting.INSTANCE_LIFETIME);
     if (lifetime.compareTo(Duration.ofSeconds(1)) < 0) {
       throw new ConfigurationException(
@@ -128,23 +115,6 @@ public final class FleetController {
     return processes.countStartingInstances() + fleet.listInstances(InstanceState.RESUMING).size();
   }
 
-  /** Returns whether further active instances would only compete with the present ones. */
-  public boolean hasEnoughInstancesForAllCores() {
-    return fleet.listInstances(InstanceState.ACTIVE).size()
-        >= platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE;
-  }
-
-  /** {@code settled} tells whether every instance has had its present share for some seconds. */
-  public FleetResources measureResources(boolean settled) {
-    return new FleetResources(
-        fleet.listMembers().size(),
-        fleet.listInstances(InstanceState.SUSPENDED, InstanceState.RESUMING).size(),
-        platform.getCoreCount(),
-        HostUsage.estimateSaturatedCapacity(pool.measureHosts()),
-        outliers.isFleetStarved(),
-        settled);
-  }
-
   /** Activates the resumed spares that have renewed, and returns whether there was one. */
   public boolean completeResumptions() {
     return pool.completeResumptions();
@@ -169,11 +139,7 @@ public final class FleetController {
         liveCount++;
         if (instance.getState() == InstanceState.SILENT) {
           changed |= !clock.hasElapsed(instance.getStateChangeNanos(), Fleet.BRIEF_SILENCE);
-          fleet.changeState(
-              instance,
-              instance.hasCompletedProbation(clock.getNanos())
-                  ? InstanceState.ACTIVE
-                  : InstanceState.PROBATION);
+          fleet.changeState(instance, InstanceState.ACTIVE);
         }
       } else if (instance.getState() != InstanceState.SILENT) {
         expired.add(instance);
@@ -203,7 +169,7 @@ public final class FleetController {
     boolean hasFreeCore =
         platform.listInstances().stream().filter(process -> !process.getSuspended()).count()
                 < platform.getCoreCount()
-            && !outliers.isFleetStarved()
+            && !fleet.isStarved()
             && !pool.isContended();
     return fleet.listInstances(InstanceState.SILENT).stream().filter(this::isBrieflySilent).count()
         + (hasFreeCore ? 0 : fleet.listInstances(InstanceState.PROBATION).size());
@@ -217,10 +183,9 @@ public final class FleetController {
   /**
    * Starts, drains and stops instances. {@code ownerIds} are those that are assigned a partition.
    * No process starts while the maximum of {@code limits} exists, plus the allowance for
-   * replacements. Before the first routing table, {@code inService} is false.
+   * replacements.
    */
-  public void resizeFleet(
-      int desiredCount, FleetLimits limits, Set<Long> ownerIds, boolean inService) {
+  public void resizeFleet(int desiredCount, FleetLimits limits, Set<Long> ownerIds) {
     processes.checkProcesses();
     pool.updateStates();
     pool.updateSize(desiredCount, limits);
@@ -243,8 +208,7 @@ public final class FleetController {
         limits.getMaxInstances()
             + (int) Math.ceil(MAX_REPLACED_FRACTION * limits.getMaxInstances());
     long missingCount = (long) desiredCount - active.size() - countStartingInstances();
-    long joinCount = inService ? Math.min(missingCount, countAllowedJoins()) : missingCount;
-    boolean satisfied = addInstances(joinCount, replacedCount, maxProcessCount);
+    boolean satisfied = addInstances(missingCount, replacedCount, maxProcessCount);
     if (!satisfied
         && replacedCount > 0
         && active.size() > 1
@@ -253,25 +217,7 @@ public final class FleetController {
       fleet.changeState(active.getFirst(), InstanceState.DRAINING);
     }
     fleet.getInstances().forEach(instance -> advanceShutdown(instance, ownerIds));
-    if (joinCount == missingCount) {
-      pool.refillPool(maxProcessCount);
-    }
-  }
-
-  /**
-   * A joining instance compiles and connects to every peer. More than one for every four cores
-   * starve the instances that serve, as after the loss of a large fleet.
-   */
-  private long countAllowedJoins() {
-    long joiningCount =
-        countStartingInstances()
-            + fleet.listInstances(InstanceState.ACTIVE).stream()
-                .filter(Instance::isPreparing)
-                .count();
-    int maxJoiningCount =
-        Math.max(
-            MIN_CONCURRENT_JOIN_COUNT, platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE);
-    return Math.max(0, maxJoiningCount - joiningCount) + listReusableInstances().size();
+    pool.refillPool(maxProcessCount);
   }
 
   /**
@@ -291,7 +237,7 @@ public final class FleetController {
       Predicate<Instance> eligible = spare -> !replacement || !isExpired(spare);
       if (addedCount >= requiredCount) {
         // A resumption compiles nothing, so it need not wait until an instance is known to be lost.
-        if (outliers.isFleetStarved() || !pool.resumeUncontendedSpare(eligible)) {
+        if (fleet.isStarved() || !pool.activateSpare(eligible.and(Instance::isSuspended), true)) {
           break;
         }
       } else if (reusable.hasNext()) {

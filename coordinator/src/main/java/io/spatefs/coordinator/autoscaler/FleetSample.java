@@ -7,15 +7,13 @@ import java.util.List;
 /**
  * The load of the fleet at one time.
  *
- * @param operationRate operations executed per second; refused ones would count once per retry. A
- *     relayed one counts twice, because its packets cost about as much as its execution.
+ * @param operationRate operations executed per second; refused ones would count once per retry
  * @param queueingDelayMicros the delay that a quarter of the instances reach, and at least two. A
  *     single one is slow or has a hot partition, which no further instance relieves.
  * @param utilization the mean of all event loops
  * @param pendingCount unanswered operations of all instances
  * @param medianPendingCount unanswered operations of the median instance
  * @param medianCommitMicros commit latency of the median instance that committed
- * @param throttlingDelayMicros the mean wait of all operations for saturated shards' commit windows
  */
 record FleetSample(
     double operationRate,
@@ -24,8 +22,7 @@ record FleetSample(
     long connectionCount,
     long pendingCount,
     double medianPendingCount,
-    double medianCommitMicros,
-    double throttlingDelayMicros) {
+    double medianCommitMicros) {
 
   static FleetSample measure(List<Instance> instances) {
     List<InstanceLoad> loads = instances.stream().map(Instance::getLoad).toList();
@@ -35,14 +32,8 @@ record FleetSample(
             .sorted()
             .toArray();
     int delayedCount = Math.max(2, Math.ceilDiv(delayMicros.length, 4));
-    double executionRate = loads.stream().mapToDouble(InstanceLoad::operationRate).sum();
-    double relayRate = loads.stream().mapToDouble(InstanceLoad::relayRate).sum();
-    long throttledCount =
-        instances.stream()
-            .mapToLong(instance -> instance.getReport().getThrottledOperationCount())
-            .sum();
     return new FleetSample(
-        executionRate + Math.min(executionRate, relayRate),
+        loads.stream().mapToDouble(InstanceLoad::operationRate).sum(),
         instances.isEmpty() ? 0 : delayMicros[Math.max(0, delayMicros.length - delayedCount)],
         loads.stream().mapToDouble(InstanceLoad::utilization).average().orElse(0),
         instances.stream().mapToLong(instance -> instance.getReport().getConnectionCount()).sum(),
@@ -55,7 +46,6 @@ record FleetSample(
         InstanceLoad.computeMedian(
             loads.stream()
                 .mapToDouble(InstanceLoad::commitLatencyMicros)
-                .filter(micros -> micros > 0)),
-        1e6 * throttledCount / Math.max(1, executionRate));
+                .filter(micros -> micros > 0)));
   }
 }

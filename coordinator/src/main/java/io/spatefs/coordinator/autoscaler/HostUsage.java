@@ -6,7 +6,6 @@ import io.spatefs.platform.Host;
 import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.TrainingState;
 import java.util.Comparator;
-import java.util.List;
 
 /**
  * What the instances of one host do, which decides where the next one starts or resumes.
@@ -55,27 +54,6 @@ record HostUsage(Host host, boolean avoided, int runningCount, int freeCoreCount
       }
     }
     return new HostUsage(host, avoided, runningCount, freeCoreCount);
-  }
-
-  /**
-   * Returns how many saturated instances {@code usages} can run. Each needs a core for its event
-   * loop, and in all as many cores as the running ones use on their hosts.
-   */
-  static int estimateSaturatedCapacity(List<HostUsage> usages) {
-    double busyCores =
-        usages.stream()
-            .filter(usage -> usage.runningCount > 0)
-            .mapToDouble(usage -> usage.host.coreCount() * usage.host.busyPercent() / 100.0)
-            .sum();
-    int instanceCount = usages.stream().mapToInt(HostUsage::runningCount).sum();
-    double coresPerInstance = Math.max(1, busyCores / Math.max(1, instanceCount));
-    return usages.stream()
-        .mapToInt(usage -> Math.max(1, (int) (usage.host.coreCount() / coresPerInstance)))
-        .sum();
-  }
-
-  boolean hasCoresForBusyInstance() {
-    return runningCount * CORES_PER_BUSY_INSTANCE < host.coreCount();
   }
 
   boolean allowsTraining() {

@@ -207,25 +207,10 @@ final class SparePool {
     boolean healthyStart =
         canStart
             && hosts.stream().anyMatch(usage -> usage.host().acceptsStart() && !usage.avoided());
-    return activateBestSpare(
-        eligible, hosts.stream().filter(usage -> !healthyStart || !usage.avoided()));
-  }
-
-  /**
-   * Resumes a spare that is {@code eligible}, unless it would take cores from a busy instance. That
-   * would make its host the next outlier.
-   */
-  boolean resumeUncontendedSpare(Predicate<Instance> eligible) {
-    return activateBestSpare(
-        eligible.and(Instance::isSuspended),
-        measureHosts().stream()
-            .filter(usage -> !usage.avoided() && (!isBusy() || usage.hasCoresForBusyInstance())));
-  }
-
-  private boolean activateBestSpare(Predicate<Instance> eligible, Stream<HostUsage> hosts) {
     Map<Long, HostUsage> hostsByInstance = new HashMap<>();
-    hosts.forEach(
-        usage -> usage.host().instanceIds().forEach(id -> hostsByInstance.put(id, usage)));
+    hosts.stream()
+        .filter(usage -> !healthyStart || !usage.avoided())
+        .forEach(usage -> usage.host().instanceIds().forEach(id -> hostsByInstance.put(id, usage)));
     Optional<Instance> best =
         fleet.listInstances(InstanceState.SPARE, InstanceState.SUSPENDED).stream()
             .filter(eligible.and(spare -> hostsByInstance.containsKey(spare.getId())))
@@ -331,7 +316,7 @@ final class SparePool {
         .toList();
   }
 
-  List<HostUsage> measureHosts() {
+  private List<HostUsage> measureHosts() {
     List<Host> hosts = platform.listHosts();
     Set<String> avoidedNames = avoidedHosts.get();
     Predicate<Host> avoided = host -> avoidedNames.contains(RoutingView.getHost(host.address()));

@@ -2,7 +2,6 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.lease.LeaseTable;
-import io.spatefs.protocol.RequestCounters;
 import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.wire.InstanceProcess;
@@ -36,19 +35,26 @@ public final class Fleet {
   /** Longer than a frozen instance is left running. */
   private static final Duration SILENT_RETENTION = Duration.ofSeconds(90);
 
+  /** After this time, successors take over what an ejected instance has not handed off. */
+  private static final Duration EJECTION_HANDOFF_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Above this, an event loop is delayed by its own work. */
+  private static final double MAX_STARVED_UTILIZATION = 0.5;
+
   private final RunningClock clock;
   private final Duration silenceTimeout;
   private final Duration suspicionDelay;
+  private final Duration starvationDelay;
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
 
   /** The instances that were requested as spares, and have not renewed yet. */
   private final Set<Long> startingSpareIds = new LinkedHashSet<>();
 
   private LoadReport.Builder totals = LoadReport.newBuilder();
-  private RequestCounters requestTotals = new RequestCounters();
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
     this.clock = clock;
+    starvationDelay = leaseDuration.dividedBy(5);
     Timeouts timeouts = new Timeouts(leaseDuration.toNanos());
     silenceTimeout = Duration.ofNanos(timeouts.getReassignmentNanos());
     suspicionDelay = Duration.ofNanos(timeouts.getSuspicionNanos());
@@ -71,29 +77,16 @@ public final class Fleet {
       if (previous.hasReport() || instance.getState() != InstanceState.RESUMING) {
         addToTotals(previous.getReport(), renewal.getReport());
       }
-      if (renewal.getReport().getFailedTrainingCount()
-          > previous.getReport().getFailedTrainingCount()) {
-        LOGGER.warn("The training of instance {} failed; see its log", leaseId.getAddress());
-      }
       instance.recordReport(renewal);
     }
   }
 
   private void addToTotals(LoadReport before, LoadReport after) {
-    requestTotals.addDifference(before.getRequestCounters(), after.getRequestCounters());
     totals
         .setReadCount(totals.getReadCount() + after.getReadCount() - before.getReadCount())
         .setWriteCount(totals.getWriteCount() + after.getWriteCount() - before.getWriteCount())
         .setRelayedCount(
             totals.getRelayedCount() + after.getRelayedCount() - before.getRelayedCount())
-        .setCacheRenewalCount(
-            totals.getCacheRenewalCount()
-                + after.getCacheRenewalCount()
-                - before.getCacheRenewalCount())
-        .setCacheTimeoutCount(
-            totals.getCacheTimeoutCount()
-                + after.getCacheTimeoutCount()
-                - before.getCacheTimeoutCount())
         .setLeaseLapseCount(
             totals.getLeaseLapseCount() + after.getLeaseLapseCount() - before.getLeaseLapseCount())
         .setHeldRequestCount(
@@ -127,10 +120,6 @@ public final class Fleet {
             totals.getTrainingCpuMicros()
                 + after.getTrainingCpuMicros()
                 - before.getTrainingCpuMicros())
-        .setFailedTrainingCount(
-            totals.getFailedTrainingCount()
-                + after.getFailedTrainingCount()
-                - before.getFailedTrainingCount())
         .setEventLoopCpuMicros(
             totals.getEventLoopCpuMicros()
                 + after.getEventLoopCpuMicros()
@@ -142,10 +131,7 @@ public final class Fleet {
     return startingSpareIds;
   }
 
-  /**
-   * Records which of the platform's {@code processes} are suspended or adopted, and adds the
-   * unknown suspended ones.
-   */
+  /** Records which of the platform's {@code processes} are suspended, and adds the unknown ones. */
   public void recordSuspensions(List<InstanceProcess> processes) {
     instances.values().forEach(instance -> instance.setSuspended(false));
     for (InstanceProcess process : processes) {
@@ -161,10 +147,6 @@ public final class Fleet {
                             .build(),
                         clock.getNanos()));
         instance.setSuspended(!instance.hasExited());
-      }
-      Instance known = instances.get(process.getInstanceId());
-      if (known != null && process.getAdopted()) {
-        known.recordAdoption();
       }
     }
   }
@@ -188,13 +170,12 @@ public final class Fleet {
   }
 
   public LoadReport getTotals() {
-    return totals.setRequestCounters(requestTotals.encode()).build();
+    return totals.build();
   }
 
   /** Continues from the assigner's totals, which include instances that this process never saw. */
   public void adoptTotals(LoadReport assignerTotals) {
     totals = assignerTotals.toBuilder();
-    requestTotals = RequestCounters.decode(assignerTotals.getRequestCounters());
   }
 
   public @Nullable Instance findInstance(long instanceId) {
@@ -213,11 +194,21 @@ public final class Fleet {
   }
 
   /**
-   * Returns the instances that the routing table lists. An ejected one is not listed, so its
-   * successors take over at once: a handoff from a slow instance takes seconds.
+   * Returns the instances that the routing table lists. One that hands its partitions off stays
+   * listed, which tells its successors to expect that.
    */
   public List<Instance> listMembers() {
-    return listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
+    return instances.values().stream().filter(this::isMember).toList();
+  }
+
+  private boolean isMember(Instance instance) {
+    return switch (instance.getState()) {
+      case ACTIVE, DRAINING -> true;
+      case PROBATION ->
+          instance.isHandoffAllowed()
+              && !clock.hasElapsed(instance.getStateChangeNanos(), EJECTION_HANDOFF_TIMEOUT);
+      default -> false;
+    };
   }
 
   /**
@@ -255,6 +246,16 @@ public final class Fleet {
         instances.values().stream()
             .filter(instance -> !clock.hasElapsed(instance.getLastRenewalNanos(), BRIEF_SILENCE))
             .count();
+  }
+
+  /**
+   * Returns whether the median instance waits for a core for a renewal interval. More processes
+   * would then make leases lapse.
+   */
+  public boolean isStarved() {
+    List<Instance> members = listMembers();
+    return InstanceLoad.computeMedianDelayMicros(members) * 1_000 > starvationDelay.toNanos()
+        && InstanceLoad.computeMedianUtilization(members) < MAX_STARVED_UTILIZATION;
   }
 
   public void changeState(Instance instance, InstanceState state) {

@@ -31,7 +31,6 @@ public final class Instance {
   private boolean exited;
   private boolean revoked;
   private boolean suspended;
-  private boolean adopted;
 
   private boolean formerSpare;
   private long activationNanos;
@@ -45,7 +44,8 @@ public final class Instance {
   private int recentLapseCount;
   private long lastLapseNanos;
   private boolean lapsedSinceEjection;
-  private long probationEndNanos = Long.MIN_VALUE;
+  private long probationEndNanos;
+  private boolean handoffAllowed;
   private OptionalLong rejoinNanos = OptionalLong.empty();
 
   Instance(LeaseId leaseId, long nowNanos) {
@@ -97,17 +97,10 @@ public final class Instance {
   }
 
   /**
-   * Returns how much of its lifetime it has used. A suspension uses none, unless its invoker has
-   * been restarted, as in an upgrade.
+   * Returns the time since it started. Unlike the reported uptime, this grows during a suspension.
    */
   public Duration getAge(long nowNanos) {
-    return adopted
-        ? getUptime().plusNanos(nowNanos - lastRenewalNanos)
-        : getUptime().minusNanos(reportingRenewal.getPausedMicros() * 1_000);
-  }
-
-  void recordAdoption() {
-    adopted = true;
+    return getUptime().plusNanos(nowNanos - lastRenewalNanos);
   }
 
   /** Returns whether it belongs to the pool of spares, whose silence is no fault. */
@@ -191,13 +184,19 @@ public final class Instance {
         : 0;
   }
 
-  void startProbation(long endNanos) {
+  /** Unless {@code allowHandoff} is set, successors take its partitions over without its help. */
+  void startProbation(long endNanos, boolean allowHandoff) {
     probationEndNanos = endNanos;
+    handoffAllowed = allowHandoff;
     lapsedSinceEjection = false;
   }
 
   public boolean hasCompletedProbation(long nowNanos) {
     return nowNanos >= probationEndNanos;
+  }
+
+  boolean isHandoffAllowed() {
+    return handoffAllowed;
   }
 
   void setState(InstanceState newState, long nowNanos) {

@@ -3,6 +3,7 @@ package io.spatefs.coordinator.fleet;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.PartitionLoad;
 import io.spatefs.protocol.wire.Renewal;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.DoubleStream;
 
@@ -11,23 +12,22 @@ import java.util.stream.DoubleStream;
  *
  * @param utilization CPU time of the event loop per unit of time
  * @param commitLatencyMicros the mean, or 0 if no commit completed
- * @param backgroundUtilization CPU time of the other threads per unit of time
+ * @param hottestPartitionShare the fraction of the instance's work that its busiest partition
+ *     causes
  */
 public record InstanceLoad(
     double intervalSeconds,
     double operationRate,
-    double relayRate,
     double utilization,
     double commitLatencyMicros,
-    double backgroundUtilization) {
+    double hottestPartitionShare) {
 
-  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0, 0);
+  static final InstanceLoad NONE = new InstanceLoad(1, 0, 0, 0, 0);
 
   /** The CPU time of a write, in reads. */
   private static final double WRITE_COST = 3;
 
   public static final double SATURATED_UTILIZATION = 0.8;
-  private static final double COMPILING_UTILIZATION = 0.3;
 
   public boolean isSaturated() {
     return utilization > SATURATED_UTILIZATION;
@@ -38,9 +38,9 @@ public record InstanceLoad(
     return load.getReadCount() + WRITE_COST * load.getWriteCount() + load.getExtraCost();
   }
 
-  /** Returns whether the compiler is at work, or else the collector because of a high load. */
-  boolean isCompiling() {
-    return backgroundUtilization > COMPILING_UTILIZATION;
+  /** Returns whether one partition takes most of a busy event loop. */
+  public boolean hasSaturatingPartition() {
+    return isSaturated() && hottestPartitionShare > 0.5;
   }
 
   /** Returns the median of a figure over instances, or 0 if there are none. */
@@ -54,6 +54,12 @@ public record InstanceLoad(
         instances.stream().mapToDouble(instance -> instance.getLoad().utilization()));
   }
 
+  static double computeMedianDelayMicros(List<Instance> instances) {
+    return computeMedian(
+        instances.stream()
+            .mapToDouble(instance -> instance.getQueueingDelay().getSmoothedMicros()));
+  }
+
   static InstanceLoad computeBetween(Renewal earlier, Renewal later) {
     LoadReport before = earlier.getReport();
     LoadReport after = later.getReport();
@@ -64,15 +70,17 @@ public record InstanceLoad(
             - before.getReadCount()
             - before.getWriteCount();
     long commitCount = after.getCommitCount() - before.getCommitCount();
-    long loopMicros = after.getEventLoopCpuMicros() - before.getEventLoopCpuMicros();
+    DoubleSummaryStatistics work =
+        after.getPartitionsList().stream()
+            .mapToDouble(InstanceLoad::computeCost)
+            .summaryStatistics();
     return new InstanceLoad(
         seconds,
         operationCount / seconds,
-        (after.getRelayedCount() - before.getRelayedCount()) / seconds,
-        loopMicros / 1e6 / seconds,
+        (after.getEventLoopCpuMicros() - before.getEventLoopCpuMicros()) / 1e6 / seconds,
         commitCount == 0
             ? 0
             : (double) (after.getCommitMicros() - before.getCommitMicros()) / commitCount,
-        (after.getProcessCpuMicros() - before.getProcessCpuMicros() - loopMicros) / 1e6 / seconds);
+        work.getSum() == 0 ? 0 : work.getMax() / work.getSum());
   }
 }

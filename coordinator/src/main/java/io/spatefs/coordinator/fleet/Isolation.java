@@ -2,6 +2,7 @@ package io.spatefs.coordinator.fleet;
 
 import io.spatefs.coordinator.RunningClock;
 import io.spatefs.protocol.RoutingView;
+import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ public final class Isolation {
    * peer.
    */
   public List<Instance> listIsolatedInstances(Fleet fleet) {
-    List<Instance> members = fleet.listMembers();
+    List<Instance> members = fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING);
     int monitorCount =
         Math.clamp(members.size() - 1L, MIN_REPORT_COUNT, RoutingView.MONITORED_PEER_COUNT);
     // A member that reaches none of its peers is no evidence against any of them.

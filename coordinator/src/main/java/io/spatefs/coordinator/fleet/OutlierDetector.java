@@ -9,21 +9,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Ejects the members that serve much worse than the others. An instance's score is the sum of the
  * evidence against it: queueing delay, lapses of its lease, and isolation (L6). At 1 it is put on
- * probation. Three rules keep one ejection from causing the next: a delay that any owner would have
- * is no evidence, the successors need headroom, and {@link EjectionBackoff} raises the tolerance.
- * See journal/outliers.md.
+ * probation, for a time that doubles with each ejection on its host. See journal/outliers.md.
  */
 public final class OutlierDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutlierDetector.class);
 
-  /** The score's growth at the threshold. It rises with the delay, up to the maximum. */
+  /** An instance is slow above this multiple of the median queueing delay, plus the margin. */
+  private static final double SLOW_DELAY_FACTOR = 3;
+
+  private static final double SLOW_DELAY_MARGIN_MICROS = 10_000;
+
+  /** The score's growth at that threshold. It rises with the delay, up to the maximum. */
   private static final double MIN_SCORE_PER_SECOND = 2;
 
   private static final double MAX_SCORE_PER_SECOND = 6;
@@ -34,84 +39,72 @@ public final class OutlierDetector {
   private static final double SCORE_PER_LAPSE = 0.5;
   private static final double MAX_SUCCESSOR_UTILIZATION = 0.6;
   private static final double COLLAPSED_DELAY_MICROS = 100_000;
+  private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
+  private static final int MAX_DOUBLING_COUNT = 3;
 
-  /** Balancing leaves up to this multiple of the mean load on an instance. */
-  private static final double MAX_BALANCED_SHARE = 1.4;
+  /** A slow host looks healthy while it is idle, so it is avoided for longer than a probation. */
+  private static final int HOST_AVOIDANCE_FACTOR = 12;
+
+  private static final Duration BACKOFF_RETENTION = Duration.ofMinutes(15);
+
+  /** The last ejection on a host. */
+  private record Backoff(long startNanos, int doublingCount) {
+    Duration getProbation() {
+      return FIRST_PROBATION.multipliedBy(1L << doublingCount);
+    }
+  }
 
   private final RunningClock clock;
   private final Fleet fleet;
   private final Isolation isolation;
-  private final EjectionBackoff backoff;
-  private final Duration renewalInterval;
-  private FleetCondition condition = FleetCondition.IDLE;
+  private final Map<String, Backoff> backoffsByHost = new HashMap<>();
   private Map<Instance, Double> delayScores = Map.of();
-  private Map<Instance, Double> assignedShares = Map.of();
   private long lastUpdateNanos;
 
-  public OutlierDetector(RunningClock clock, Fleet fleet, Duration leaseDuration) {
+  public OutlierDetector(RunningClock clock, Fleet fleet) {
     this.clock = clock;
     this.fleet = fleet;
     isolation = new Isolation(clock);
-    backoff = new EjectionBackoff(clock);
-    renewalInterval = leaseDuration.dividedBy(5);
   }
 
   /**
-   * Sets the load of each member's partitions over the mean. Unlike a report, this includes a hot
-   * partition from the moment that it moves.
+   * Adds the time since the previous call to the scores.
+   *
+   * @param relievable whether moving an instance's partitions would end their queueing delay
+   * @param assignedShare the load of an instance's partitions over the mean. Unlike its report,
+   *     this includes a hot partition from the moment that it moves there.
    */
-  public void setAssignedShares(Map<Instance, Double> shares) {
-    assignedShares = shares;
-  }
-
-  private double getAssignedShare(Instance instance) {
-    return assignedShares.getOrDefault(instance, 0.0);
-  }
-
-  /** Adds the time since the previous call to the scores. An {@code idle} fleet gains none. */
-  public void updateDelayScores(boolean idle) {
+  public void updateDelayScores(
+      Predicate<Instance> relievable, ToDoubleFunction<Instance> assignedShare) {
     double seconds = (clock.getNanos() - lastUpdateNanos) / 1e9;
     lastUpdateNanos = clock.getNanos();
     List<Instance> owners =
-        fleet.listMembers().stream()
+        fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).stream()
             .filter(instance -> instance.getReport().getOwnedPartitionCount() > 0)
             .toList();
-    condition = FleetCondition.measure(owners);
     double thresholdMicros =
-        condition.getSlowDelayMicros() * backoff.getTolerance(clock.getNanos());
+        SLOW_DELAY_MARGIN_MICROS
+            + SLOW_DELAY_FACTOR * InstanceLoad.computeMedianDelayMicros(owners);
+    double meanRate =
+        owners.stream().mapToDouble(owner -> owner.getLoad().operationRate()).average().orElse(0);
     Map<Instance, Double> previousScores = delayScores;
     delayScores = new HashMap<>();
     for (Instance owner : owners) {
-      double ratio = idle ? 0 : computeUnexplainedDelayMicros(owner) / thresholdMicros;
+      // More load explains more delay, and balancing is the remedy for that.
+      double loadFactor =
+          Math.max(
+              Math.max(1, assignedShare.applyAsDouble(owner)),
+              owner.getLoad().operationRate() / Math.max(1, meanRate));
+      double ratio =
+          owner.getQueueingDelay().getCurrentMicros() / (thresholdMicros * loadFactor * loadFactor);
       double scorePerSecond =
-          ratio > 1
+          ratio > 1 && relievable.test(owner)
               ? Math.min(ratio * MIN_SCORE_PER_SECOND, MAX_SCORE_PER_SECOND)
               : -SCORE_DECAY_PER_SECOND;
       Double previous = previousScores.get(owner);
       delayScores.put(
           owner, previous == null ? 0 : Math.clamp(previous + scorePerSecond * seconds, 0, 1));
     }
-  }
-
-  /** Returns the part of the queueing delay that another owner of the partitions would not have. */
-  private double computeUnexplainedDelayMicros(Instance owner) {
-    boolean queueExplained =
-        condition.isAtCapacity()
-            || getAssignedShare(owner) > MAX_BALANCED_SHARE
-            || owner.getLoad().operationRate() > MAX_BALANCED_SHARE * condition.operationRate()
-            || owner.getLoad().isCompiling();
-    if (!queueExplained) {
-      return owner.getQueueingDelay().total.getCurrentMicros();
-    }
-    // A saturated event loop has a whole core, and delays its renewals by its own work.
-    return owner.getLoad().isSaturated()
-        ? 0
-        : owner.getQueueingDelay().scheduling.getCurrentMicros();
-  }
-
-  /** Returns whether most instances wait for a core, so that more would make leases lapse. */
-  public boolean isFleetStarved() {
-    return condition.isStarved(renewalInterval);
   }
 
   /** Discards the scores of an earlier term as the assigner. */
@@ -126,15 +119,8 @@ public final class OutlierDetector {
 
   /** Returns 0 for a healthy instance, and 1 or more for one that is due for ejection. */
   public double getScore(Instance instance) {
-    return delayScores.getOrDefault(instance, 0.0) + getLapseScore(instance);
-  }
-
-  private double getLapseScore(Instance instance) {
-    int lapseCount = instance.countLapses(clock.getNanos());
-    // With the present tolerance, its decay would eject an instance long after its last lapse.
-    int ejectionCount =
-        (int) (backoff.getTolerance(instance.getLastLapseNanos()) / SCORE_PER_LAPSE);
-    return SCORE_PER_LAPSE * (lapseCount >= ejectionCount ? lapseCount : Math.min(1, lapseCount));
+    return delayScores.getOrDefault(instance, 0.0)
+        + SCORE_PER_LAPSE * instance.countLapses(clock.getNanos());
   }
 
   /**
@@ -147,20 +133,16 @@ public final class OutlierDetector {
     ToDoubleFunction<Instance> score =
         instance -> getScore(instance) + (isolated.contains(instance) ? 1 : 0);
     List<Instance> outliers =
-        fleet.listMembers().stream()
+        fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).stream()
             .filter(instance -> score.applyAsDouble(instance) >= 1)
             .sorted(Comparator.comparingDouble(score).reversed())
             .toList();
     boolean ejected = false;
     for (Instance outlier : outliers) {
-      boolean serving = !isolated.contains(outlier) && getLapseScore(outlier) < 1;
-      if (score.applyAsDouble(outlier) >= 1
-          && isBelowCap()
-          && (!serving || hasHeadroomWithout(outlier, desiredCount))) {
-        if (!isolated.contains(outlier)) {
-          // One that returns from a lapse has lost its share already.
-          backoff.raiseTolerance(serving ? getAssignedShare(outlier) : 1, assignedShares.size());
-        }
+      boolean serving =
+          !isolated.contains(outlier)
+              && SCORE_PER_LAPSE * outlier.countLapses(clock.getNanos()) < 1;
+      if (isBelowCap() && (!serving || hasHeadroomWithout(outlier, desiredCount))) {
         ejectInstance(outlier, serving);
         ejected = true;
       }
@@ -170,7 +152,8 @@ public final class OutlierDetector {
 
   /** Beyond half of the fleet the cause is a common one. */
   private boolean isBelowCap() {
-    return fleet.listInstances(InstanceState.PROBATION).size() + 1 < fleet.listMembers().size();
+    return fleet.listInstances(InstanceState.PROBATION).size() + 1
+        < fleet.listInstances(InstanceState.ACTIVE, InstanceState.DRAINING).size();
   }
 
   /**
@@ -182,40 +165,58 @@ public final class OutlierDetector {
         fleet.listInstances(InstanceState.ACTIVE).stream()
             .filter(instance -> !instance.equals(outlier) && !instance.isPreparing())
             .count();
-    if (condition.isAtCapacity() || isFleetStarved()) {
-      return hasCollapsed(outlier);
-    }
-    return desiredCount - readyCount <= Math.max(1, desiredCount / 10)
-        || condition.utilization() * fleet.listMembers().size()
-            < MAX_SUCCESSOR_UTILIZATION * readyCount
-        || hasCollapsed(outlier);
+    List<Instance> members = fleet.listMembers();
+    double utilization = InstanceLoad.computeMedianUtilization(members);
+    return utilization <= InstanceLoad.SATURATED_UTILIZATION
+        && (desiredCount - readyCount <= Math.max(1, desiredCount / 10)
+            || utilization * members.size() < MAX_SUCCESSOR_UTILIZATION * readyCount
+            || hasCollapsed(outlier, members));
   }
 
-  /** Returns whether {@code outlier} executes less than half of its share. */
-  private boolean hasCollapsed(Instance outlier) {
+  /** Returns whether {@code outlier} executes so little that its ejection costs little capacity. */
+  private static boolean hasCollapsed(Instance outlier, List<Instance> members) {
+    double medianRate =
+        InstanceLoad.computeMedian(
+            members.stream().mapToDouble(member -> member.getLoad().operationRate()));
     return outlier.getQueueingDelay().getSmoothedMicros() > COLLAPSED_DELAY_MICROS
-        && outlier.getLoad().operationRate()
-            < Math.min(1, getAssignedShare(outlier)) * condition.operationRate() / 2;
+        && outlier.getLoad().operationRate() < medianRate / 2;
   }
 
   private void ejectInstance(Instance instance, boolean serving) {
-    Duration probation = backoff.advanceProbation(instance.getHost());
+    Duration probation = advanceBackoff(instance.getHost()).getProbation();
     LOGGER.info(
-        "Ejecting {} for {} s: serving {}, {} lapses, delays {} + {} ms; the tolerance is {}%",
+        "Ejecting {} for {} s: serving {}, {} lapses, queueing delay {} ms",
         instance.getRoute().getAddress(),
         probation.toSeconds(),
         serving,
         instance.countLapses(clock.getNanos()),
-        Math.round(instance.getQueueingDelay().scheduling.getCurrentMicros() / 1_000),
-        Math.round(instance.getQueueingDelay().admission.getCurrentMicros() / 1_000),
-        Math.round(100 * backoff.getTolerance(clock.getNanos())));
-    instance.startProbation(clock.getNanos() + probation.toNanos());
+        Math.round(instance.getQueueingDelay().getCurrentMicros() / 1_000));
+    instance.startProbation(clock.getNanos() + probation.toNanos(), serving);
     fleet.changeState(instance, InstanceState.PROBATION);
+  }
+
+  private Backoff advanceBackoff(String host) {
+    backoffsByHost.values().removeIf(old -> clock.hasElapsed(old.startNanos, BACKOFF_RETENTION));
+    // Ejections within one probation have one cause, and count once.
+    return backoffsByHost.merge(
+        host,
+        new Backoff(clock.getNanos(), 0),
+        (last, next) ->
+            clock.hasElapsed(last.startNanos, last.getProbation())
+                ? new Backoff(next.startNanos, Math.min(last.doublingCount + 1, MAX_DOUBLING_COUNT))
+                : last);
   }
 
   /** Returns the hosts that should get no instance while others have room. */
   public Set<String> listAvoidedHosts() {
-    return backoff.listAvoidedHosts();
+    return backoffsByHost.entrySet().stream()
+        .filter(
+            entry ->
+                !clock.hasElapsed(
+                    entry.getValue().startNanos,
+                    entry.getValue().getProbation().multipliedBy(HOST_AVOIDANCE_FACTOR)))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -85,7 +85,6 @@ public final class LeaseTable {
     return Grant.newBuilder()
         .setDurationMicros((int) (durationNanos / 1_000))
         .setClockMicros(clock.getMicros())
-        .setHolderListRegistrationId(registrationId)
         .setRenewalIntervalMicros((int) (getRenewalIntervalNanos() / 1_000))
         .setPosition(createPosition(registration.id, registration.lastSequence))
         .addAllDropPartitions(registration.drops.keySet());

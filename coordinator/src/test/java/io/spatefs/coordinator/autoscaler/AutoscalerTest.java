@@ -3,25 +3,18 @@ package io.spatefs.coordinator.autoscaler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spatefs.platform.Host;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class AutoscalerTest {
   private static final int CORE_COUNT = 100;
 
   private boolean starved;
   private int warmSpareCount;
-  private int saturatedCapacity = CORE_COUNT;
   private Autoscaler autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
 
   @Test
@@ -34,7 +27,7 @@ class AutoscalerTest {
     for (double second = 0; second < 330; second += 0.5) {
       double rate =
           second >= 270 ? 3_000 : Math.clamp(3_000 + (second - 30) / 60 * 247_000, 3_000, 250_000);
-      addSamples(1, new FleetSample(rate * random.nextDouble(0.99, 1.01), 0, 0, 0, 0, 0, 0, 0));
+      addSamples(1, new FleetSample(rate * random.nextDouble(0.99, 1.01), 0, 0, 0, 0, 0, 0));
       double idealCount = Math.max(10, rate / targetRate);
       if (second >= 36) {
         assertThat((double) autoscaler.getDesiredCount())
@@ -51,15 +44,16 @@ class AutoscalerTest {
 
   @Test
   void singleStepIsNotExtrapolated() {
-    addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0, 0, 0));
-    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0, 0));
+    addSamples(20, new FleetSample(3_000, 0, 0, 0, 0, 0, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
   @Test
   void saturatedEventLoopsGrowTheFleetUpToTheCoreCount() {
-    addSamples(20, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0, 0));
+    // Six steps of half the fleet, each of which waits four samples for the previous one's effect.
+    addSamples(24, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
     assertThat(getReason()).contains("a queueing delay of 50 ms");
@@ -67,14 +61,14 @@ class AutoscalerTest {
 
   @Test
   void queueingOutsideTheEventLoopsGrowsTheFleetOnlyOntoFreeCores() {
-    addSamples(100, new FleetSample(100_000, 20_000, 0.5, 0, 0, 0, 0, 0));
+    addSamples(100, new FleetSample(100_000, 20_000, 0.5, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 4);
   }
 
   @Test
   void queueingDelayOfAnIdleFleetAddsNoInstance() {
-    addSamples(100, new FleetSample(3_000, 20_000, 0.15, 0, 0, 0, 0, 0));
+    addSamples(100, new FleetSample(3_000, 20_000, 0.15, 0, 0, 0, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
@@ -82,11 +76,11 @@ class AutoscalerTest {
   @Test
   void steepRiseResumesTheSparesInOneStepAndKeepsThemUntilTheLoadFalls() {
     warmSpareCount = 30;
-    FleetSample night = new FleetSample(3_000, 0, 0.1, 0, 0, 0, 0, 0);
+    FleetSample night = new FleetSample(3_000, 0, 0.1, 0, 0, 0, 0);
     addSamples(20, night);
 
     for (int index = 1; index < 160; index++) {
-      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.35, 0, 0, 0, 0, 0));
+      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.35, 0, 0, 0, 0));
       assertThat(autoscaler.getDesiredCount()).isIn(index < 2 ? 10 : 22, 22);
     }
     addSamples(50, night);
@@ -96,7 +90,7 @@ class AutoscalerTest {
 
   @Test
   void starvedFleetShrinksToTheCoreCount() {
-    FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0, 0, 0);
+    FleetSample sample = new FleetSample(6_000_000, 0, 0, 0, 0, 0, 0);
     addSamples(2, sample);
     assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT / 2 + 6);
     addSamples(50, sample);
@@ -112,55 +106,38 @@ class AutoscalerTest {
   void starvedFleetDoesNotGrowForCpuOrQueues() {
     starved = true;
 
-    addSamples(20, new FleetSample(100_000, 50_000, 1, 0, 50_000, 5_000, 0, 0));
+    addSamples(20, new FleetSample(100_000, 50_000, 1, 0, 50_000, 5_000, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
   @Test
   void connectionsGrowTheFleet() {
-    addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0, 0, 0));
+    addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0, 0));
 
     assertThat(getReason()).isEqualTo("10 -> 20 instances: 160000 connections");
   }
 
   @Test
   void slowStoreDoesNotGrowTheFleet() {
-    addSamples(20, new FleetSample(900_000, 0, 0.2, 0, 150_000, 15_000, 400_000, 0));
+    addSamples(20, new FleetSample(900_000, 0, 0.2, 0, 150_000, 15_000, 400_000));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
     assertThat(getReason()).contains("the store is the bottleneck");
-  }
-
-  @Test
-  void oneSaturatedShardDoesNotGrowAFleetWithBusyLoops() {
-    addSamples(20, new FleetSample(150_000, 20_000, 0.85, 0, 30_000, 200, 30_000, 150_000));
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
-    assertThat(getReason()).contains("the store is the bottleneck");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 48", "45, 24", "70, 12"})
-  void saturatedFleetGrowsOnlyOntoIdleCores(int busyPercent, int expectedCount) {
-    List<HostUsage> usages = new ArrayList<>(Collections.nCopies(10, createUsage(busyPercent, 1)));
-    usages.addAll(Collections.nCopies(2, createUsage(0, 0)));
-    saturatedCapacity = HostUsage.estimateSaturatedCapacity(usages);
-    addSamples(40, new FleetSample(100_000, 50_000, 1, 0, 0, 0, 0, 0));
-    assertThat(autoscaler.getDesiredCount()).isEqualTo(expectedCount);
   }
 
   @Test
   void storeOutageDoesNotShrinkTheFleet() {
-    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0, 0));
-    addSamples(200, new FleetSample(0, 0, 0, 0, 5_000, 500, 0, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
+    addSamples(200, new FleetSample(0, 0, 0, 0, 5_000, 500, 0));
 
     assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
   @Test
   void backlogAtOneInstanceDoesNotShrinkTheFleet() {
-    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0, 0));
-    addSamples(200, new FleetSample(150_000, 0, 0, 0, 20_000, 0, 0, 0));
+    addSamples(20, new FleetSample(400_000, 0, 0, 0, 0, 0, 0));
+    addSamples(200, new FleetSample(150_000, 0, 0, 0, 20_000, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(21);
   }
 
@@ -173,11 +150,11 @@ class AutoscalerTest {
 
     autoscaler = new Autoscaler(() -> 0, Settings.DEFAULTS);
     autoscaler.adoptSummary(summary.build());
-    addSamples(100, new FleetSample(0, 0, 0, 0, 0, 0, 0, 0));
+    addSamples(100, new FleetSample(0, 0, 0, 0, 0, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(500);
 
     assertThat(autoscaler.overrideLimits(createLimits(0, 0))).isTrue();
-    addSamples(1, new FleetSample(0, 0, 0, 0, 0, 0, 0, 0));
+    addSamples(1, new FleetSample(0, 0, 0, 0, 0, 0, 0));
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
@@ -193,18 +170,8 @@ class AutoscalerTest {
       autoscaler.addSample(
           sample,
           new FleetResources(
-              autoscaler.getDesiredCount(),
-              warmSpareCount,
-              CORE_COUNT,
-              saturatedCapacity,
-              starved,
-              true));
+              autoscaler.getDesiredCount(), warmSpareCount, CORE_COUNT, starved, true));
     }
-  }
-
-  private static HostUsage createUsage(int busyPercent, int runningCount) {
-    return new HostUsage(
-        new Host("host:1", 4, 0, busyPercent, List.of(), true), false, runningCount, 0);
   }
 
   private String getReason() {

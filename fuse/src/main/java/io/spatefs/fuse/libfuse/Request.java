@@ -1,17 +1,15 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.FileLock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
-import java.util.OptionalLong;
-import java.util.Set;
+import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -19,50 +17,26 @@ import java.util.function.IntSupplier;
  * sent. A method that returns false was too late, and the kernel does not know what it described.
  */
 public final class Request {
+  private static final int ENTRY_SIZE = 176;
+  private static final int ENTRY_STAT_OFFSET = 16;
+  private static final int ENTRY_ATTRIBUTE_TIMEOUT_OFFSET = 160;
+  private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
+  private static final int DIRENT_HEADER_SIZE = 24;
   private static final long BLOCK_BYTES = 4096;
 
-  /** The callbacks of these members must not block after a successful reply. */
-  private static final Set<Member> MEMBERS_WITH_FINAL_REPLY =
-      EnumSet.of(
-          Member.LOOKUP,
-          Member.GETATTR,
-          Member.READLINK,
-          Member.ACCESS,
-          Member.GETXATTR,
-          Member.OPEN,
-          Member.READ,
-          Member.WRITE,
-          Member.FLUSH,
-          Member.OPENDIR,
-          Member.READDIR,
-          Member.READDIRPLUS);
-
-  /** Other requests should not wait while the kernel copies a larger reply. */
-  private static final int MAX_FINAL_REPLY_BYTES = 64 << 10;
-
   private final LibFuse library;
-  private final FuseSession session;
   private final MemorySegment pointer;
-  private final long id;
-  private final CallProgress progress;
   private final Arena arena;
+  private final CacheTimeouts timeouts;
   private final CallingThread thread;
   private final AtomicBoolean answered = new AtomicBoolean();
-  private volatile boolean finalReply;
 
-  Request(FuseSession session, MemorySegment pointer, long id, Member member, Arena arena) {
-    this.session = session;
-    library = session.library;
-    this.id = id;
-    finalReply = MEMBERS_WITH_FINAL_REPLY.contains(member);
+  Request(LibFuse library, MemorySegment pointer, Arena arena, CacheTimeouts timeouts) {
+    this.library = library;
     this.pointer = pointer;
     this.arena = arena;
+    this.timeouts = timeouts;
     thread = CallingThread.decode(library.fuseReqCtx(pointer));
-    progress = new CallProgress(thread, member);
-  }
-
-  public CallProgress getProgress() {
-    return progress;
   }
 
   public CallingThread getThread() {
@@ -86,13 +60,24 @@ public final class Request {
     return arena.allocate(size).asByteBuffer();
   }
 
-  /** Returns an empty reply for one entry or its attributes. */
-  public MetadataReply createReply() {
-    return createReply(MetadataReply.MAX_SINGLE_ENTRY_SIZE);
-  }
-
-  public MetadataReply createReply(long capacity) {
-    return new MetadataReply(arena, capacity);
+  /** Appends a {@code struct fuse_dirent} to {@code buffer}, and returns whether it fit. */
+  public boolean addDirectoryEntry(
+      ByteBuffer buffer, String name, long entryId, int mode, long nextOffset) {
+    byte[] nameBytes = FileNames.unescape(name);
+    int size = Math.ceilDiv(DIRENT_HEADER_SIZE + nameBytes.length, Long.BYTES) * Long.BYTES;
+    if (size > buffer.remaining()) {
+      return false;
+    }
+    int end = buffer.position() + size;
+    buffer
+        .order(ByteOrder.nativeOrder())
+        .putLong(InodeNumbers.fromEntryId(entryId))
+        .putLong(nextOffset)
+        .putInt(nameBytes.length)
+        .putInt((mode & Stat.S_IFMT) >> 12)
+        .put(nameBytes)
+        .position(end);
+    return true;
   }
 
   public void replySuccess() {
@@ -106,32 +91,23 @@ public final class Request {
   }
 
   public void replyError(Errno errno) {
-    if (errno == Errno.ESTALE) {
-      progress.recordStaleError();
-    }
     sendReply(() -> library.fuseReplyErr(pointer, errno.getNumber()));
   }
 
-  public boolean replyMetadata(MetadataReply reply) {
-    return sendReply(
-        () -> {
-          boolean accepted = reply.writeReply(session.getDevice(), id, session.sendWindow);
-          progress.recordReply();
-          library.fuseReplyNone(pointer);
-          return accepted ? 0 : -1;
-        });
-  }
-
   public boolean replyEntry(Stat stat) {
-    return replyMetadata(encodeUncachedEntry(stat));
+    MemorySegment entry = encodeEntry(stat);
+    return sendReply(() -> library.fuseReplyEntry(pointer, entry));
   }
 
   public boolean replyCreate(Stat stat, FileInfo file) {
-    return replyMetadata(encodeUncachedEntry(stat).addDescriptor(file));
+    MemorySegment entry = encodeEntry(stat);
+    return sendReply(() -> library.fuseReplyCreate(pointer, entry, file.struct()));
   }
 
-  public void replyAttributes(Stat stat, OptionalLong deadline) {
-    replyMetadata(createReply().addAttributes(stat, deadline));
+  public void replyAttributes(Stat stat) {
+    MemorySegment struct = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
+    stat.encode(struct);
+    sendReply(() -> library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds()));
   }
 
   public boolean replyOpen(FileInfo file) {
@@ -165,9 +141,6 @@ public final class Request {
 
   /** Replies with the bytes before the position of a buffer from {@link #allocateBuffer}. */
   public void replyBuffer(ByteBuffer buffer) {
-    if (buffer.position() > MAX_FINAL_REPLY_BYTES) {
-      finalReply = false;
-    }
     sendReply(
         () -> library.fuseReplyBuf(pointer, MemorySegment.ofBuffer(buffer.flip()), buffer.limit()));
   }
@@ -198,11 +171,15 @@ public final class Request {
   }
 
   private synchronized boolean sendReply(IntSupplier reply) {
-    BooleanSupplier sender = () -> !answered.getAndSet(true) && reply.getAsInt() == 0;
-    return finalReply ? session.loop.sendFinalReply(sender) : sender.getAsBoolean();
+    return !answered.getAndSet(true) && reply.getAsInt() == 0;
   }
 
-  private MetadataReply encodeUncachedEntry(Stat stat) {
-    return createReply().addEntry(stat, OptionalLong.empty(), OptionalLong.empty());
+  private MemorySegment encodeEntry(Stat stat) {
+    MemorySegment entry = arena.allocate(ENTRY_SIZE, Long.BYTES);
+    entry.set(JAVA_LONG, 0, stat.inode());
+    stat.encode(entry.asSlice(ENTRY_STAT_OFFSET));
+    entry.set(JAVA_DOUBLE, ENTRY_ATTRIBUTE_TIMEOUT_OFFSET, timeouts.getAttributeSeconds());
+    entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, timeouts.getNameSeconds(stat));
+    return entry;
   }
 }

@@ -7,16 +7,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableBiMap;
 import io.spatefs.protocol.wire.EntryType;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 
 /**
- * The fields of a {@code struct stat} that vary. {@code inode} is the entry id, and normally also
- * the FUSE {@code nodeId}.
+ * The fields of a {@code struct stat} that vary. {@code inode} is the entry id and FUSE node id.
  */
 public record Stat(
     long inode,
-    long nodeId,
     int mode,
     long linkCount,
     int uid,
@@ -53,7 +50,7 @@ public record Stat(
   private static final int BLOCK_BYTES = 512;
 
   // The layout on x86-64.
-  private static final int STRUCT_SIZE = 144;
+  static final int STRUCT_SIZE = 144;
   private static final int INODE_OFFSET = 8;
   private static final int MODE_OFFSET = 24;
   private static final int LINK_COUNT_OFFSET = 16;
@@ -61,6 +58,7 @@ public record Stat(
   private static final int GID_OFFSET = 32;
   private static final int DEVICE_OFFSET = 40;
   private static final int SIZE_OFFSET = 48;
+  private static final int BLOCK_SIZE_OFFSET = 56;
   private static final int BLOCK_COUNT_OFFSET = 64;
   private static final int ATIME_OFFSET = 72;
   private static final int MTIME_OFFSET = 88;
@@ -81,7 +79,6 @@ public record Stat(
     MemorySegment struct = pointer.reinterpret(STRUCT_SIZE);
     return new Stat(
         struct.get(JAVA_LONG, INODE_OFFSET),
-        /* nodeId= */ 0,
         struct.get(JAVA_INT, MODE_OFFSET),
         struct.get(JAVA_LONG, LINK_COUNT_OFFSET),
         struct.get(JAVA_INT, UID_OFFSET),
@@ -94,25 +91,19 @@ public record Stat(
         decodeTime(struct, CTIME_OFFSET));
   }
 
-  /** Appends a {@code struct fuse_attr}. */
-  void encode(ByteBuffer buffer) {
-    buffer
-        .putLong(InodeNumbers.fromEntryId(inode))
-        .putLong(size)
-        .putLong(Math.ceilDiv(allocatedBytes, BLOCK_BYTES))
-        .putLong(atime.getEpochSecond())
-        .putLong(mtime.getEpochSecond())
-        .putLong(ctime.getEpochSecond())
-        .putInt(atime.getNano())
-        .putInt(mtime.getNano())
-        .putInt(ctime.getNano())
-        .putInt(mode)
-        .putInt((int) linkCount)
-        .putInt(uid)
-        .putInt(gid)
-        .putInt((int) device)
-        .putInt(PREFERRED_IO_BYTES)
-        .putInt(0);
+  void encode(MemorySegment struct) {
+    struct.set(JAVA_LONG, INODE_OFFSET, InodeNumbers.fromEntryId(inode));
+    struct.set(JAVA_LONG, LINK_COUNT_OFFSET, linkCount);
+    struct.set(JAVA_LONG, DEVICE_OFFSET, device);
+    struct.set(JAVA_INT, MODE_OFFSET, mode);
+    struct.set(JAVA_INT, UID_OFFSET, uid);
+    struct.set(JAVA_INT, GID_OFFSET, gid);
+    struct.set(JAVA_LONG, SIZE_OFFSET, size);
+    struct.set(JAVA_LONG, BLOCK_SIZE_OFFSET, PREFERRED_IO_BYTES);
+    struct.set(JAVA_LONG, BLOCK_COUNT_OFFSET, Math.ceilDiv(allocatedBytes, BLOCK_BYTES));
+    encodeTime(struct, ATIME_OFFSET, atime);
+    encodeTime(struct, MTIME_OFFSET, mtime);
+    encodeTime(struct, CTIME_OFFSET, ctime);
   }
 
   private static Instant decodeTime(MemorySegment struct, long offset) {
@@ -124,19 +115,8 @@ public record Stat(
     return Instant.ofEpochSecond(seconds, struct.get(JAVA_LONG, offset + Long.BYTES));
   }
 
-  public Stat withNodeId(long newNodeId) {
-    return new Stat(
-        inode,
-        newNodeId,
-        mode,
-        linkCount,
-        uid,
-        gid,
-        device,
-        size,
-        allocatedBytes,
-        atime,
-        mtime,
-        ctime);
+  private static void encodeTime(MemorySegment struct, long offset, Instant time) {
+    struct.set(JAVA_LONG, offset, time.getEpochSecond());
+    struct.set(JAVA_LONG, offset + Long.BYTES, time.getNano());
   }
 }

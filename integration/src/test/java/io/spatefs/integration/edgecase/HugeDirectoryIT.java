@@ -42,7 +42,6 @@ class HugeDirectoryIT extends NamespaceFixture {
             new ClusterOptions()
                 .setInstanceCount(2)
                 .set(Setting.INSTANCE_LIFETIME, "1d")
-                .set(Setting.LEASE_DURATION, FreshCluster.LONG_LEASE_DURATION.toMillis() + "ms")
                 .set(Setting.CACHE_MEBIBYTES, TestSize.select(1, 16))
                 .set(Setting.INSTANCE_JVM_OPTIONS, "-Xmx160m"));
   }

@@ -1,7 +1,6 @@
 package io.spatefs.integration.edgecase;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
@@ -9,7 +8,6 @@ import io.spatefs.client.content.OpenFile;
 import io.spatefs.integration.TestSize;
 import io.spatefs.protocol.wire.Status;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -106,11 +104,6 @@ class RaceIT extends NamespaceFixture {
     assertThat(first.list(root + "/final"))
         .extracting(entry -> entry.attributes().getId())
         .isEqualTo(ids);
-    // The fixture compares two reads, and a split directory's times advance for 250 ms (F4).
-    await()
-        .pollDelay(Duration.ofMillis(300))
-        .atMost(Duration.ofSeconds(2))
-        .until(() -> first.stat(root + "/final").equals(first.stat(root + "/final")));
   }
 
   @Test

@@ -16,10 +16,10 @@ public final class CachedDirectory {
   public static final long UNKNOWN_TIME = -1;
 
   /** Heap bytes besides names and attributes, with compact object headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 84;
+  private static final int ENTRY_OVERHEAD_BYTES = 76;
 
-  /** Includes the slots in the partition's maps, and the first node of the index. */
-  private static final int DIRECTORY_OVERHEAD_BYTES = 336;
+  /** Includes the parsed attributes of the directory's own entry. */
+  private static final int DIRECTORY_OVERHEAD_BYTES = 640;
 
   /** Links of the {@link DirectoryRing}. */
   CachedDirectory nextInRing = this;
@@ -29,7 +29,7 @@ public final class CachedDirectory {
   private final PartitionCache partition;
   private final long id;
   private final EntryIndex entries = new EntryIndex();
-  private Coverage coverage;
+  private final Coverage coverage = new Coverage();
 
   /** Null until the store has answered a lookup with "absent". */
   private @Nullable DirectoryFilter filter;
@@ -43,14 +43,13 @@ public final class CachedDirectory {
   private int encodedEntryCount;
   private Name trimCursor = Name.MIN;
   private long creationTimeMicros;
-  private long childChangeMicros;
+  private long childChangeMicros = UNKNOWN_TIME;
   private long requiredSequence;
   private long storedSequence;
   private long byteCount;
   private int reportedEntryCount;
   private int pathHash;
   private int lastUseSeconds;
-  private int writeCount;
   private int pinCount;
   private int missCount;
   private int addedSubdirectoryCount;
@@ -62,17 +61,14 @@ public final class CachedDirectory {
   CachedDirectory(PartitionCache partition, long id, boolean empty) {
     this.partition = partition;
     this.id = id;
-    this.coverage = empty ? Coverage.COMPLETE : Coverage.EMPTY;
-    this.childChangeMicros = empty ? 0 : UNKNOWN_TIME;
+    if (empty) {
+      coverage.add(Name.MIN, Name.MAX);
+    }
     addBytes(DIRECTORY_OVERHEAD_BYTES);
   }
 
   public long getId() {
     return id;
-  }
-
-  public PartitionCache getPartition() {
-    return partition;
   }
 
   public long getCreationTimeMicros() {
@@ -209,14 +205,21 @@ public final class CachedDirectory {
   public Page readPage(Name start, int limit) {
     Name end = coverage.findEnd(start);
 
-    PageBuilder page = new PageBuilder(id, limit);
+    List<CachedEntry> pageEntries = new ArrayList<>();
     for (var iterator = entries.iterateFrom(start); iterator.hasNext(); ) {
       CachedEntry entry = iterator.next();
-      if (entry.compareName(end) >= 0 || (entry.exists() && !page.addEntry(entry))) {
+      if (entry.compareName(end) >= 0) {
         break;
       }
+      if (entry.exists()) {
+        if (pageEntries.size() == limit) {
+          end = pageEntries.getLast().getName().getSuccessor();
+          break;
+        }
+        pageEntries.add(entry);
+      }
     }
-    return page.build(end);
+    return new Page(id, pageEntries, end);
   }
 
   /** Returns the encoded whole listing if it is cached and fits {@code limit}; else no bytes. */
@@ -230,14 +233,8 @@ public final class CachedDirectory {
     encodedEntryCount = entryCount;
   }
 
-  /** Returns a number that changes with each {@link #write}. */
-  public int getWriteCount() {
-    return writeCount;
-  }
-
   /** Applies the owner's write. */
   public void write(Name name, CachedEntry entry) {
-    writeCount++;
     CachedEntry previous = entries.put(name, entry);
     if (previous != null) {
       onRemove(previous);
@@ -282,14 +279,14 @@ public final class CachedDirectory {
   /** Records that every existing name of {@code [start, end)} has been filled. */
   public void cover(Name start, Name end) {
     if (start.isBefore(end)) {
-      coverage = coverage.add(start, end);
+      coverage.add(start, end);
     }
   }
 
   /** Drops the shared copy of {@code name} and voids its fetch (C3). */
   void invalidate(Name name) {
     remove(name);
-    coverage = Coverage.EMPTY;
+    coverage.clear();
     setEncodedListing(ByteString.EMPTY, 0);
     voidFetch(name, 0);
     voidFetch(name, Fetch.OPTIONAL_COPY_LIMIT);
@@ -366,10 +363,6 @@ public final class CachedDirectory {
     return lastUseSeconds;
   }
 
-  long getStoredSequence() {
-    return storedSequence;
-  }
-
   boolean isEvictable() {
     return pinCount == 0 && fetches == null && storedSequence <= partition.getDurableSequence();
   }
@@ -414,7 +407,7 @@ public final class CachedDirectory {
         candidates.stream().filter(CachedEntry::exists).map(CachedEntry::getName).toList();
     // Removing the last entry of a leaf moves no other.
     candidates.reversed().forEach(entry -> remove(entry.getName()));
-    coverage = coverage.evict(evicted);
+    coverage.evict(evicted);
   }
 
   /** Removes the directory from the cache and voids its fetches. */
@@ -463,7 +456,7 @@ public final class CachedDirectory {
   }
 
   private void onAdd(CachedEntry entry) {
-    entry.markAdded(this);
+    entry.markAdded(partition);
     addBytes(measureEntry(entry));
   }
 

@@ -17,9 +17,6 @@ public final class CachedEntry implements NameOrderedList.Named {
   /** Shared strings stay in the processor's cache for the permission checks. */
   private static final Interner<String> PRINCIPAL_NAMES = Interners.newWeakInterner();
 
-  /** Heap bytes of a directory's parsed attributes, besides those of their encoding. */
-  private static final int PARSED_OVERHEAD_BYTES = 176;
-
   /** The name, then the encoded attributes: replies and commits need no other form. */
   private final byte[] bytes;
 
@@ -28,18 +25,12 @@ public final class CachedEntry implements NameOrderedList.Named {
   /** The commit that stores this version; negated if readers need not wait for it. */
   private final long sequence;
 
-  /** Kept from the second parse on: it triples an entry's size, and many are traversed once. */
   private @Nullable EntryRow directoryAttributes;
-
-  private boolean parsedBefore;
   private boolean searchableByAll;
   private boolean traversable;
 
-  /** The directory that holds this version and accounts for it, or null once it is removed. */
-  private @Nullable CachedDirectory parent;
-
-  /** The memoized path that ends here. It would keep its entries on the heap after an eviction. */
-  private PathMemo.@Nullable Resolution resolution;
+  /** The cache that holds this version, or null once it has been removed. */
+  private @Nullable PartitionCache partition;
 
   private CachedEntry(Name name, ByteString encoded, long sequence) {
     this.nameLength = (short) name.bytes().length;
@@ -73,17 +64,8 @@ public final class CachedEntry implements NameOrderedList.Named {
     return Arrays.compareUnsigned(bytes, 0, nameLength, other.bytes(), 0, other.bytes().length);
   }
 
-  public static int compareNames(CachedEntry first, CachedEntry second) {
-    return Arrays.compareUnsigned(
-        first.bytes, 0, first.nameLength, second.bytes, 0, second.nameLength);
-  }
-
   public boolean exists() {
     return bytes.length != nameLength;
-  }
-
-  ByteString getEncodedName() {
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, nameLength);
   }
 
   public ByteString getEncoded() {
@@ -96,17 +78,13 @@ public final class CachedEntry implements NameOrderedList.Named {
     }
     EntryRow attributes = Messages.parse(EntryRow.parser(), getEncoded());
     if (attributes.getType() == EntryType.DIRECTORY) {
+      attributes =
+          attributes.toBuilder()
+              .setOwner(PRINCIPAL_NAMES.intern(attributes.getOwner()))
+              .setGroup(PRINCIPAL_NAMES.intern(attributes.getGroup()))
+              .build();
+      directoryAttributes = attributes;
       searchableByAll = (attributes.getMode() & 0111) == 0111;
-      if (parsedBefore && parent != null) {
-        directoryAttributes =
-            attributes.toBuilder()
-                .setOwner(PRINCIPAL_NAMES.intern(attributes.getOwner()))
-                .setGroup(PRINCIPAL_NAMES.intern(attributes.getGroup()))
-                .build();
-        parent.addBytes(PARSED_OVERHEAD_BYTES + bytes.length);
-        return directoryAttributes;
-      }
-      parsedBefore = true;
     }
     return attributes;
   }
@@ -126,40 +104,16 @@ public final class CachedEntry implements NameOrderedList.Named {
 
   /** A dropped partition is freed gradually, and its entries stay traversable until then. */
   boolean isInDroppedPartition() {
-    return parent != null && parent.getPartition().isDropped();
+    return partition != null && partition.isDropped();
   }
 
-  void markAdded(CachedDirectory parent) {
-    this.parent = parent;
+  void markAdded(PartitionCache partition) {
+    this.partition = partition;
   }
 
   void markRemoved() {
-    setResolution(null);
-    if (parent != null && directoryAttributes != null) {
-      parent.addBytes(-PARSED_OVERHEAD_BYTES - bytes.length);
-    }
-    directoryAttributes = null;
-    parent = null;
+    partition = null;
     traversable = false;
-  }
-
-  boolean isCached() {
-    return parent != null;
-  }
-
-  /** Removes the previous path that ends here from the memo. Does nothing unless cached. */
-  void setResolution(PathMemo.@Nullable Resolution replacement) {
-    if (parent == null) {
-      return;
-    }
-    if (resolution != null) {
-      parent.addBytes(-resolution.getByteCount());
-      resolution.clearSlot();
-    }
-    resolution = replacement;
-    if (replacement != null) {
-      parent.addBytes(replacement.getByteCount());
-    }
   }
 
   public void setTraversable(boolean traversable) {

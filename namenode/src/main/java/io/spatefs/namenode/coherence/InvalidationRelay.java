@@ -1,6 +1,5 @@
 package io.spatefs.namenode.coherence;
 
-import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
@@ -12,12 +11,13 @@ import java.util.function.Consumer;
 
 /** Passes an owner's invalidation on to a group of its sharers, and collects their ACKs. */
 public final class InvalidationRelay {
+  /** After this time the owner itself contacts the sharers that have not acknowledged. */
+  static final Duration TIMEOUT = Duration.ofMillis(60);
+
   private final RpcClient rpc;
-  private final Lease lease;
   private final long instanceId;
 
-  public InvalidationRelay(RpcClient rpc, Lease lease, long instanceId) {
-    this.lease = lease;
+  public InvalidationRelay(RpcClient rpc, long instanceId) {
     this.rpc = rpc;
     this.instanceId = instanceId;
   }
@@ -41,7 +41,7 @@ public final class InvalidationRelay {
       rpc.call(
           address,
           Envelope.newBuilder().setPeer(message),
-          Duration.ofNanos(lease.getTimeouts().getRelayedAckNanos()),
+          TIMEOUT,
           reply -> {
             if (reply != null && reply.getPeer().hasAcknowledgedBy()) {
               acknowledgement.addInstanceIds(reply.getPeer().getAcknowledgedBy());

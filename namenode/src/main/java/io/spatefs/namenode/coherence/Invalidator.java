@@ -4,7 +4,6 @@ import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.wait.Waiter;
-import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.Envelope;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -33,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * a packet with each of hundreds of instances.
  */
 public final class Invalidator {
+  /** An ACK still counts after the revocation has begun. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration GROUP_TIMEOUT = InvalidationRelay.TIMEOUT.plusMillis(30);
+
   private final EventLoop loop;
   private final RpcClient rpc;
   private final PeerHealth health;
@@ -79,10 +82,6 @@ public final class Invalidator {
     this.maxDirectCount = maxDirectCount;
   }
 
-  Timeouts getTimeouts() {
-    return lease.getTimeouts();
-  }
-
   boolean isListed(LeaseId sharer) {
     return listedInstances.test(sharer.getInstanceId());
   }
@@ -116,28 +115,17 @@ public final class Invalidator {
    * this call, except for the copies that are passed to it.
    */
   void invalidateEverywhere(
-      int partition,
-      long claimedEpoch,
-      @Nullable LeaseId omitted,
-      SharerFence fence,
-      Consumer<Map<LeaseId, RetainedCopies>> callback) {
+      int partition, @Nullable LeaseId omitted, Consumer<Map<LeaseId, RetainedCopies>> callback) {
     lease.listHolders(
-        holders -> {
-          Set<LeaseId> reached = Set.copyOf(holders);
-          fence.fenceUnreachedOwners(
-              partition,
-              owner ->
-                  owner.getInstanceId() == instanceId
-                      || owner.equals(omitted)
-                      || reached.contains(owner));
-          broadcast(
-              holders.stream()
-                  .filter(holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
-                  .toList(),
-              partition,
-              result -> callback.accept(result.retained),
-              message -> message.addWholePartitions(partition).addClaimedEpochs(claimedEpoch));
-        });
+        holders ->
+            broadcast(
+                holders.stream()
+                    .filter(
+                        holder -> holder.getInstanceId() != instanceId && !holder.equals(omitted))
+                    .toList(),
+                partition,
+                result -> callback.accept(result.retained),
+                message -> message.addWholePartitions(partition)));
   }
 
   private void broadcast(
@@ -170,7 +158,7 @@ public final class Invalidator {
     Invalidation.Builder builder = Invalidation.newBuilder();
     broadcasts.forEach(broadcast -> broadcast.content.accept(builder));
     Invalidation message = builder.build();
-    Duration ackTimeout = Duration.ofNanos(getTimeouts().getInvalidationAckNanos());
+    Duration ackTimeout = Duration.ofNanos(lease.getTimeouts().getInvalidationAckNanos());
     // Groups follow from the ids alone, so that successive messages reuse the same connections.
     int groupCount = Integer.highestOneBit((int) Math.sqrt(2.0 * sharers.size()));
     Map<Integer, List<Delivery>> groups = new LinkedHashMap<>();
@@ -200,7 +188,7 @@ public final class Invalidator {
     rpc.call(
         group.getFirst().sharer.getAddress(),
         Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setGroupInvalidation(request)),
-        Duration.ofNanos(getTimeouts().getRelayBypassNanos()),
+        GROUP_TIMEOUT,
         reply -> {
           PeerMessage response = reply == null ? PeerMessage.getDefaultInstance() : reply.getPeer();
           List<Long> acknowledgedIds = response.getGroupAcknowledgement().getInstanceIdsList();
@@ -234,7 +222,7 @@ public final class Invalidator {
       rpc.call(
           sharer.getAddress(),
           Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setInvalidation(message)),
-          Duration.ofNanos(getTimeouts().getLateAckNanos()),
+          CALL_TIMEOUT,
           reply -> {
             if (reply != null && reply.getPeer().getAcknowledgedBy() == sharer.getInstanceId()) {
               acknowledge(reply.getPeer());

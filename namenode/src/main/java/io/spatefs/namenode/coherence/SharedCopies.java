@@ -16,12 +16,9 @@ public final class SharedCopies {
 
   private final long instanceId;
   private final MetadataCache cache;
-  private final FetchGuard fetchGuard;
   private final IntPredicate isOwned;
 
-  public SharedCopies(
-      long instanceId, MetadataCache cache, FetchGuard fetchGuard, IntPredicate isOwned) {
-    this.fetchGuard = fetchGuard;
+  public SharedCopies(long instanceId, MetadataCache cache, IntPredicate isOwned) {
     this.instanceId = instanceId;
     this.cache = cache;
     this.isOwned = isOwned;
@@ -45,9 +42,7 @@ public final class SharedCopies {
       }
     }
     int remainingCount = MAX_RETAINED_ENTRY_COUNT;
-    for (int index = 0; index < invalidation.getWholePartitionsCount(); index++) {
-      int partition = invalidation.getWholePartitions(index);
-      fetchGuard.recordEpoch(partition, invalidation.getClaimedEpochs(index));
+    for (int partition : invalidation.getWholePartitionsList()) {
       List<EntryKey> keys =
           isOwned.test(partition) ? List.of() : cache.retainRecentCopies(partition, remainingCount);
       if (!keys.isEmpty()) {

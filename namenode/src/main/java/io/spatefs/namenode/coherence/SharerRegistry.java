@@ -22,8 +22,6 @@ public final class SharerRegistry {
 
   private final EventLoop loop;
   private final Invalidator invalidator;
-  private final SharerFence fence;
-  private final FetchGuard fetchGuard;
   private final LoadMeter meter;
   private final long maxBytes;
   private final Interner<LeaseId> holders = Interners.newWeakInterner();
@@ -31,15 +29,7 @@ public final class SharerRegistry {
   private long byteCount;
   private boolean evictionScheduled;
 
-  public SharerRegistry(
-      EventLoop loop,
-      Invalidator invalidator,
-      SharerFence fence,
-      FetchGuard fetchGuard,
-      LoadMeter meter,
-      long maxBytes) {
-    this.fence = fence;
-    this.fetchGuard = fetchGuard;
+  public SharerRegistry(EventLoop loop, Invalidator invalidator, LoadMeter meter, long maxBytes) {
     this.loop = loop;
     this.invalidator = invalidator;
     this.meter = meter;
@@ -52,14 +42,6 @@ public final class SharerRegistry {
 
   public long getByteCount() {
     return byteCount;
-  }
-
-  public SharerFence getFence() {
-    return fence;
-  }
-
-  public FetchGuard getFetchGuard() {
-    return fetchGuard;
   }
 
   Invalidator getInvalidator() {

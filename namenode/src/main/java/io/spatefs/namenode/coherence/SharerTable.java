@@ -8,13 +8,11 @@ import io.spatefs.protocol.wire.PartitionHandoff;
 import io.spatefs.protocol.wire.SharedKey;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class SharerTable {
   /** An entry with more sharers is an ancestor of much traffic, so they are pinged first (C4). */
   private static final int PING_THRESHOLD = 3;
+
+  private static final long PING_VALIDITY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final SharerRegistry registry;
   private final int partition;
@@ -44,10 +44,7 @@ public final class SharerTable {
     @Nullable Round invalidation;
     @Nullable WaitList pingWaiters;
     boolean pinged;
-
-    /** The sharers that have fetched the key since the running ping began. Null without one. */
-    @Nullable Set<LeaseId> fetchersDuringPing;
-
+    boolean sharedDuringPing;
     long pingNanos;
 
     /** From this time on the record ages. */
@@ -87,9 +84,7 @@ public final class SharerTable {
     if (pinEndNanos - registration.registrationNanos > 0) {
       registration.registrationNanos = pinEndNanos;
     }
-    if (registration.fetchersDuringPing != null) {
-      registration.fetchersDuringPing.add(sharer);
-    }
+    registration.sharedDuringPing = true;
     LeaseId interned = registry.intern(sharer);
     lostSharers.recordFetch(interned);
     for (LeaseId existing : registration.sharers) {
@@ -118,15 +113,6 @@ public final class SharerTable {
     return takeover == null ? null : takeover.findQueue();
   }
 
-  /** Returns the list in which to wait while a revoked sharer can still commit (L10), or null. */
-  public @Nullable WaitList findFenceQueue() {
-    return registry.getFence().findQueue(partition);
-  }
-
-  public FetchGuard getFetchGuard() {
-    return registry.getFetchGuard();
-  }
-
   /** Pings the sharers of a widely shared key. Returns the list in which to wait, or null. */
   public @Nullable WaitList ping(EntryKey key) {
     Registration registration = findWithoutLostSharers(key);
@@ -134,23 +120,20 @@ public final class SharerTable {
         || registration.sharers.size() <= PING_THRESHOLD
         || registration.invalidation != null
         || (registration.pinged
-            && registry.getNanos() - registration.pingNanos
-                < registry.getInvalidator().getTimeouts().getPingValidityNanos())) {
+            && registry.getNanos() - registration.pingNanos < PING_VALIDITY_NANOS)) {
       return null;
     }
     if (registration.pingWaiters == null) {
       WaitList waiters = new WaitList();
       registration.pingWaiters = waiters;
-      Set<LeaseId> fetchers = new HashSet<>();
-      registration.fetchersDuringPing = fetchers;
+      registration.sharedDuringPing = false;
       registry
           .getInvalidator()
           .ping(
               registration.sharers,
               partition,
               revoked -> {
-                removeRevokedSharers(key, registration, revoked, fetchers);
-                registration.fetchersDuringPing = null;
+                removeRevokedSharers(key, registration, revoked);
                 registration.pingWaiters = null;
                 registration.pinged = true;
                 registration.pingNanos = registry.getNanos();
@@ -195,15 +178,16 @@ public final class SharerTable {
   }
 
   /**
-   * Removes sharers revoked during the ping, so that the invalidation need not wait for them. Those
-   * in {@code fetchers} stay, because they may have a new copy.
+   * Removes sharers revoked during the ping, so that the invalidation need not wait for them.
+   * Skipped if the key was fetched meanwhile.
    */
   private void removeRevokedSharers(
-      EntryKey key, Registration registration, List<LeaseId> revoked, Set<LeaseId> fetchers) {
-    List<LeaseId> removed = revoked.stream().filter(sharer -> !fetchers.contains(sharer)).toList();
-    if (registrations.get(key) == registration && removed.size() < registration.sharers.size()) {
+      EntryKey key, Registration registration, List<LeaseId> revoked) {
+    if (!registration.sharedDuringPing
+        && registrations.get(key) == registration
+        && revoked.size() < registration.sharers.size()) {
       long previousBytes = measure(key, registration);
-      registration.sharers.removeAll(removed);
+      registration.sharers.removeAll(revoked);
       addBytes(measure(key, registration) - previousBytes);
     }
   }
@@ -269,14 +253,9 @@ public final class SharerTable {
    * started}, or else for a new broadcast.
    */
   public void restore(
-      PartitionHandoff handoff,
-      long epoch,
-      long ownInstanceId,
-      @Nullable TakeoverBroadcast started) {
-    registry.getFetchGuard().recordEpoch(partition, epoch);
+      PartitionHandoff handoff, long ownInstanceId, @Nullable TakeoverBroadcast started) {
     if (!handoff.getSharersKnown()) {
-      takeover =
-          started != null ? started : TakeoverBroadcast.start(registry, partition, epoch, null);
+      takeover = started != null ? started : TakeoverBroadcast.start(registry, partition, null);
       takeover.registerCopies(this);
     }
     for (SharedKey shared : handoff.getSharedKeysList()) {
@@ -291,9 +270,7 @@ public final class SharerTable {
 
   /** Adds the sharers to {@code handoff}, unless they are unknown or exceed {@code maxKeyCount}. */
   public void export(PartitionHandoff.Builder handoff, int maxKeyCount) {
-    if (findTakeoverQueue() != null
-        || findFenceQueue() != null
-        || registrations.size() > maxKeyCount) {
+    if (findTakeoverQueue() != null || registrations.size() > maxKeyCount) {
       return;
     }
     Map<LeaseId, Integer> indexes = new LinkedHashMap<>();

@@ -26,15 +26,13 @@ public final class TakeoverBroadcast {
    * @param revoked a holder whose revocation has just dropped its copies, or null
    */
   public static TakeoverBroadcast start(
-      SharerRegistry registry, int partition, long claimedEpoch, @Nullable LeaseId revoked) {
+      SharerRegistry registry, int partition, @Nullable LeaseId revoked) {
     TakeoverBroadcast broadcast = new TakeoverBroadcast();
     registry
         .getInvalidator()
         .invalidateEverywhere(
             partition,
-            claimedEpoch,
             revoked,
-            registry.getFence(),
             retained -> {
               broadcast.completed = true;
               broadcast.unregisteredCopies = retained;

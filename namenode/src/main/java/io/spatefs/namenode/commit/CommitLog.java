@@ -14,27 +14,22 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.store.MetadataStore;
-import io.spatefs.store.MetadataStore.CommitResult;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit for one epoch of one partition. The writes of one loop iteration share a commit,
- * which is sent without waiting for its predecessors. The store applies commits in sequence (S2).
+ * Group commit for one epoch of one partition. One commit is in flight; later writes share the
+ * next.
  *
  * <p>A write that no client waits for is not sent at once: it joins the next commit, or is sent by
  * {@link #flushDeferred}. That halves the commits of a cross-partition rename.
  */
 public final class CommitLog {
   private static final int MAX_BATCH_BYTES = 1 << 20;
-
-  /** While this many are in flight, later writes share one commit. */
-  private static final int MAX_INFLIGHT_COMMITS = 8;
 
   private final EventLoop loop;
   private final MetadataStore store;
@@ -51,13 +46,7 @@ public final class CommitLog {
   private long durableSequence;
   private long flushSequence;
   private long deferredSequence;
-  private long sentSequence;
-
-  /** The last commit sent before a refusal. Later ones wait, or they would be refused too. */
-  private long recoverySequence;
-
-  private int inflightBytes;
-  private boolean sendScheduled;
+  private boolean sending;
   private boolean closed;
 
   /** Learns whether a commit became durable. If it did not, its outcome is unknown. */
@@ -71,7 +60,6 @@ public final class CommitLog {
     final List<Completion> completions = new ArrayList<>(2);
     int byteCount;
     boolean sealed;
-    @Nullable CommitResult result;
   }
 
   public CommitLog(
@@ -193,7 +181,10 @@ public final class CommitLog {
   /** Sends the commits up to {@code sequence} as soon as the current loop iteration ends. */
   public void flush(long sequence) {
     flushSequence = Math.max(flushSequence, sequence);
-    scheduleSend();
+    if (!sending && flushSequence > durableSequence) {
+      sending = true;
+      loop.execute(this::sendFirstBatch);
+    }
   }
 
   /**
@@ -206,7 +197,7 @@ public final class CommitLog {
     return batches.isEmpty();
   }
 
-  /** Fails all completions. The commits in flight may still land. */
+  /** Fails all completions. The commit in flight may still land. */
   public void close() {
     closed = true;
     List<Batch> failed = List.copyOf(batches);
@@ -239,66 +230,32 @@ public final class CommitLog {
     }
   }
 
-  private void scheduleSend() {
-    if (!sendScheduled && hasSendableBatch()) {
-      sendScheduled = true;
-      loop.execute(this::sendBatches);
+  private void sendFirstBatch() {
+    if (closed) {
+      return;
     }
-  }
-
-  private boolean hasSendableBatch() {
-    return sentSequence < Math.min(flushSequence, durableSequence + MAX_INFLIGHT_COMMITS)
-        && inflightBytes < MAX_BATCH_BYTES
-        && durableSequence >= recoverySequence;
-  }
-
-  private void sendBatches() {
-    sendScheduled = false;
-    for (Batch batch : batches) {
-      if (batch.commit.getSequence() > sentSequence && hasSendableBatch()) {
-        sentSequence++;
-        inflightBytes += batch.byteCount;
-        seal(batch);
-        sendBatch(batch);
-      }
-    }
-  }
-
-  private void sendBatch(Batch batch) {
-    boolean pipelined = batch.commit.getSequence() > durableSequence + 1;
+    Batch batch = batches.getFirst();
+    seal(batch);
     long startNanos = loop.getMonotonicNanos();
-    batch.result = null;
     store.commit(
         batch.commit.build(),
         result -> {
           meter.recordCommit(loop.getMonotonicNanos() - startNanos);
-          if (closed) {
-            return;
-          }
-          if (result == CommitResult.FENCED && !pipelined) {
-            onFenced.run();
-          } else {
-            batch.result = result;
-            completeBatches();
+          if (!closed) {
+            onCommitResult(result);
           }
         });
   }
 
-  /** Handles results in sequence order, whatever the order of their arrival. */
-  private void completeBatches() {
-    while (!batches.isEmpty() && batches.getFirst().result == CommitResult.DURABLE) {
-      Batch batch = batches.removeFirst();
-      durableSequence++;
-      inflightBytes -= batch.byteCount;
-      scheduleSend();
-      batch.completions.forEach(completion -> completion.onComplete(true));
+  private void onCommitResult(MetadataStore.CommitResult result) {
+    if (result == MetadataStore.CommitResult.FENCED) {
+      onFenced.run();
+      return;
     }
-    if (!batches.isEmpty() && batches.getFirst().result == CommitResult.FENCED) {
-      // The store also refuses a commit that has overtaken its predecessor, as after a failover.
-      recoverySequence = sentSequence;
-      batches.stream()
-          .filter(batch -> batch.result == CommitResult.FENCED)
-          .forEach(this::sendBatch);
-    }
+    Batch batch = batches.removeFirst();
+    durableSequence++;
+    sending = false;
+    flush(flushSequence);
+    batch.completions.forEach(completion -> completion.onComplete(true));
   }
 }

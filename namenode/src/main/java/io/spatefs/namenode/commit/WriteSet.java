@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.protocol.wire.ClusterIdentity;
-import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Mutation;
@@ -24,12 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class WriteSet {
   private final List<EntryWrite> entries = new ArrayList<>();
   private final List<EntryRow> changedDirectories = new ArrayList<>();
-  private final List<EntryRow> newDirectories = new ArrayList<>();
   private final List<Mutation> rows = new ArrayList<>();
   private final List<Garbage> garbage = new ArrayList<>();
   private final List<PendingRecord> records = new ArrayList<>();
   private final List<Long> droppedDirectoryIds = new ArrayList<>();
-  private @Nullable CollectGarbageRequest garbageRemoval;
+  private long garbageStartIndex;
   private @Nullable ClusterIdentity clusterIdentity;
 
   /**
@@ -64,11 +62,6 @@ public final class WriteSet {
     changedDirectories.add(directory);
   }
 
-  /** A directory that is created with its child needs no row: none stands for its creation time. */
-  public void recordNewDirectory(EntryRow directory) {
-    newDirectories.add(directory);
-  }
-
   /** Removes what is left of a deleted directory that has no children any more. */
   public void dropDirectory(long directoryId) {
     droppedDirectoryIds.add(directoryId);
@@ -89,9 +82,9 @@ public final class WriteSet {
     garbage.add(record);
   }
 
-  /** Removes the {@code collected_indexes} of {@code removal}, which must all exist. */
-  public void removeGarbage(CollectGarbageRequest removal) {
-    garbageRemoval = removal;
+  /** Removes the garbage records before {@code index}. */
+  public void removeGarbageBefore(long index) {
+    garbageStartIndex = index;
   }
 
   /** Stores a decision or a reclamation, whose background work starts once it is durable. */
@@ -119,7 +112,7 @@ public final class WriteSet {
   public boolean isEmpty() {
     return Stream.of(entries, changedDirectories, rows, garbage, records, droppedDirectoryIds)
             .allMatch(List::isEmpty)
-        && garbageRemoval == null
+        && garbageStartIndex == 0
         && clusterIdentity == null;
   }
 
@@ -129,10 +122,6 @@ public final class WriteSet {
 
   public List<EntryRow> getChangedDirectories() {
     return changedDirectories;
-  }
-
-  public List<EntryRow> getNewDirectories() {
-    return newDirectories;
   }
 
   public List<Mutation> getRows() {
@@ -151,8 +140,8 @@ public final class WriteSet {
     return droppedDirectoryIds;
   }
 
-  public @Nullable CollectGarbageRequest getGarbageRemoval() {
-    return garbageRemoval;
+  public long getGarbageStartIndex() {
+    return garbageStartIndex;
   }
 
   public void setClusterIdentity(ClusterIdentity identity) {
@@ -165,7 +154,7 @@ public final class WriteSet {
 
   /** Returns the form that an intent stores. */
   public PreparedWrites encode() {
-    checkState(droppedDirectoryIds.isEmpty() && garbageRemoval == null, "an intent cannot reclaim");
+    checkState(droppedDirectoryIds.isEmpty() && garbageStartIndex == 0, "an intent cannot reclaim");
     PreparedWrites.Builder prepared =
         PreparedWrites.newBuilder().addAllRows(rows).addAllGarbage(garbage).addAllRecords(records);
     for (EntryWrite write : entries) {

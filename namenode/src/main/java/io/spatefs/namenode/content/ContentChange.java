@@ -45,12 +45,9 @@ public final class ContentChange {
             content.getDetachedPagesList(),
             content.getReferenceCountsList())) {
       for (Extent extent : root) {
-        if (extent.getPage().getHeight() == 1 && ExtentMap.isFullyInline(List.of(extent))) {
-          // The page references nothing, so the collector need not read it.
-          garbage.addPages(extent.getPage());
-        } else if (extent.hasPage()) {
+        if (extent.hasPage()) {
           garbage.addSubtrees(extent.getPage());
-        } else if (!ExtentMap.isHole(extent) && !ExtentMap.isInline(extent)) {
+        } else if (!ExtentMap.isHole(extent)) {
           ReferenceCounts.addGarbage(extent, garbage);
         }
       }
@@ -91,13 +88,6 @@ public final class ContentChange {
     }
   }
 
-  /** Like {@link #abortStagedPublication()}, if the writer with {@code token} has staged it. */
-  public void abortStagedPublication(ByteString token) {
-    if (StagedPublications.isStagedBy(file.getContent(), token)) {
-      abortStagedPublication();
-    }
-  }
-
   /** Makes garbage of unpublished blobs. */
   public void discardBlobs(Collection<ByteString> keys) {
     // A registration of format 1 can still name a key that it has published.
@@ -123,11 +113,6 @@ public final class ContentChange {
     }
     long retainedSize = edit.hasTruncatedSize() ? Math.min(size, edit.getTruncatedSize()) : size;
     long shift = edit.getAppend() ? retainedSize : 0;
-    long newSize = Math.max(retainedSize, shift + edit.getMinSize());
-    if (newSize > ExtentMap.MAX_INLINE_FILE_SIZE
-        && ExtentMap.countInlineBytes(edit.getExtentsList()) > 0) {
-      return false;
-    }
     List<Extent> added =
         edit.getExtentsList().stream().map(extent -> ExtentMap.shift(extent, shift)).toList();
     replaceExtents(retainedSize, added);
@@ -141,7 +126,7 @@ public final class ContentChange {
       }
       content.setOverwriteVersion(content.getVersion());
     }
-    file.setSize(newSize);
+    file.setSize(Math.max(retainedSize, shift + edit.getMinSize()));
     releaseDetachedPages();
     return true;
   }

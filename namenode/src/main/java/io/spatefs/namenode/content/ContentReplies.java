@@ -5,6 +5,7 @@ import io.spatefs.protocol.BlobCipher;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRowOrBuilder;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
@@ -20,7 +21,7 @@ public final class ContentReplies {
     if (file.hasContent()) {
       FileContent content = file.getContent();
       reply
-          .setDataBytes(countDataBytes(content))
+          .setDataBytes(ExtentMap.countDataBytes(content.getExtentsList()))
           .getContentBuilder()
           .setVersion(content.getVersion())
           .setUnusedBytes(content.getUnusedBytes())
@@ -29,26 +30,16 @@ public final class ContentReplies {
     return reply;
   }
 
-  public static long countDataBytes(FileContent content) {
-    return ExtentMap.countDataBytes(content.getExtentsList());
-  }
-
-  /**
-   * Returns the reply to {@code writer} of {@code partition}, which has reserved {@code addedKeys}.
-   */
+  /** Returns the reply to {@code writer}, whose request has reserved {@code addedKeys}. */
   public static ContentReply.Builder createWriterReply(
-      EntryRowOrBuilder file, ContentWriter writer, List<ByteString> addedKeys, int partition) {
-    ContentReply.Builder reply =
-        createReply(file, writer.getReadable())
-            .setLocator(writer.getLocator().toBuilder().setPartition(partition));
+      EntryRowOrBuilder file,
+      ContentWriter writer,
+      List<ByteString> addedKeys,
+      EntryLocator locator) {
+    ContentReply.Builder reply = createReply(file, writer.getReadable()).setLocator(locator);
     reply
         .getContentBuilder()
-        .addWriters(
-            writer.toBuilder()
-                .clearFileId()
-                .clearLocator()
-                .clearReservedKeys()
-                .addAllReservedKeys(addedKeys));
+        .addWriters(writer.toBuilder().clearReservedKeys().addAllReservedKeys(addedKeys));
     return reply;
   }
 

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.BlobCipher;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentWriter;
@@ -14,7 +13,6 @@ import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.FileContent;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Validates what a client sends, with {@link IllegalArgumentException}. Stored extents are rebuilt
@@ -47,22 +45,13 @@ public final class ContentRequests {
     checkArgument(
         !edit.hasExpectedVersion() || !(edit.hasTruncatedSize() || edit.getAppend()),
         "an edit with expected_version cannot truncate or append");
-    checkArgument(
-        Stream.of(edit.getMtime(), edit.getAtime())
-            .allMatch(time -> Timestamps.isValidExtraNanos(time.getExtraNanos())),
-        "extra_nanos in content.edit must be from 0 to 999");
     ContentEdit.Builder completed = edit.toBuilder().clearExtents();
     Map<ByteString, BlobSeal> seals = new HashMap<>();
     for (Extent extent : edit.getExtentsList()) {
       checkArgument(
           !extent.hasSource() && !extent.hasPage(), "content.edit cannot name a source or a page");
       Extent.Builder stored = copyRange(extent, edit.getMinSize());
-      if (ExtentMap.isInline(extent)) {
-        checkArgument(
-            extent.getData().size() == extent.getLength() && extent.getBlobKey().isEmpty(),
-            "an extent with data must have the length of data, and no blob_key");
-        stored.setData(extent.getData());
-      } else if (!ExtentMap.isHole(extent)) {
+      if (!ExtentMap.isHole(extent)) {
         BlobSeal seal = seals.computeIfAbsent(extent.getBlobKey(), _ -> copySeal(extent.getSeal()));
         copyBlobOffset(
             extent, seal.getLength(), stored.setBlobKey(extent.getBlobKey()).setSeal(seal));
@@ -91,19 +80,6 @@ public final class ContentRequests {
       edit.addExtents(stored);
     }
     return edit.build();
-  }
-
-  /** Returns the edit that gives a new file the bytes {@code data}, which must not be empty. */
-  public static ContentEdit createInlineEdit(ByteString data) {
-    checkArgument(
-        data.size() <= ExtentMap.MAX_INLINE_FILE_SIZE,
-        "data has %s bytes; expected at most %s",
-        data.size(),
-        ExtentMap.MAX_INLINE_FILE_SIZE);
-    return ContentEdit.newBuilder()
-        .addExtents(ExtentMap.createInline(0, data))
-        .setMinSize(data.size())
-        .build();
   }
 
   public static boolean isKey(ByteString key) {

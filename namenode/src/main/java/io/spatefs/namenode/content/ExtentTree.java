@@ -17,9 +17,6 @@ import java.util.Objects;
  * packs it into pages again.
  */
 final class ExtentTree {
-  /** More inline bytes go into a page, which stat, list and the namenode's cache never load. */
-  private static final int MAX_ROOT_DATA_BYTES = 256;
-
   private final PageBuffer pages;
   private final ExtentMap items;
 
@@ -76,8 +73,7 @@ final class ExtentTree {
   }
 
   private static boolean isRoot(List<Extent> level) {
-    return level.size() <= ExtentMap.MAX_ROOT_EXTENTS
-        && level.stream().mapToInt(item -> item.getData().size()).sum() <= MAX_ROOT_DATA_BYTES
+    return level.size() <= ExtentMap.MAX_INLINE_EXTENTS
         && level.stream().allMatch(item -> getHeight(item) == getHeight(level.getFirst()));
   }
 

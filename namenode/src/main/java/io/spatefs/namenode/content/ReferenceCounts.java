@@ -28,10 +28,10 @@ final class ReferenceCounts {
     }
   }
 
-  /** Records extents that the file had before the change. Pages and inline ones are ignored. */
+  /** Records extents that the file had before the change. Pages are ignored. */
   void addOldExtents(List<Extent> extents) {
     for (Extent extent : extents) {
-      if (!extent.hasPage() && !ExtentMap.isInline(extent)) {
+      if (!extent.hasPage()) {
         Usage usage = getUsage(extent);
         usage.oldCount++;
         usage.addedBytes -= extent.getLength();
@@ -42,7 +42,7 @@ final class ReferenceCounts {
   /** Records the extents that take the place of the old ones, unchanged ones included. */
   void addNewExtents(List<Extent> extents) {
     for (Extent extent : extents) {
-      if (!extent.hasPage() && !ExtentMap.isInline(extent)) {
+      if (!extent.hasPage()) {
         Usage usage = getUsage(extent);
         usage.newCount++;
         usage.addedBytes += extent.getLength();

@@ -73,19 +73,13 @@ final class Forwarder {
     } else {
       request.setTimeoutMillis((int) timeout.toMillis());
     }
-    request.setHopCount(request.getHopCount() + 1);
-    Envelope.Builder message =
-        Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request));
-    if (request.hasPrefetchPath()) {
-      environment.rpc().send(address, message);
-      return;
-    }
     pendingCounts.merge(address, 1, Integer::sum);
+    request.setHopCount(request.getHopCount() + 1);
     environment
         .rpc()
         .call(
             address,
-            message,
+            Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setRequest(request)),
             timeout,
             reply -> {
               pendingCounts.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);

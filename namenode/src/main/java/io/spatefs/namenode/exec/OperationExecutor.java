@@ -11,17 +11,17 @@ import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
-import io.spatefs.namenode.wait.LoopScheduler;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs procedures: routes each to its partition's owner, executes it under a valid lease, parks it
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationExecutor {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** One event can wake every suspended task, and running them all would outlast the lease. */
+  private static final long MAX_DRAIN_NANOS = Duration.ofMillis(5).toNanos();
 
   /** A replica that keeps missing is racing with writes, so the owner answers instead. */
   private static final int MAX_REPLICA_SUSPENSIONS = 3;
@@ -40,22 +43,21 @@ public final class OperationExecutor {
   private final FleetView fleet;
   private final Ownership ownership;
   private final Forwarder forwarder;
-  private final LoopScheduler scheduler;
-  private final CommitWindows windows;
-  private final Consumer<Task<?>> resumer = this::enqueue;
+  private final Consumer<Task<?>> scheduler = this::enqueue;
+  private final Deque<Task<?>> ready = new ArrayDeque<>();
   private final Set<Task<?>> suspended = new LinkedHashSet<>();
   private final WaitList leaseWaiters = new WaitList();
   private int awaitingCommitCount;
+  private boolean drainScheduled;
+  private boolean backlogged;
   private boolean partitionStopped;
 
   public OperationExecutor(TransactionServices services, FleetView fleet, Ownership ownership) {
     this.services = services;
     this.loop = services.environment().loop();
-    this.scheduler = services.environment().scheduler();
     this.lease = services.environment().lease();
     this.options = services.environment().options();
     this.fleet = fleet;
-    this.windows = new CommitWindows(services.environment());
     this.ownership = ownership;
     this.forwarder = new Forwarder(services.environment(), fleet, ownership);
   }
@@ -69,34 +71,20 @@ public final class OperationExecutor {
     return suspended.size() + awaitingCommitCount;
   }
 
-  /** Returns the number of mutations that have not started, because their shard is saturated. */
-  public int getThrottledCount() {
-    return windows.getQueuedCount();
-  }
-
-  /** Returns the window in which a new mutation of {@code partition} has to wait, or null. */
-  public CommitWindows.@Nullable Window findFullWindow(int partition) {
-    boolean valid = Integer.compareUnsigned(partition, options.partitionCount()) < 0;
-    return valid
-            && !windows.getWindow(partition).isOpen()
-            && ownership.getServing(partition) != null
-        ? windows.getWindow(partition)
-        : null;
+  /** Returns whether woken tasks are waiting for the next loop iteration. */
+  public boolean isBacklogged() {
+    return backlogged;
   }
 
   /** Executes or forwards {@code procedure}, which may respond before this method returns. */
   public void submit(Procedure<?> procedure) {
-    RequestClass requestClass = procedure.getRequestClass();
-    if (requestClass != RequestClass.PEER && !procedure.isBackground()) {
-      scheduler.getCleanupQueue().recordClientRequest(requestClass == RequestClass.CLIENT_MUTATION);
-    }
     drain();
-    run(new Task<>(procedure, services, resumer));
+    run(new Task<>(procedure, services, scheduler));
   }
 
   /** Like {@link #submit}, from within another task. */
   public void submitLater(Procedure<?> procedure) {
-    enqueue(new Task<>(procedure, services, resumer));
+    enqueue(new Task<>(procedure, services, scheduler));
   }
 
   public void onLeaseValid() {
@@ -105,35 +93,55 @@ public final class OperationExecutor {
 
   /** Makes the undecided tasks of partitions that have stopped serving start again. */
   public void onStopServing() {
-    if (!partitionStopped) {
-      partitionStopped = true;
-      loop.execute(this::drain);
-    }
+    partitionStopped = true;
+    scheduleDrain();
   }
 
   /** Runs the woken tasks. Called before new work, which could take away what they waited for. */
   public void drain() {
-    do {
-      restartStoppedTasks();
-      scheduler.runResumedTasks();
-    } while (partitionStopped);
+    if (!partitionStopped && ready.isEmpty()) {
+      return;
+    }
+    long endNanos = loop.getMonotonicNanos() + MAX_DRAIN_NANOS;
+    while (partitionStopped || (!backlogged && !ready.isEmpty())) {
+      if (partitionStopped) {
+        restartStoppedTasks();
+      } else if (loop.getMonotonicNanos() - endNanos > 0) {
+        backlogged = true;
+        // A timer, unlike a task, lets the loop read its sockets first.
+        loop.schedule(
+            Duration.ofNanos(1),
+            () -> {
+              backlogged = false;
+              drain();
+            });
+      } else {
+        Task<?> task = ready.removeFirst();
+        task.markDequeued();
+        run(task);
+      }
+    }
   }
 
   private void enqueue(Task<?> task) {
     if (task.markQueued()) {
-      scheduler.submitResumed(
+      ready.add(task);
+      scheduleDrain();
+    }
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled) {
+      drainScheduled = true;
+      loop.execute(
           () -> {
-            restartStoppedTasks();
-            task.markDequeued();
-            run(task);
+            drain();
+            drainScheduled = false;
           });
     }
   }
 
   private void restartStoppedTasks() {
-    if (!partitionStopped) {
-      return;
-    }
     partitionStopped = false;
     services.watches().closeStopped();
     for (Task<?> task : suspended) {
@@ -145,11 +153,7 @@ public final class OperationExecutor {
     }
   }
 
-  private void run(Task<?> task) {
-    run(task, /* inBackgroundSlice= */ false);
-  }
-
-  private <R> void run(Task<R> task, boolean inBackgroundSlice) {
+  private <R> void run(Task<R> task) {
     if (task.isFinished()) {
       return;
     }
@@ -164,10 +168,6 @@ public final class OperationExecutor {
     }
     if (partition == null && !canRunOnReplica(task)) {
       route(task);
-    } else if (task.getProcedure().isBackground()
-        && !inBackgroundSlice
-        && !transaction.mayBlockOthers()) {
-      queueInBackground(task);
     } else if (options.strictLease() && !task.isLeaseConfirmed()) {
       Waiter waiter = transaction.createWaiter();
       lease.confirm(
@@ -185,35 +185,6 @@ public final class OperationExecutor {
     } else {
       // Only this thread changes the cache, so the run sees it as of the lease check (L1).
       execute(task);
-    }
-  }
-
-  private void queueInBackground(Task<?> task) {
-    // After a longer wait, the reply would miss its caller's timeout.
-    long deadlineNanos = loop.getMonotonicNanos() + task.getProcedure().getTimeout().toNanos() / 2;
-    Runnable request =
-        () -> {
-          restartStoppedTasks();
-          if (loop.getMonotonicNanos() - deadlineNanos < 0) {
-            run(task, /* inBackgroundSlice= */ true);
-          } else {
-            refuseBackground(task);
-          }
-        };
-    int kind = task.getProcedure().getRequestClass() == RequestClass.PEER ? 0 : 1;
-    if (task.getSuspensionCount() > 0) {
-      scheduler.getCleanupQueue().submitResumed(request);
-    } else if (!scheduler
-        .getCleanupQueue()
-        .offerRequest(kind, request, options.maxPendingOperations())) {
-      refuseBackground(task);
-    }
-  }
-
-  private void refuseBackground(Task<?> task) {
-    if (!task.isFinished()) {
-      finish(task);
-      task.getProcedure().refuse(Status.OVERLOADED, "too much background work is queued");
     }
   }
 
@@ -272,15 +243,10 @@ public final class OperationExecutor {
       return;
     }
     awaitingCommitCount++;
-    Runnable windowRelease =
-        procedure.getRequestClass() == RequestClass.CLIENT_MUTATION
-            ? windows.getWindow(procedure.getPartitionIndex()).trackCommit()
-            : () -> {};
     log.awaitDurable(
         sequence,
         durable -> {
           awaitingCommitCount--;
-          windowRelease.run();
           if (durable) {
             respond(procedure, result);
           } else {

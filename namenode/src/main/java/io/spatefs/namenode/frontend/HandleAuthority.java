@@ -1,5 +1,6 @@
 package io.spatefs.namenode.frontend;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.security.ClusterSecret;
@@ -11,19 +12,20 @@ import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryHandle.Rights;
 import io.spatefs.protocol.wire.EntryHandleOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
-import io.spatefs.protocol.wire.SessionCredential;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Signs and verifies handles where a client's request enters, so operations can trust them. */
 public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clockMicros) {
+  private static final long LIFETIME_MICROS = TimeUnit.DAYS.toMicros(1);
 
   /** A rename or a link has two paths. */
   private static final int MAX_HANDLE_COUNT = 2;
 
-  /** Returns {@code request} with only the handles that were issued to {@code user}. */
+  /** Returns {@code request} with only the unexpired handles that were issued to {@code user}. */
   public ClientRequest removeInvalidHandles(ClientRequest request, String user) {
     if (request.getHandlesCount() == 0) {
       return request;
@@ -31,11 +33,7 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     List<EntryHandle> valid =
         request.getHandlesList().stream()
             .limit(MAX_HANDLE_COUNT)
-            .filter(
-                handle ->
-                    secret
-                        .get()
-                        .verifyHandle(encodeClaims(handle, user), handle.getSignaturesList()))
+            .filter(handle -> isValid(handle, request, user))
             .toList();
     return valid.size() == request.getHandlesCount()
         ? request
@@ -52,19 +50,12 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     }
     Attributes entry = Messages.parse(Attributes.parser(), reply.getAttributes());
     Rights rights = getGrantedRights(entry, reply.getContent());
-    SessionCredential session = request.getHandleSession();
     for (EntryHandle held : request.getHandlesList()) {
-      if (held.getId() == entry.getId() && held.getRights().compareTo(rights) > 0) {
-        // Inherited rights must not outlive the session in which they were granted.
-        rights = held.getRights();
-        session = held.getSession();
+      if (held.getId() == entry.getId()) {
+        rights = Comparators.max(rights, held.getRights());
       }
     }
-    reply
-        .getHandleBuilder()
-        .setTimeEpoch(reply.getTimeEpoch())
-        .setSession(session)
-        .setWritable(reply.getContent().getContent().getWritersCount() > 0);
+    reply.getHandleBuilder().setTimeEpoch(reply.getTimeEpoch());
     addSignatures(reply.getHandleBuilder().setId(entry.getId()).setRights(rights), user);
   }
 
@@ -84,6 +75,13 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     return content.getContent().getWritersCount() > 0 ? Rights.LOCK : Rights.NONE;
   }
 
+  private boolean isValid(EntryHandle handle, ClientRequest request, String user) {
+    // A deleted file can still be locked, but its handle cannot be renewed.
+    boolean locking = request.hasSetLock() || request.hasTestLock();
+    return (locking || clockMicros.getAsLong() - handle.getIssueMicros() < LIFETIME_MICROS)
+        && secret.get().verifyHandle(encodeClaims(handle, user), handle.getSignaturesList());
+  }
+
   private static ByteString encodeClaims(EntryHandleOrBuilder handle, String user) {
     return ByteString.copyFromUtf8(
         handle.getId()
@@ -91,9 +89,6 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
             + handle.getIssueMicros()
             + " "
             + handle.getRightsValue()
-            + (handle.getWritable() ? "w" : "")
-            + " "
-            + handle.getSession().getId()
             + " "
             + user);
   }

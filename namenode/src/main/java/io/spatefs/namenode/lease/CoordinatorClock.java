@@ -22,41 +22,6 @@ final class CoordinatorClock {
   /** An upper bound of the clock's value when any consumed message was sent. */
   private long horizonMicros;
 
-  /** The first value of this coordinator process since the last drop or new generation. */
-  private long resetMicros;
-
-  /**
-   * Values that were received before the last confirmed renewal was sent, and before a later one.
-   */
-  private long confirmedMicros;
-
-  private long unconfirmedMicros;
-
-  long getResetMicros() {
-    return resetMicros;
-  }
-
-  void clearReset() {
-    resetMicros = 0;
-  }
-
-  void recordValueAfterReset(long micros) {
-    if (resetMicros == 0 || !isComparable(micros, resetMicros)) {
-      resetMicros = micros;
-    }
-  }
-
-  /** Requires the confirmation of a renewal that was sent after the previous call. */
-  void advanceConfirmedValue() {
-    confirmedMicros = unconfirmedMicros;
-    unconfirmedMicros = sample == null ? 0 : sample.micros;
-  }
-
-  /** A clock that stops still never goes back, so this holds even then. */
-  boolean hasRenewedAfter(long micros) {
-    return micros != 0 && confirmedMicros > micros && isComparable(micros, confirmedMicros);
-  }
-
   void recordGrant(SentRenewal renewal, long micros, long arrivalNanos, long leaseNanos) {
     if (sample == null || renewal.sequence() > sample.renewal.sequence()) {
       sample = new Sample(renewal, micros, arrivalNanos, leaseNanos);

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorLease implements Lease {
   private static final long REPORT_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** Longer than any renewal interval. */
-  private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** Applies until the first grant names an interval. */
   private static final Duration INITIAL_RENEWAL_INTERVAL = Duration.ofMillis(50);
 
@@ -63,8 +60,6 @@ public final class CoordinatorLease implements Lease {
   private Timeouts timeouts = Timeouts.DEFAULT;
   private long lastRenewalNanos;
   private long nextReportNanos;
-  private long lastPeriodNanos;
-  private long pausedNanos;
   private boolean extraRenewalScheduled;
   private EventLoop.@Nullable Timer requestedRenewal;
   private boolean localMajority;
@@ -77,11 +72,7 @@ public final class CoordinatorLease implements Lease {
     for (String coordinator : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
       links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
     }
-    queries =
-        new QuorumQueries(
-            loop,
-            links,
-            (target, partitions) -> getListener().onUnacknowledgedRevocation(target, partitions));
+    queries = new QuorumQueries(loop, links);
     verifier = new SendTimeVerifier(loop, links.size());
     lastRenewalNanos = startNanos;
     LeaseId leaseId = LeaseId.newBuilder().setInstanceId(instanceId).setAddress(address).build();
@@ -92,7 +83,6 @@ public final class CoordinatorLease implements Lease {
   public void start(Listener listener) {
     this.listener = listener;
     nextReportNanos = loop.getMonotonicNanos();
-    lastPeriodNanos = nextReportNanos;
     loop.execute(this::renewPeriodically);
   }
 
@@ -120,8 +110,8 @@ public final class CoordinatorLease implements Lease {
   }
 
   @Override
-  public void revokeOwner(LeaseId target, int partition, Consumer<Boolean> callback) {
-    queries.revoke(target, partition, expired -> confirm(() -> callback.accept(expired)));
+  public void revoke(LeaseId target, int partition, Runnable callback) {
+    queries.revoke(target, partition, () -> confirm(callback));
   }
 
   @Override
@@ -184,17 +174,12 @@ public final class CoordinatorLease implements Lease {
         Renewal.newBuilder()
             .setDelayMicros(renewalTimer.takeSampleMicros())
             .setAdmissionDelayMicros(getListener().takeAdmissionDelayMicros());
-    if (nowNanos - lastPeriodNanos > MIN_PAUSE_NANOS) {
-      pausedNanos += nowNanos - lastPeriodNanos;
-    }
-    lastPeriodNanos = nowNanos;
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = loop.getMonotonicNanos() + REPORT_INTERVAL_NANOS;
       ProcessUsage usage = loop.getProcessUsage();
       LoadReport.Builder report = getListener().collectLoadReport();
       renewal
           .setPid(usage.pid())
-          .setPausedMicros(pausedNanos / 1_000)
           .setUptimeMicros((loop.getMonotonicNanos() - startNanos) / 1_000)
           .setReport(
               report
@@ -260,7 +245,6 @@ public final class CoordinatorLease implements Lease {
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
     timeouts = new Timeouts(grant.getDurationMicros() * 1_000L);
     verifier.recordGrant(coordinatorIndex, renewal, grant);
-    queries.recordRegistrationId(coordinatorIndex, grant.getHolderListRegistrationId());
     localMajority =
         links.stream().filter(CoordinatorLink::isSameMachine).count() > links.size() / 2;
     assigners.set(coordinatorIndex, grant.getFromAssigner());

@@ -1,13 +1,13 @@
 package io.spatefs.namenode.lease;
 
 /** Converts a duration that one machine's clock measured into bounds for another machine's. */
-public final class Drift {
+final class Drift {
   /** Covers the difference between the rates of any two machines' clocks. */
   private static final int MARGIN_PERCENT = 5;
 
   private Drift() {}
 
-  public static long getLowerBound(long duration) {
+  static long getLowerBound(long duration) {
     return duration * (100 - MARGIN_PERCENT) / 100;
   }
 

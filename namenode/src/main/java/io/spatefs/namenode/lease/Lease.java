@@ -5,7 +5,6 @@ import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.LoadReport;
 import io.spatefs.protocol.wire.RoutingTable;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -43,12 +42,7 @@ public interface Lease {
    * before it is valid again. Calls are batched per target. The callback waits for a renewal,
    * because the target may have acted after this instance's lease expired (L5).
    */
-  default void revoke(LeaseId target, int partition, Runnable callback) {
-    revokeOwner(target, partition, _ -> callback.run());
-  }
-
-  /** Like {@link #revoke}. Passes whether the target's grants without the drop have expired. */
-  void revokeOwner(LeaseId target, int partition, Consumer<Boolean> callback);
+  void revoke(LeaseId target, int partition, Runnable callback);
 
   /**
    * Returns at least every generation that started before this call and may be valid at any time
@@ -90,12 +84,6 @@ public interface Lease {
 
     /** Must drop shared copies of {@code partition}, and its ownership, before returning. */
     void onDropPartition(int partition);
-
-    /**
-     * A revocation is about to complete without an acknowledgement. Only clocks say that {@code
-     * target} no longer uses its copies of {@code partitions}.
-     */
-    default void onUnacknowledgedRevocation(LeaseId target, Set<Integer> partitions) {}
 
     /** A table with a greater version than all earlier ones. */
     void onRoutingTable(RoutingTable table);

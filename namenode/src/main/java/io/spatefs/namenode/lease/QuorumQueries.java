@@ -1,15 +1,11 @@
 package io.spatefs.namenode.lease;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimap;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.LeaseId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,46 +19,36 @@ final class QuorumQueries {
 
   private final EventLoop loop;
   private final List<CoordinatorLink> links;
-  private final BiConsumer<LeaseId, Set<Integer>> expiryListener;
   private final long[] registrationIds;
   private final Map<LeaseId, Revocation> newRevocations = new LinkedHashMap<>();
   private final List<Consumer<List<LeaseId>>> newListingCallbacks = new ArrayList<>();
-  private final Multimap<LeaseId, Revocation> runningRevocations = LinkedHashMultimap.create();
+  private final Map<LeaseId, Revocation> runningRevocations = new LinkedHashMap<>();
   private @Nullable HolderListing runningListing;
   private boolean batchScheduled;
   private long lastRepeatNanos;
 
-  QuorumQueries(
-      EventLoop loop,
-      List<CoordinatorLink> links,
-      BiConsumer<LeaseId, Set<Integer>> expiryListener) {
-    this.expiryListener = expiryListener;
+  QuorumQueries(EventLoop loop, List<CoordinatorLink> links) {
     this.loop = loop;
     this.links = links;
     registrationIds = new long[links.size()];
     lastRepeatNanos = loop.getMonotonicNanos();
   }
 
-  void revoke(LeaseId target, int partition, Consumer<Boolean> callback) {
+  void revoke(LeaseId target, int partition, Runnable callback) {
     scheduleBatch();
     newRevocations
-        .computeIfAbsent(target, _ -> new Revocation(loop, links, target, expiryListener))
+        .computeIfAbsent(target, _ -> new Revocation(loop, links, target))
         .addPartition(
             partition,
-            expired -> {
+            () -> {
               scheduleBatch();
-              callback.accept(expired);
+              callback.run();
             });
   }
 
   void listHolders(Consumer<List<LeaseId>> callback) {
     scheduleBatch();
     newListingCallbacks.add(callback);
-  }
-
-  /** With the id from a grant, a listing's first answer is already stable. */
-  void recordRegistrationId(int coordinatorIndex, long registrationId) {
-    registrationIds[coordinatorIndex] = registrationId;
   }
 
   /** Called with each periodic renewal, so that the repeats share its packets. */
@@ -88,12 +74,9 @@ final class QuorumQueries {
     batchScheduled = false;
     runningRevocations.values().removeIf(QuorumQuery::isCompleted);
     for (var iterator = newRevocations.entrySet().iterator();
-        iterator.hasNext() && runningRevocations.keySet().size() < MAX_RUNNING_REVOCATIONS; ) {
+        iterator.hasNext() && runningRevocations.size() < MAX_RUNNING_REVOCATIONS; ) {
       var next = iterator.next();
-      // A running revocation waits for the target's lease, and the next one's rounds overlap that.
-      if (runningRevocations.size() < MAX_RUNNING_REVOCATIONS
-          || !runningRevocations.containsKey(next.getKey())) {
-        runningRevocations.put(next.getKey(), next.getValue());
+      if (runningRevocations.putIfAbsent(next.getKey(), next.getValue()) == null) {
         next.getValue().sendRound();
         iterator.remove();
       }

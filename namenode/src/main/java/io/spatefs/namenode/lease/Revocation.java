@@ -13,8 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Makes one generation drop a set of partitions. Each coordinator attaches the drop to all its
@@ -24,31 +22,25 @@ import java.util.function.Consumer;
 final class Revocation extends QuorumQuery {
   private final EventLoop loop;
   private final LeaseId target;
-  private final BiConsumer<LeaseId, Set<Integer>> expiryListener;
   private final Set<Integer> partitions = new TreeSet<>();
-  private final List<Consumer<Boolean>> callbacks = new ArrayList<>();
+  private final List<Runnable> callbacks = new ArrayList<>();
 
   /** Per coordinator, where it queued the drop and when its grants without the drop expire. */
   private final DropPosition[] positions;
 
   private final long[] expiryNanos;
 
-  Revocation(
-      EventLoop loop,
-      List<CoordinatorLink> links,
-      LeaseId target,
-      BiConsumer<LeaseId, Set<Integer>> expiryListener) {
+  Revocation(EventLoop loop, List<CoordinatorLink> links, LeaseId target) {
     super(links);
     this.loop = loop;
     this.target = target;
-    this.expiryListener = expiryListener;
     positions = new DropPosition[links.size()];
     Arrays.fill(positions, DropPosition.getDefaultInstance());
     expiryNanos = new long[links.size()];
   }
 
   /** Must be called before the first round. */
-  void addPartition(int partition, Consumer<Boolean> callback) {
+  void addPartition(int partition, Runnable callback) {
     partitions.add(partition);
     callbacks.add(callback);
   }
@@ -58,15 +50,8 @@ final class Revocation extends QuorumQuery {
     return new RevokeRound();
   }
 
-  private void runCallbacks(boolean expired) {
-    complete(() -> callbacks.forEach(callback -> callback.accept(expired)));
-  }
-
-  private void completeByExpiry() {
-    if (!isCompleted()) {
-      expiryListener.accept(target, partitions);
-      runCallbacks(/* expired= */ true);
-    }
+  private void runCallbacks() {
+    complete(() -> callbacks.forEach(Runnable::run));
   }
 
   private final class RevokeRound implements Round {
@@ -87,7 +72,7 @@ final class Revocation extends QuorumQuery {
     public void handleReply(int index, CoordinatorMessage message) {
       RevokeReply reply = message.getRevokeReply();
       if (reply.getCompleted()) {
-        runCallbacks(/* expired= */ false);
+        runCallbacks();
         return;
       }
       long nowNanos = loop.getMonotonicNanos();
@@ -100,7 +85,7 @@ final class Revocation extends QuorumQuery {
         if (stableExpiryNanos.size() >= majority) {
           stableExpiryNanos.sort(Comparator.comparingLong(expiry -> expiry - nowNanos));
           long delayNanos = Math.max(0, stableExpiryNanos.get(majority - 1) - nowNanos);
-          loop.schedule(Duration.ofNanos(delayNanos), Revocation.this::completeByExpiry);
+          loop.schedule(Duration.ofNanos(delayNanos), Revocation.this::runCallbacks);
         }
       }
     }

@@ -2,7 +2,6 @@ package io.spatefs.namenode.lease;
 
 import com.google.common.primitives.ImmutableLongArray;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.CopyRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Grant;
 import java.util.Arrays;
@@ -23,7 +22,6 @@ public final class SendTimeVerifier {
   private long sentSequence;
   private long confirmedSequence;
   private long firstHorizonSequence = 1;
-  private long nextAdvanceSequence;
   private long expiryNanos;
 
   /** On the local clock, an upper bound of the send time of every consumed client request. */
@@ -58,13 +56,6 @@ public final class SendTimeVerifier {
     return confirmedSequence;
   }
 
-  /**
-   * Returns a lower bound of how long the lease lasts after any consumed client request was sent.
-   */
-  public long getRemainingNanos() {
-    return Math.min(expiryNanos - latestSendNanos, expiryNanos - loop.getMonotonicNanos());
-  }
-
   /** Numbers a renewal that is about to be sent. */
   SentRenewal createRenewal() {
     long nowNanos = loop.getMonotonicNanos();
@@ -82,9 +73,6 @@ public final class SendTimeVerifier {
         grant.getClockMicros(),
         loop.getMonotonicNanos(),
         grant.getDurationMicros() * 1_000L);
-    if (renewal.sequence() >= firstHorizonSequence) {
-      clocks[coordinatorIndex].recordValueAfterReset(grant.getClockMicros());
-    }
   }
 
   /** A majority has granted {@code renewal}, which makes the lease last until {@code endNanos}. */
@@ -95,30 +83,6 @@ public final class SendTimeVerifier {
       clocks[index].setExpiry(
           renewal.coordinatorMicros().get(index), endNanos - renewal.monotonicNanos());
     }
-    if (confirmedSequence >= nextAdvanceSequence) {
-      nextAdvanceSequence = getNextSequence();
-      Arrays.stream(clocks).forEach(CoordinatorClock::advanceConfirmedValue);
-    }
-  }
-
-  /** Adds values that the coordinators' clocks had after the last drop or new generation. */
-  public void addResetTimes(CopyRequest.Builder request) {
-    request.clearSharerResetMicros();
-    for (CoordinatorClock clock : clocks) {
-      request.addSharerResetMicros(clock.getResetMicros());
-    }
-  }
-
-  /** Returns whether a confirmed renewal was sent after one of the {@link #addResetTimes}. */
-  public boolean hasRenewedAfterReset(CopyRequest request) {
-    for (int index = 0;
-        index < Math.min(clocks.length, request.getSharerResetMicrosCount());
-        index++) {
-      if (clocks[index].hasRenewedAfter(request.getSharerResetMicros(index))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether a client's request may be consumed, which the caller must then do. */
@@ -176,7 +140,6 @@ public final class SendTimeVerifier {
    */
   void suspendHorizon() {
     firstHorizonSequence = getNextSequence();
-    Arrays.stream(clocks).forEach(CoordinatorClock::clearReset);
   }
 
   /** Adds the horizon to a message for a peer. An instance that never had a lease has none. */

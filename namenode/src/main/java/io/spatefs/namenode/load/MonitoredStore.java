@@ -2,13 +2,11 @@ package io.spatefs.namenode.load;
 
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.store.MetadataStore;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
@@ -65,16 +63,6 @@ public final class MonitoredStore implements MetadataStore {
   @Override
   public void commit(Commit commit, Consumer<CommitResult> callback) {
     store.commit(commit, trackCall(commit.getPartition(), callback));
-  }
-
-  @Override
-  public List<Integer> listShardStarts() {
-    return store.listShardStarts();
-  }
-
-  @Override
-  public void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback) {
-    store.fenceOwners(shardStart, owners, trackCall(shardStart, callback));
   }
 
   private <T> Consumer<T> trackCall(int partition, Consumer<T> callback) {

@@ -118,12 +118,9 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
   }
 
   /** Returns whether the caller may read {@code file}, or could when it opened the file. */
-  final boolean isReadable(Transaction transaction, EntryRow file) {
-    EntryHandle handle = file.getId() == request.getExpectedId() ? findHandle(file.getId()) : null;
+  final boolean isReadable(EntryRow file) {
     return principal.hasAccess(file, Permissions.READ)
-        || (handle != null
-            && handle.getRights() == Rights.READ
-            && Sessions.isLive(transaction, handle.getSession()));
+        || (file.getId() == request.getExpectedId() && getHeldRights() == Rights.READ);
   }
 
   private static LocatedFile loadFile(
@@ -211,13 +208,6 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
     return directory;
   }
 
-  /** Applies {@code fragment_only} to the result of {@link #resolveDirectory}. */
-  final EntryRow selectRequestedPart(EntryRow directory) {
-    return request.getCache().getFragmentOnly()
-        ? Fragments.getFragment(directory, request.getPartition())
-        : directory;
-  }
-
   /** Applies {@code follow_symlink} to {@code entry}, which is at {@link #path}. */
   final void stopAtFollowedSymlink(EntryRow parent, EntryRow entry) {
     if (request.getFollowSymlink() && entry.getType() == EntryType.SYMLINK) {
@@ -254,6 +244,6 @@ abstract class ClientOperation implements Operation<ClientReply.Builder> {
       }
       throw new OperationException(redirect);
     }
-    transaction.recordLoad(directory, path, depth);
+    transaction.recordLoad(path, depth);
   }
 }

@@ -1,6 +1,5 @@
 package io.spatefs.namenode.ops;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
@@ -8,7 +7,6 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
@@ -16,14 +14,16 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Removes the garbage records that a collector has processed, and returns the next ones. With
- * {@code page_keys}, it deletes those extent pages instead.
+ * Removes the garbage records that a collector has processed, or queues them again, and returns the
+ * next ones. With {@code page_keys}, it deletes those extent pages instead.
  */
 final class CollectGarbage extends ClientOperation {
-  private static final int MAX_PAGE_SIZE = 1000;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int PAGE_SIZE = 100;
 
   CollectGarbage(ClientRequest request, Principal principal) {
     super(request, principal);
@@ -31,7 +31,7 @@ final class CollectGarbage extends ClientOperation {
   }
 
   @Override
-  public boolean isIdempotent() {
+  public boolean isPoll() {
     return true;
   }
 
@@ -44,58 +44,65 @@ final class CollectGarbage extends ClientOperation {
       return ClientReply.newBuilder().setStatus(Status.OK);
     }
     PartitionHeaderOrBuilder header = transaction.getHeader();
-    CollectGarbageRequest arguments = request.getCollectGarbage();
-    long removalCount = header.getGarbageStartIndex() + header.getGarbageGapCount();
-    ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
-    ContentReply.Builder page =
-        reply
-            .getContentBuilder()
-            .setGarbageRemovalCount(removalCount + arguments.getCollectedIndexesCount());
-    if (arguments.hasExpectedRemovalCount()
-        && arguments.getExpectedRemovalCount() != removalCount) {
-      return reply.setContent(ContentReply.newBuilder().setResult(ContentReply.Result.CONFLICT));
+    long startIndex =
+        Math.max(header.getGarbageStartIndex(), request.getCollectGarbage().getCollectedEndIndex());
+    Arguments.require(
+        startIndex
+            <= Math.min(header.getGarbageEndIndex(), header.getGarbageStartIndex() + PAGE_SIZE),
+        "collected_end_index is past the records that were returned");
+    ContentReply.Builder reply = ContentReply.newBuilder();
+    if (startIndex < header.getGarbageEndIndex()) {
+      readPage(transaction, startIndex, reply);
     }
-    List<Long> indexes = arguments.getCollectedIndexesList();
-    if (!indexes.isEmpty()) {
-      Arguments.require(
-          arguments.hasExpectedRemovalCount()
-              && Comparators.isInStrictOrder(indexes, Long::compare)
-              && indexes.getFirst() >= header.getGarbageStartIndex()
-              && indexes.getLast() < header.getGarbageEndIndex()
-              && arguments.getCollectedEndIndex() <= page.getGarbageRemovalCount(),
-          "collected_indexes and collected_end_index do not match the records that were returned");
-      transaction.getWrites().removeGarbage(arguments);
+    for (Garbage garbage : readDeferredRecords(transaction, startIndex)) {
+      transaction.getWrites().addGarbage(garbage);
     }
-    long startIndex = Math.max(header.getGarbageStartIndex(), arguments.getStartIndex());
-    if (getLimit() > 0 && startIndex < header.getGarbageEndIndex()) {
-      readPage(transaction, startIndex, removalCount, page);
+    if (startIndex > header.getGarbageStartIndex()) {
+      transaction.getWrites().removeGarbageBefore(startIndex);
     }
-    return reply;
+    return ClientReply.newBuilder().setStatus(Status.OK).setContent(reply);
   }
 
-  private int getLimit() {
-    CollectGarbageRequest arguments = request.getCollectGarbage();
-    return arguments.hasLimit() ? Math.min(MAX_PAGE_SIZE, arguments.getLimit()) : MAX_PAGE_SIZE;
-  }
-
-  private void readPage(
-      Transaction transaction, long startIndex, long removalCount, ContentReply.Builder page) {
-    int limit = getLimit();
+  /** Returns the deferred records that no other request has removed yet. */
+  private List<Garbage> readDeferredRecords(Transaction transaction, long endIndex) {
+    long startIndex = transaction.getHeader().getGarbageStartIndex();
+    Set<ByteString> keys =
+        request.getCollectGarbage().getDeferredIndexesList().stream()
+            .filter(index -> index >= startIndex && index < endIndex)
+            .map(RecordKeys::encodeGarbageKey)
+            .collect(Collectors.toSet());
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    long requestedEndIndex = request.getCollectGarbage().getCollectedEndIndex();
     ReadResult rows =
         transaction.readRows(
             Read.newBuilder()
-                .setKey(RecordKeys.encodeGarbageKey(startIndex))
-                // A concurrent removal changes this key, so the next run reads again.
-                .setEndKey(RecordKeys.encodeGarbageKey(Long.MAX_VALUE - removalCount))
-                .setLimit(limit)
-                .setMaxBytes(MAX_PAGE_BYTES));
-    for (int row = 0; row < rows.getKeysCount(); row++) {
-      Garbage garbage = Messages.parse(Garbage.parser(), rows.getValues(row));
-      if (garbage.getTimestampMicros() > request.getCollectGarbage().getMaxTimestampMicros()) {
+                .setKey(RecordKeys.encodeGarbageKey(Math.max(0, requestedEndIndex - PAGE_SIZE)))
+                .setEndKey(RecordKeys.encodeGarbageKey(requestedEndIndex))
+                .setLimit(PAGE_SIZE));
+    return IntStream.range(0, rows.getKeysCount())
+        .filter(row -> keys.contains(rows.getKeys(row)))
+        .mapToObj(row -> Messages.parse(Garbage.parser(), rows.getValues(row)))
+        .toList();
+  }
+
+  private void readPage(Transaction transaction, long startIndex, ContentReply.Builder reply) {
+
+    long maxMicros = request.getCollectGarbage().getMaxTimestampMicros();
+    for (ByteString value :
+        transaction
+            .readRows(
+                Read.newBuilder()
+                    .setKey(RecordKeys.encodeGarbageKey(startIndex))
+                    .setEndKey(RecordKeys.encodeGarbageKey(startIndex + PAGE_SIZE))
+                    .setLimit(PAGE_SIZE))
+            .getValuesList()) {
+      Garbage garbage = Messages.parse(Garbage.parser(), value);
+      if (garbage.getTimestampMicros() > maxMicros) {
         return;
       }
-      page.addGarbage(garbage).addGarbageIndexes(RecordKeys.decodeGarbageIndex(rows.getKeys(row)));
+      reply.addGarbage(garbage).setGarbageEndIndex(startIndex + reply.getGarbageCount());
     }
-    page.setHasMoreGarbage(rows.getKeysCount() == limit || rows.getTruncated());
   }
 }

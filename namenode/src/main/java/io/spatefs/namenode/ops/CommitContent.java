@@ -1,11 +1,14 @@
 package io.spatefs.namenode.ops;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
+import io.spatefs.namenode.content.StagedPublications;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -14,18 +17,21 @@ import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.Garbage;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.Status;
-import io.spatefs.protocol.wire.Step;
-import io.spatefs.protocol.wire.StepResult;
-import java.util.HashSet;
+import io.spatefs.protocol.wire.Table;
+import java.security.MessageDigest;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
- * Publishes a writer's edit, and changes or ends its registration. It runs in the partition of the
- * writer's row, whose token replaces path resolution and permission checks.
+ * Publishes a writer's edit, and renews or ends its registration. The writer's token replaces path
+ * resolution and permission checks. An entry is only ever updated, never created.
  */
 final class CommitContent extends ClientOperation {
   /** Bounds the size of an entry, also for parts that have only holes and so reserve no key. */
@@ -33,6 +39,7 @@ final class CommitContent extends ClientOperation {
 
   private final CommitContentRequest content;
   private final ContentEdit edit;
+  private final EntryLocation location;
 
   CommitContent(ClientRequest request, Principal principal) {
     super(request, principal);
@@ -48,119 +55,146 @@ final class CommitContent extends ClientOperation {
         "a publication can have at most "
             + MAX_PART_COUNT * ExtentMap.MAX_EDIT_EXTENTS
             + " separate ranges");
-    Arguments.require(
-        !content.getExpire() || (content.getClose() && !content.hasEdit()),
-        "expire needs close, and no edit");
+    location = EntryLocation.decode(request.getLocator(), request.getPartition());
   }
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    ContentWriter requested = content.getWriter();
-    ContentWriter writer = Writers.findWriter(transaction, requested.getToken());
-    if (content.getExpire()) {
-      if (writer == null || writer.getSessionId() != requested.getSessionId()) {
-        return ClientReply.newBuilder().setStatus(Status.OK);
-      }
-    } else if (writer == null
-        // A restore changes the token in the row.
-        || !writer.getToken().equals(requested.getToken())) {
-      throw new OperationException(
-          Status.ID_MISMATCH,
-          "this writer has closed the file, or its client was silent for longer than content.lease.timeout");
-    } else if (writer.getFileId() != request.getExpectedId()) {
-      throw new OperationException(Status.NOT_FOUND, "the file expected_id has no such writer");
-    }
-    try {
-      return commitWriter(transaction, writer, editFile(transaction, writer));
-    } catch (OperationException e) {
-      if (e.getStatus() != Status.NOT_FOUND) {
-        throw e;
+    EntryRow file =
+        Objects.requireNonNullElse(location.findEntry(transaction), EntryRow.getDefaultInstance());
+    List<ContentWriter> writers = file.getContent().getWritersList();
+    byte[] token = content.getWriter().getToken().toByteArray();
+    for (int index = 0; index < writers.size(); index++) {
+      if (file.getId() == request.getExpectedId()
+          && MessageDigest.isEqual(token, writers.get(index).getToken().toByteArray())) {
+        return publishEdit(transaction, file, index);
       }
     }
-    if (content.hasEdit() || !content.getClose()) {
-      throw new OperationException(Status.NOT_FOUND, "the file was deleted or replaced");
-    }
-    // The client may go on using its blobs, so any pin of the deleted file holds them.
-    endWriter(transaction, writer, /* version= */ Long.MAX_VALUE, /* forwardingObsolete= */ true);
-    return ClientReply.newBuilder().setStatus(Status.OK);
+    return ClientReply.newBuilder()
+        .setStatus(Status.OK)
+        .setContent(consumeForwardingRecord(transaction));
   }
 
-  private StepResult.ContentResult editFile(Transaction transaction, ContentWriter writer) {
-    Step.Builder step = Steps.createStep(Writers.locateFile(transaction, writer));
-    CommitContentRequest.Builder commit =
-        step.getEditContentBuilder()
-            .setWriterPartition(transaction.getPartitionIndex())
-            .setUser(principal.user())
-            .addAllGroups(principal.groups())
-            .setSuperuser(principal.superuser())
-            .getCommitBuilder()
-            .mergeFrom(content)
-            .setWriter(writer.toBuilder().clearReservedKeys())
-            .clearEdit();
+  private ClientReply.Builder publishEdit(Transaction transaction, EntryRow file, int writerIndex) {
+    // Waiting first saves computing a change that the next run would compute again.
+    transaction.lockEntry(location.directory(), location.name());
+    ContentWriter.Builder writer = file.getContent().getWriters(writerIndex).toBuilder();
+    Set<ByteString> reservedKeys = new LinkedHashSet<>(writer.getReservedKeysList());
+    Set<ByteString> publishedKeys = ExtentMap.collectKeys(edit.getExtentsList());
+    long nowMicros = transaction.getTimeMicros();
+    ContentChange change = ExtentPages.startChange(transaction, location, file);
     long commitNumber = content.getCommitNumber();
     if (content.hasEdit() && (commitNumber == 0 || commitNumber > writer.getCommitNumber())) {
       Arguments.require(
-          new HashSet<>(writer.getReservedKeysList())
-              .containsAll(ExtentMap.collectKeys(edit.getExtentsList())),
+          reservedKeys.containsAll(publishedKeys),
           "content.edit has a blob that this writer has not reserved");
-      commit.setEdit(edit);
+      ContentReply.Result result = applyPart(change, reservedKeys, nowMicros);
+      if (result != ContentReply.Result.APPLIED) {
+        return reportRejection(transaction, file, writer.getReadable(), result);
+      }
+      writer.setCommitNumber(Math.max(commitNumber, writer.getCommitNumber()));
+      if (!writer.getReadable() && isWorthCompacting(change.getFile().getContent())) {
+        change.getFile().getContentBuilder().setCompactionRequested(true);
+      }
     }
-    return Steps.runStep(transaction, step.build()).getContent();
-  }
-
-  private ClientReply.Builder commitWriter(
-      Transaction transaction, ContentWriter stored, StepResult.ContentResult result) {
-    EntryRow file = result.getFile();
-    ClientReply.Builder reply = createReply(file.toByteString());
-    if (result.getResult() != ContentReply.Result.APPLIED) {
-      return reply.setContent(
-          ContentReplies.createReply(file, stored.getReadable()).setResult(result.getResult()));
-    }
-    List<ByteString> addedKeys =
-        content.getClose() ? List.of() : content.getWriter().getReservedKeysList();
-    Set<ByteString> reservedKeys = new LinkedHashSet<>(stored.getReservedKeysList());
-    result.getPublishedKeysList().forEach(reservedKeys::remove);
+    FileContent.Builder changed = change.getFile().getContentBuilder().removeWriters(writerIndex);
     content.getReleasedKeysList().forEach(reservedKeys::remove);
-    reservedKeys.addAll(addedKeys);
-    ContentWriter writer =
-        stored.toBuilder()
-            .clearReservedKeys()
-            .addAllReservedKeys(reservedKeys)
-            .setCommitNumber(Math.max(content.getCommitNumber(), stored.getCommitNumber()))
-            .setSessionId(content.getWriter().getSessionId())
-            .build();
+    ContentReply.Builder reply;
     if (content.getClose()) {
-      endWriter(
-          transaction, writer, file.getContent().getVersion(), result.getForwardingObsolete());
-      reply.setContent(ContentReplies.createReply(file, writer.getReadable()));
+      Writers.discardWrites(change, writer.getToken(), reservedKeys);
+      reply = ContentReplies.createReply(change.getFile(), writer.getReadable());
     } else {
-      Writers.putWriter(transaction, writer);
-      reply.setContent(
+      List<ByteString> addedKeys = content.getWriter().getReservedKeysList();
+      reservedKeys.addAll(addedKeys);
+      Writers.renewWriter(writer.clearReservedKeys().addAllReservedKeys(reservedKeys), nowMicros);
+      Writers.addWriter(changed, writer.build());
+      reply =
           ContentReplies.createWriterReply(
-              file, writer, addedKeys, transaction.getPartitionIndex()));
+              change.getFile(), writer.build(), addedKeys, location.toLocator());
     }
-    transaction.recordLoad(
-        EntryLocation.decode(writer.getLocator(), transaction.getPartitionIndex()).directory(),
-        path,
-        path.getParent().getDepth());
-    ExtentMap.collectKeys(edit.getExtentsList()).stream()
-        .findFirst()
-        .ifPresent(reply.getContentBuilder()::setPublishedKey);
-    return reply;
+    ByteString encoded = Contents.putChange(transaction, location, file, change);
+    transaction.recordLoad(path, path.getParent().getDepth());
+    publishedKeys.stream().findFirst().ifPresent(reply::setPublishedKey);
+    return createReply(encoded).setContent(reply);
   }
 
-  /** Removes the row of {@code writer}, and makes garbage of its unpublished blobs. */
-  private void endWriter(
-      Transaction transaction, ContentWriter writer, long version, boolean forwardingObsolete) {
-    Writers.removeWriter(transaction, content.getWriter().getToken());
-    if (forwardingObsolete) {
-      Writers.removeForwardingRecord(transaction, writer.getFileId());
+  /**
+   * Stages or publishes the edit, and removes the published keys from {@code reservedKeys}. Unless
+   * the result is {@code APPLIED}, {@code change} must be dropped.
+   */
+  private ContentReply.Result applyPart(
+      ContentChange change, Set<ByteString> reservedKeys, long nowMicros) {
+    FileContent current = change.getFile().getContent();
+    ByteString token = content.getWriter().getToken();
+    if (StagedPublications.isBlocking(current, token, nowMicros)) {
+      if (edit.hasExpectedVersion()) {
+        return ContentReply.Result.CONFLICT;
+      }
+      throw new OperationException(
+          Status.OVERLOADED, "another writer of the file is publishing an edit of several parts");
     }
-    Contents.addGarbage(
-        transaction.getWrites(),
-        Garbage.newBuilder()
-            .setFileId(writer.getFileId())
-            .setVersion(version)
-            .addAllBlobKeys(writer.getReservedKeysList()));
+    int partIndex = content.getPartIndex();
+    if (partIndex == 0) {
+      change.abortStagedPublication();
+    } else if (!StagedPublications.hasPartsBefore(current, token, partIndex)) {
+      return ContentReply.Result.ABORTED;
+    }
+    Set<ByteString> editKeys = ExtentMap.collectKeys(edit.getExtentsList());
+    Arguments.require(
+        partIndex == 0
+            || Collections.disjoint(editKeys, current.getStagedPublication().getBlobKeysList()),
+        "content.edit has a blob of an earlier part");
+    boolean applied;
+    if (content.getHasNextPart()) {
+      applied = StagedPublications.stageEdit(change, edit, token, nowMicros);
+    } else {
+      if (partIndex != 0) {
+        StagedPublications.commitFork(change).forEach(reservedKeys::remove);
+      }
+      reservedKeys.removeAll(editKeys);
+      applied = Contents.applyEdit(change, edit, principal, nowMicros);
+    }
+    return applied ? ContentReply.Result.APPLIED : ContentReply.Result.CONFLICT;
+  }
+
+  private ClientReply.Builder reportRejection(
+      Transaction transaction, EntryRow file, boolean readable, ContentReply.Result result) {
+    // A writer that cannot read cannot rewrite a blob of format 1, so the collector is asked to.
+    if (!readable && result == ContentReply.Result.CONFLICT) {
+      ContentChange marking = ExtentPages.startChange(transaction, location, file);
+      marking.getFile().getContentBuilder().setCompactionRequested(true);
+      Contents.putChange(transaction, location, file, marking);
+    }
+    return createReply(file.toByteString())
+        .setContent(ContentReplies.createReply(file, readable).setResult(result));
+  }
+
+  private static boolean isWorthCompacting(FileContent content) {
+    List<Extent> root = content.getExtentsList();
+    return root.stream().anyMatch(Extent::hasPage)
+        || ExtentMap.isMostlyUnused(content.getUnusedBytes(), ExtentMap.countDataBytes(root));
+  }
+
+  private ContentReply consumeForwardingRecord(Transaction transaction) {
+    // The lock stops the file from returning and leaving again, which would replace the record.
+    transaction.lockEntry(location.directory(), location.name());
+    ByteString key = Writers.encodeForwardingKey(content.getWriter(), request.getLocator());
+    for (ByteString value :
+        transaction
+            .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))
+            .getValuesList()) {
+      ContentReply forwarding = Messages.parse(ClientReply.parser(), value).getContent();
+      if (forwarding.getResult() == ContentReply.Result.MOVED) {
+        transaction.getWrites().writeRow(Table.OUTCOMES, key, ByteString.EMPTY);
+        return forwarding;
+      }
+      if (forwarding.getResult() == ContentReply.Result.EXPIRED) {
+        throw new OperationException(
+            Status.ID_MISMATCH,
+            "this writer was silent for longer than content.lease.timeout, and has expired");
+      }
+    }
+    throw new OperationException(
+        Status.NOT_FOUND, "the file was deleted or replaced, or this writer has closed it");
   }
 }

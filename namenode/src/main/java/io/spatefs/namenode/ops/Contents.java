@@ -1,5 +1,6 @@
 package io.spatefs.namenode.ops;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
@@ -8,8 +9,12 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
@@ -47,7 +52,12 @@ final class Contents {
   static ByteString putChange(
       Transaction transaction, EntryLocation location, EntryRow previous, ContentChange change) {
     WriteSet writes = transaction.getWrites();
-    putPages(transaction, change);
+    change
+        .getPages()
+        .getCreatedPages()
+        .forEach(
+            (key, page) ->
+                transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
     addGarbage(writes, change.buildGarbage());
     EntryRow.Builder file = change.getFile();
     if (file.getContent().equals(FileContent.getDefaultInstance())) {
@@ -57,15 +67,6 @@ final class Contents {
       removeMarker(writes, location);
     }
     return location.putEntry(writes, file.build());
-  }
-
-  static void putPages(Transaction transaction, ContentChange change) {
-    change
-        .getPages()
-        .getCreatedPages()
-        .forEach(
-            (key, page) ->
-                transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
   }
 
   static void addGarbage(WriteSet writes, Garbage.Builder garbage) {
@@ -79,13 +80,25 @@ final class Contents {
   }
 
   /**
-   * Lists an entry that is being written for the collector, if it has work. A stale marker is
-   * harmless.
+   * Lists an entry that is being written for the collector, if it has writers or unfinished work.
+   * The marker has the time since which it may need attention. A stale marker is harmless.
    */
   static void putMarker(WriteSet writes, EntryLocation location, FileContent content) {
     if (needsMaintenance(content)) {
-      writes.writeRow(encodeMarkerKey(location), ByteString.copyFrom(new byte[Long.BYTES]));
+      long idleSinceMicros =
+          hasUnfinishedWork(content)
+              ? 0
+              : content.getWritersList().stream()
+                  .mapToLong(ContentWriter::getRenewalMicros)
+                  .min()
+                  .orElseThrow();
+      putMarker(writes, location, idleSinceMicros);
     }
+  }
+
+  static void putMarker(WriteSet writes, EntryLocation location, long idleSinceMicros) {
+    writes.writeRow(
+        encodeMarkerKey(location), ByteString.copyFrom(Longs.toByteArray(idleSinceMicros)));
   }
 
   static void removeMarker(WriteSet writes, EntryLocation location) {
@@ -93,18 +106,34 @@ final class Contents {
   }
 
   static boolean needsMaintenance(FileContent content) {
-    return content.getWritersCount() > 0
-        || content.getDetachedPagesCount() > 0
-        || content.getCompactionRequested();
+    return content.getWritersCount() > 0 || hasUnfinishedWork(content);
   }
 
-  /** Deletes the temporary {@code file} of a dead writer. */
-  static void removeFile(Transaction transaction, EntryLocation location, EntryRow file) {
-    location.removeEntry(transaction.getWrites());
-    Disposal.disposeEntry(transaction, file);
+  /** Tells each writer of a renamed file where it went. */
+  static void forwardWriters(
+      WriteSet writes,
+      EntryRow file,
+      EntryLocation source,
+      EntryLocator destination,
+      SpatePath destinationPath) {
+    if (needsMaintenance(file.getContent())) {
+      removeMarker(writes, source);
+      Writers.putForwardingRecords(
+          writes,
+          file.getContent().getWritersList(),
+          source.toLocator(),
+          ContentReply.newBuilder()
+              .setResult(ContentReply.Result.MOVED)
+              .setLocator(destination)
+              .setMovedPath(destinationPath.encode()));
+    }
   }
 
   private static ByteString encodeMarkerKey(EntryLocation location) {
     return RecordKeys.encodeMaintenanceKey(location.directory().getId(), location.name().bytes());
+  }
+
+  private static boolean hasUnfinishedWork(FileContent content) {
+    return content.getDetachedPagesCount() > 0 || content.getCompactionRequested();
   }
 }

@@ -1,6 +1,6 @@
 package io.spatefs.namenode.ops;
 
-import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.CreateSymlinkRequest;
 import io.spatefs.protocol.wire.EntryRow;
@@ -33,7 +34,6 @@ final class Create extends UnlinkingOperation {
   private final EntryType type;
   private final int mode;
   private final @Nullable ContentEdit adoption;
-  private final @Nullable ContentEdit inlineEdit;
 
   Create(ClientRequest request, Principal principal, EntryType type, int defaultMode) {
     super(request, principal);
@@ -51,10 +51,6 @@ final class Create extends UnlinkingOperation {
         file.hasAdopted()
             ? Contents.createAdoption(file.getAdopted(), file.getSize(), principal)
             : null;
-    this.inlineEdit =
-        file.getData().isEmpty()
-            ? null
-            : Arguments.parse(() -> ContentRequests.createInlineEdit(file.getData()));
   }
 
   private void validateOptions() {
@@ -87,13 +83,6 @@ final class Create extends UnlinkingOperation {
     Arguments.require(
         !file.hasAdopted() || !(file.getReplace() || file.hasWriter()),
         "adopted is valid only without replace or a writer");
-    Arguments.require(
-        file.getData().isEmpty()
-            || (type == EntryType.FILE
-                && file.getSize() == 0
-                && !file.hasWriter()
-                && !file.hasAdopted()),
-        "data is valid only for a regular file without size, writer or adopted");
     if (file.hasWriter()) {
       Arguments.require(file.getSize() == 0, "only an empty file can be created with a writer");
       Arguments.validate(() -> ContentRequests.validateWriter(file.getWriter()));
@@ -126,15 +115,15 @@ final class Create extends UnlinkingOperation {
       Disposal.disposeEntry(transaction, replaced);
     }
 
-    DirectoryChecks.prepareAddition(
-        transaction, parent, () -> DirectoryChecks.locateDirectory(transaction, path.getParent()));
+    transaction.confirmDirectory(
+        parent, () -> DirectoryChecks.locateDirectory(transaction, path.getParent()));
     EntryRow.Builder entry = createAttributes(transaction, parent, 0);
     if (type == EntryType.DIRECTORY) {
       PlacementPolicy.placeDirectory(transaction, parent, path, request, entry);
       transaction.recordPath(parent, path.getParent());
     }
     SubtreeGuard.prepareCreation(transaction, path, parent, entry);
-    ContentReply.Builder content = addContent(transaction, entry, location);
+    ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     ClientReply.Builder reply =
         createReply(location.addEntry(transaction.getWrites(), entry.build()));
     if (replaced != null && unlinks) {
@@ -149,7 +138,7 @@ final class Create extends UnlinkingOperation {
     Arguments.require(file.getReplace() && !hasTemporaryName(), "the request replaces no link");
     EntryRow.Builder entry = createAttributes(transaction, location.directory(), 0);
     SubtreeGuard.prepareCreation(transaction, path, location.directory(), entry);
-    ContentReply.Builder content = addContent(transaction, entry, location);
+    ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
     Step replacement =
         Steps.createStep(location)
             .setPutEntry(PutEntry.createStep(transaction, path, entry.build()).setReplace(true))
@@ -225,7 +214,6 @@ final class Create extends UnlinkingOperation {
       case DIRECTORY ->
           entry
               .setCreationTimeMicros(nowMicros)
-              .setTopologicalRank(DirectoryRanks.computeInitialRank(parent, nowMicros))
               .setOwnerRemovable(RemovableSubtrees.isEligible(entry));
       case SYMLINK ->
           entry
@@ -257,20 +245,19 @@ final class Create extends UnlinkingOperation {
     return entry;
   }
 
-  /** Adds the request's adopted source, data or writer. Returns the reply to a writer. */
+  /** Adds the adopted source or the writer of the request. Returns the reply to a writer. */
   private ContentReply.@Nullable Builder addContent(
-      Transaction transaction, EntryRow.Builder entry, EntryLocation location) {
+      EntryRow.Builder entry, EntryLocation location, long nowMicros) {
     if (adoption != null) {
       entry.getContentBuilder().setVersion(1).addAllExtents(adoption.getExtentsList());
-    } else if (inlineEdit != null) {
-      ContentChange change = ExtentPages.startChange(transaction, location, entry.build());
-      change.applyEdit(inlineEdit);
-      Contents.putPages(transaction, change);
-      entry.setSize(change.getFile().getSize()).setContent(change.getFile().getContent());
     } else if (file.hasWriter()) {
-      entry.getContentBuilder().setTemporaryName(file.getTemporaryName());
-      return Writers.addWriter(
-          transaction, entry, location, file.getWriter(), /* readable= */ true);
+      ContentWriter writer =
+          Writers.createWriter(file.getWriter(), true, nowMicros).toBuilder()
+              .setTemporaryName(file.getTemporaryName())
+              .build();
+      entry.getContentBuilder().addWriters(writer);
+      return ContentReplies.createWriterReply(
+          entry, writer, writer.getReservedKeysList(), location.toLocator());
     }
     return null;
   }

@@ -4,11 +4,9 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Departure;
-import io.spatefs.protocol.wire.DepartureResult;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -42,12 +40,12 @@ final class Departures {
     return result;
   }
 
-  static void recordMove(Transaction transaction, EntryRow entry, EntryPath destination) {
-    Departure.Builder departure = Departure.newBuilder().setDestination(destination);
-    if (HardLinks.isLink(entry)) {
-      departure.setInodePartition(entry.getInodePartition());
-    }
-    putRecord(transaction.getWrites(), entry.getId(), transaction.getTimeMicros(), departure);
+  static void recordMove(Transaction transaction, long id, EntryPath destination) {
+    putRecord(
+        transaction.getWrites(),
+        id,
+        transaction.getTimeMicros(),
+        Departure.newBuilder().setDestination(destination));
   }
 
   /** Keeps the last state of {@code entry}, if it has more than a stat shows. */
@@ -62,10 +60,10 @@ final class Departures {
     long nowMicros = transaction.getTimeMicros();
     long startMicros =
         Math.max(transaction.getHeader().getOutcomeHorizonMicros(), nowMicros - MAX_HISTORY_MICROS);
-    DepartureResult.Builder result =
-        DepartureResult.newBuilder().setHistoryStartMicros(startMicros);
+    PartitionReply.Builder reply =
+        PartitionReply.newBuilder().setStatus(Status.OK).setHistoryStartMicros(startMicros);
     for (long endMicros = getIntervalEnd(nowMicros);
-        endMicros >= startMicros && result.getRow().isEmpty();
+        endMicros >= startMicros && reply.getRow().isEmpty();
         endMicros -= INTERVAL_MICROS) {
       transaction
           .readRows(
@@ -73,9 +71,9 @@ final class Departures {
                   .setTable(Table.OUTCOMES)
                   .setKey(RecordKeys.encodeDepartureKey(endMicros, id)))
           .getValuesList()
-          .forEach(result::setRow);
+          .forEach(reply::setRow);
     }
-    return PartitionReply.newBuilder().setStatus(Status.OK).setDeparture(result);
+    return reply;
   }
 
   private static void putRecord(

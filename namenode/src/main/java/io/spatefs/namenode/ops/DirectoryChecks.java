@@ -1,6 +1,5 @@
 package io.spatefs.namenode.ops;
 
-import com.google.common.collect.Lists;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.error.OperationException;
@@ -8,11 +7,10 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.DirectoryInspection;
-import io.spatefs.protocol.wire.DirectorySummary;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -22,7 +20,6 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** Checks of directories by the owners of their entries and of their children. */
 final class DirectoryChecks {
@@ -36,13 +33,6 @@ final class DirectoryChecks {
             .toLocator();
   }
 
-  /** Must precede each new name in {@code directory}, whose entry {@code locator} supplies. */
-  static void prepareAddition(
-      Transaction transaction, EntryRow directory, Supplier<EntryLocator> locator) {
-    transaction.confirmDirectory(directory, locator);
-    transaction.recordAddition(directory, locator);
-  }
-
   /**
    * Has the owners confirm each directory between the parents of {@code source} and {@code
    * destination}, so that stale copies cannot hide a cycle (L8). The source must be locked: of two
@@ -54,6 +44,34 @@ final class DirectoryChecks {
     addConfirmations(transaction, destination, source, requests);
     if (transaction.callAll(requests).stream().anyMatch(reply -> reply.getStatus() != Status.OK)) {
       throw new OperationException(Status.UNAVAILABLE, "an ancestor was just moved or removed");
+    }
+  }
+
+  /**
+   * Returns whether {@code directory} may move without {@link #confirmMove}, because it has no
+   * subdirectory to move into (L9). Its entry must always have been in its child partition, so that
+   * {@link #requireLocalEntry} stops the moves into it that were confirmed earlier.
+   */
+  static boolean isLocalLeaf(Transaction transaction, EntryLocation location, EntryRow directory) {
+    return directory.getPlacement().getInherited()
+        && !directory.getPlacement().hasPathChecksum()
+        && !Fragments.isSplit(directory)
+        && location.isLocal(transaction)
+        && directory.getChildPartition() == transaction.getPartitionIndex()
+        && transaction.isKnownLeaf(directory);
+  }
+
+  /**
+   * Refuses a move into {@code directory} if that has left {@code locator} in this partition (L9).
+   */
+  static void requireLocalEntry(Transaction transaction, EntryRow directory, EntryLocator locator) {
+    if (directory.getId() != RecordKeys.ROOT_ID
+        && locator.getPartition() == transaction.getPartitionIndex()) {
+      EntryRow entry = EntryLocation.decode(locator, locator.getPartition()).findEntry(transaction);
+      if (entry == null || entry.getId() != directory.getId()) {
+        throw new OperationException(
+            Status.UNAVAILABLE, "the destination's parent was just moved or removed");
+      }
     }
   }
 
@@ -96,7 +114,7 @@ final class DirectoryChecks {
       Transaction transaction, EntryLocation location, EntryRow directory) {
     transaction.lockSubtree(location.directory(), location.name());
     return inspect(transaction, directory, Page.MAX_ENTRY_COUNT).stream()
-        .allMatch(summary -> areRemovable(directory, summary.getSubdirectories()));
+        .allMatch(summary -> areRemovable(directory, summary.getPage()));
   }
 
   private static boolean areRemovable(EntryRow directory, ListingPage subdirectories) {
@@ -109,17 +127,16 @@ final class DirectoryChecks {
   }
 
   /** Returns a summary for each fragment of {@code directory}. */
-  private static List<DirectorySummary> inspect(
+  private static List<PartitionReply> inspect(
       Transaction transaction, EntryRow directory, int limit) {
-    List<PartitionReply> replies =
-        transaction.callAll(
-            Fragments.listFragments(directory).stream()
-                .map(
-                    fragment ->
-                        PeerClient.createRequest(fragment, Name.MIN)
-                            .setInspectDirectory(DirectoryInspection.newBuilder().setLimit(limit))
-                            .build())
-                .toList());
-    return Lists.transform(replies, PartitionReply::getSummary);
+    return transaction.callAll(
+        Fragments.listFragments(directory).stream()
+            .map(
+                fragment ->
+                    PeerClient.createRequest(fragment, Name.MIN)
+                        .setInspectDirectory(true)
+                        .setLimit(limit)
+                        .build())
+            .toList());
   }
 }

@@ -10,7 +10,6 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Departure;
 import io.spatefs.protocol.wire.DepartureQuery;
-import io.spatefs.protocol.wire.DepartureResult;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -105,7 +104,7 @@ final class EntrySearch {
       return Result.INODE;
     }
     // Without a departure, the file either had no contents or its last state is no longer stored.
-    DepartureResult reply = queryDeparture(partition, leafId).getDeparture();
+    PartitionReply reply = queryDeparture(partition, leafId);
     if (!adoptDeletedEntry(leafId, reply.getRow())) {
       historyStartMicros = reply.getHistoryStartMicros();
       deletionInferred = true;
@@ -140,7 +139,7 @@ final class EntrySearch {
       if (queryCount == MAX_QUERY_COUNT) {
         return Result.PARTIAL;
       }
-      DepartureResult reply = queryDeparture(partition, id).getDeparture();
+      PartitionReply reply = queryDeparture(partition, id);
       if (reply.getRow().isEmpty()) {
         historyStartMicros = reply.getHistoryStartMicros();
         deletionInferred = true;
@@ -149,16 +148,12 @@ final class EntrySearch {
       if (adoptDeletedEntry(id, reply.getRow())) {
         return Result.DELETED;
       }
-      Departure departure = Messages.parse(Departure.parser(), reply.getRow());
-      if (acceptInode && departure.hasInodePartition()) {
-        return findInode(departure.getInodePartition());
-      }
       // A record that is still the last one after it was followed leads to where the entry ended.
       if (!followedRecords.add(reply.getRow())) {
         deletionInferred = true;
         return Result.DELETED;
       }
-      addLocators(id, departure.getDestination());
+      addLocators(id, Messages.parse(Departure.parser(), reply.getRow()).getDestination());
     }
   }
 

@@ -1,7 +1,6 @@
 package io.spatefs.namenode.ops;
 
 import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -16,8 +15,12 @@ final class GetChildChangeTime extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     EntryRow directory = resolveDirectory(transaction);
-    long micros = transaction.readChildChangeMicros(selectRequestedPart(directory));
+    long micros = transaction.readChildChangeMicros(directory);
+    long creationMicros =
+        directory.getCreationTimeMicros() != 0
+            ? directory.getCreationTimeMicros()
+            : directory.getMtimeMicros();
     return createReply(directory.toBuilder().clearBaseFilter().build().toByteString())
-        .setChildChangeMicros(EntryRows.getChildChangeMicros(directory, micros));
+        .setChildChangeMicros(micros != 0 ? micros : creationMicros);
   }
 }

@@ -36,7 +36,6 @@ final class InlineReclamation {
       Disposal.disposeEntry(transaction, unlinked);
       return;
     }
-    transaction.recordPossibleRemoval(unlinked);
     WriteSet writes = transaction.getWrites();
     removedCount += children.entries().size();
     for (CachedEntry child : children.entries()) {
@@ -54,7 +53,7 @@ final class InlineReclamation {
         || removedCount == limit) {
       return null;
     }
-    Page children = transaction.findUnlockedChildren(entry, limit - removedCount);
+    Page children = transaction.findReclaimableChildren(entry, limit - removedCount);
     // A link's inode may be elsewhere, or have copies to invalidate.
     return children == null
             || children.entries().stream().anyMatch(child -> HardLinks.isLink(child.getEncoded()))

@@ -101,7 +101,7 @@ final class Inodes {
     conditions.addFileIds(link.getId()).setChangeMicros(transaction.getTimeMicros());
     return Steps.runStep(
             transaction, Steps.createStep(locateInode(link)).setUnlink(conditions).build())
-        .getPreviousRow();
+        .getAttributes();
   }
 
   /**
@@ -132,7 +132,7 @@ final class Inodes {
             inode,
             Permissions.WRITE);
       }
-      reply.getStepBuilder().setPreviousRow(inode.toByteString());
+      reply.setAttributes(inode.toByteString());
       if (inode.getLinkCount() == 1) {
         writes.removeEntry(location.directory(), location.name());
         Disposal.disposeEntry(transaction, inode);

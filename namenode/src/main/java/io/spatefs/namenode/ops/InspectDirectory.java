@@ -9,8 +9,6 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.DirectoryInspection;
-import io.spatefs.protocol.wire.DirectorySummary;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
@@ -37,42 +35,36 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     Name start = Name.decode(request.getName());
-    DirectoryInspection inspection = request.getInspectDirectory();
-    DirectorySummary.Builder summary =
+    PartitionReply.Builder summary =
         start.equals(Name.MIN)
             ? summarizePage(
-                transaction.readPage(request.getDirectory(), start, inspection.getLimit()),
-                inspection.getRequiredOwner())
+                transaction.readPage(request.getDirectory(), start, request.getLimit()),
+                request.getRequiredOwner())
             : scanStore(transaction, start);
-    if (inspection.getFencedEpoch() != transaction.getEpoch()) {
+    if (request.getFencedEpoch() != transaction.getEpoch()) {
       // The answer may let the caller remove the directory (L7).
       transaction.requireLatestEpoch();
     }
-    return PartitionReply.newBuilder()
-        .setStatus(Status.OK)
-        .setSummary(summary.setEpoch(transaction.getEpoch()));
+    return summary.setEpoch(transaction.getEpoch());
   }
 
-  private DirectorySummary.Builder scanStore(Transaction transaction, Name start) {
-    DirectoryInspection inspection = request.getInspectDirectory();
+  private PartitionReply.Builder scanStore(Transaction transaction, Name start) {
     ReadResult rows =
         transaction.scanEntries(
             request.getDirectory(),
             start,
-            Name.MAX,
             Read.newBuilder()
-                .setLimit(inspection.getLimit())
+                .setLimit(request.getLimit())
                 .setValuePattern(DIRECTORY_PATTERN)
                 // Under the sticky bit the owner of every file matters.
-                .setMaxSkippedCount(
-                    inspection.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
+                .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
     List<Name> names =
         Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
-    Name end = names.size() < inspection.getLimit() ? Name.MAX : names.getLast().getSuccessor();
-    return summarizeEntries(names, rows.getValuesList(), inspection.getRequiredOwner(), end);
+    Name end = names.size() < request.getLimit() ? Name.MAX : names.getLast().getSuccessor();
+    return summarizeEntries(names, rows.getValuesList(), request.getRequiredOwner(), end);
   }
 
-  static DirectorySummary.Builder summarizePage(Page page, String requiredOwner) {
+  static PartitionReply.Builder summarizePage(Page page, String requiredOwner) {
     return summarizeEntries(
         Lists.transform(page.entries(), CachedEntry::getName),
         Lists.transform(page.entries(), CachedEntry::getEncoded),
@@ -80,12 +72,14 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
         page.end());
   }
 
-  private static DirectorySummary.Builder summarizeEntries(
+  private static PartitionReply.Builder summarizeEntries(
       List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
-    DirectorySummary.Builder summary =
-        DirectorySummary.newBuilder().setEndName(end.encode()).setEntryCount(entries.size());
-    ListingPage.Builder subdirectories =
-        summary.getSubdirectoriesBuilder().setHasMore(!end.equals(Name.MAX));
+    PartitionReply.Builder summary =
+        PartitionReply.newBuilder()
+            .setStatus(Status.OK)
+            .setEndName(end.encode())
+            .setEntryCount(entries.size());
+    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
     for (int index = 0; index < entries.size(); index++) {
       EntryRow attributes = Messages.parse(EntryRow.parser(), entries.get(index));
       if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {

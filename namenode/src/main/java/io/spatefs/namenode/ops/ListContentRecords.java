@@ -2,16 +2,18 @@ package io.spatefs.namenode.ops;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 
-/** Lists a partition's entries that are due for maintenance. Deletes the pin sets of format 2. */
+/** Lists a partition's pins and the entries that are due for maintenance. Deletes expired pins. */
 final class ListContentRecords extends ClientOperation {
   private static final int PAGE_SIZE = 100;
 
@@ -27,12 +29,14 @@ final class ListContentRecords extends ClientOperation {
     Permissions.require(principal.superuser());
     ByteString startKey = request.getListContentRecords().getStartKey();
     Arguments.require(
-        startKey.isEmpty() || RecordKeys.isContentRecordKey(startKey),
+        startKey.isEmpty()
+            || startKey.byteAt(0) == RecordKeys.PIN_SET_TAG
+            || startKey.byteAt(0) == RecordKeys.MAINTENANCE_TAG,
         "start_key is not the next_key of a reply");
   }
 
   @Override
-  public boolean isIdempotent() {
+  public boolean isPoll() {
     return true;
   }
 
@@ -45,16 +49,29 @@ final class ListContentRecords extends ClientOperation {
                 .setKey(startKey.isEmpty() ? START_KEY : startKey)
                 .setEndKey(END_KEY)
                 .setLimit(PAGE_SIZE));
-
+    long expiredMicros =
+        transaction.getTimeMicros() - request.getListContentRecords().getMinAgeMicros();
     ContentReply.Builder reply =
         ContentReply.newBuilder()
             .setPartitionCount(transaction.getPartitionCount())
-            .setContentRecordsAbsent(startKey.isEmpty() && rows.getKeysCount() == 0);
+            .setGarbageEmpty(
+                transaction.getHeader().getGarbageStartIndex()
+                    == transaction.getHeader().getGarbageEndIndex());
     for (int index = 0; index < rows.getKeysCount(); index++) {
       ByteString key = rows.getKeys(index);
       if (key.byteAt(0) == RecordKeys.PIN_SET_TAG) {
-        transaction.getWrites().writeRow(key, ByteString.EMPTY);
-      } else {
+        PinSet pins = Messages.parse(PinSet.parser(), rows.getValues(index));
+        if (pins.getRenewalMicros() > expiredMicros) {
+          reply.addAllPins(pins.getPinsList());
+          if (pins.hasIncompleteSinceMicros()) {
+            // No client can delay the reclamation of all files by more than the lease timeout.
+            reply.addIncompleteSinceMicros(
+                Math.max(pins.getIncompleteSinceMicros(), expiredMicros));
+          }
+        } else {
+          transaction.getWrites().writeRow(key, ByteString.EMPTY);
+        }
+      } else if (rows.getValues(index).asReadOnlyByteBuffer().getLong() <= expiredMicros) {
         reply
             .addMaintainedEntriesBuilder()
             .setPartition(transaction.getPartitionIndex())

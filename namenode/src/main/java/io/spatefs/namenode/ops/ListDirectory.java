@@ -27,7 +27,7 @@ final class ListDirectory extends ClientOperation {
     limit =
         request.getList().getLimit() <= 0
             ? Page.MAX_ENTRY_COUNT
-            : Math.min(request.getList().getLimit(), Page.LARGE_PAGE_ENTRY_COUNT);
+            : Math.min(request.getList().getLimit(), Page.MAX_ENTRY_COUNT);
   }
 
   @Override
@@ -43,10 +43,7 @@ final class ListDirectory extends ClientOperation {
         .setStatus(Status.OK)
         .setPage(
             transaction.readEncodedPage(
-                selectRequestedPart(directory),
-                start,
-                limit,
-                page -> encodePage(transaction, page)));
+                directory, start, limit, page -> encodePage(transaction, page)));
   }
 
   private static ByteString encodePage(Transaction transaction, Page page) {

@@ -41,8 +41,7 @@ final class LocateEntry extends ClientOperation {
     ClientReply.Builder reply =
         entry == null || result == Result.PARTIAL
             ? ClientReply.newBuilder().setStatus(Status.OK)
-            : OpenForRead.describeEntry(
-                transaction, entry, this, /* withXattrs= */ result == Result.DELETED);
+            : OpenForRead.describeEntry(entry, this, /* withXattrs= */ result == Result.DELETED);
     LocateReply.Builder location = reply.getLocationBuilder().setResult(result);
     if (result == Result.FOUND || result == Result.PARTIAL) {
       location.setPath(search.getPath());
@@ -58,9 +57,8 @@ final class LocateEntry extends ClientOperation {
 
   /** Departures expire, and a time repair leaves them under keys that no search reads. */
   private boolean mayHaveMissedDeparture(Transaction transaction, EntrySearch search) {
-    long knownMicros =
-        Math.max(handle.getIssueMicros(), request.getLocateEntry().getLastPathMicros());
-    return search.getHistoryStartMicros() > Math.max(0, knownMicros - TIME_MARGIN_MICROS)
+    return search.getHistoryStartMicros()
+            > Math.max(0, handle.getIssueMicros() - TIME_MARGIN_MICROS)
         || handle.getTimeEpoch() != transaction.getHeader().getTimeEpoch();
   }
 }

@@ -7,12 +7,14 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle.Rights;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.LockReply;
 import io.spatefs.protocol.wire.LockRequest;
+import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Tests, takes or releases a lock of a file, which may have been renamed or deleted. */
@@ -34,67 +36,91 @@ final class LockFile extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    SessionRows.requirePartition(transaction, request);
-    LockRows rows = new LockRows(transaction, request.getExpectedId());
-    authorize(transaction, rows);
+    EntryLocation location = LockRows.locateOwnedRow(transaction, request.getExpectedId());
+    EntryRow stored = location.findEntry(transaction);
+    LockRow row = stored == null ? LockRow.getDefaultInstance() : stored.getLockRow();
+    Arguments.require(!row.hasRenewalMicros(), "expected_id is not the id of a file");
+    List<FileLock> locks = row.getLocksList();
+    authorize(transaction, locks);
+
     List<FileLock> conflicts =
-        requested.getMode() == FileLock.Mode.UNLOCKED
-            ? List.of()
-            : rows.findConflicts(requested, /* removeVoid= */ request.hasSetLock());
-    if (request.hasSetLock()) {
-      List<FileLock> ownLocks = rows.readOwnerLocks(requested);
-      rows.replaceOwnerLocks(
-          requested, ownLocks, changeLocks(transaction, ownLocks, conflicts.isEmpty()));
-    }
+        locks.stream().filter(held -> FileLocks.isConflict(held, requested)).toList();
+    List<FileLock> validConflicts = LockRows.retainValidLocks(transaction, conflicts);
     ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
-    return conflicts.isEmpty() ? reply : reply.setLock(describeConflicts(transaction, conflicts));
+    if (!validConflicts.isEmpty()) {
+      reply.setLock(describeConflicts(transaction, validConflicts));
+    }
+    if (request.hasSetLock()) {
+      List<FileLock> changed = changeLocks(transaction, locks, validConflicts.isEmpty());
+      if (!changed.equals(locks)) {
+        LockRows.putLocks(transaction, location, changed);
+      }
+    }
+    return reply;
   }
 
-  private void authorize(Transaction transaction, LockRows rows) {
+  private void authorize(Transaction transaction, List<FileLock> locks) {
     if (request.hasSetLock()) {
       ChangeLockSession.requireOwnSession(transaction, requested.getSessionId(), principal);
+      if (requested.getMode() == FileLock.Mode.UNLOCKED
+          || locks.stream().anyMatch(held -> held.getSessionId() == requested.getSessionId())) {
+        return;
+      }
     }
-    if (getHeldRights() == Rights.NONE
-        && !(request.hasSetLock()
-            && (requested.getMode() == FileLock.Mode.UNLOCKED
-                || rows.hasLockOfSession(requested.getSessionId())))) {
+    if (getHeldRights() == Rights.NONE) {
       throw new OperationException(
           Status.PERMISSION_DENIED, "handles has no handle from an open of the file expected_id");
     }
   }
 
   private List<FileLock> changeLocks(
-      Transaction transaction, List<FileLock> ownLocks, boolean granted) {
+      Transaction transaction, List<FileLock> locks, boolean granted) {
     if (requested.getMode() == FileLock.Mode.UNLOCKED && arguments.getAnnounceRelease()) {
-      return ownLocks.stream()
-          .map(held -> held.toBuilder().setClosingMicros(transaction.getTimeMicros()).build())
+      return locks.stream()
+          .map(
+              held ->
+                  FileLocks.hasSameOwner(held, requested)
+                      ? held.toBuilder().setClosingMicros(transaction.getTimeMicros()).build()
+                      : held)
           .toList();
     }
     if (!granted) {
       // As in Linux, a failed conversion of flock(2) drops the lock, so two upgrades cannot
       // deadlock.
-      return requested.getFlock() ? List.of() : ownLocks;
+      return locks.stream()
+          .filter(held -> !(requested.getFlock() && FileLocks.hasSameOwner(held, requested)))
+          .toList();
     }
-    List<FileLock> changed = FileLocks.applyChange(ownLocks, requested);
-    if (changed.size() > FileLocks.MAX_LOCKS_PER_OWNER) {
+    // All conflicts that remain are void.
+    List<FileLock> changed =
+        FileLocks.applyChange(
+            locks.stream().filter(held -> !FileLocks.isConflict(held, requested)).toList(),
+            requested);
+    if (changed.size() > FileLocks.MAX_LOCKS_PER_FILE) {
+      changed = LockRows.retainValidLocks(transaction, changed);
+    }
+    if (changed.size() > FileLocks.MAX_LOCKS_PER_FILE) {
       throw new OperationException(
           Status.LOCK_LIMIT_EXCEEDED,
-          "the owner has "
-              + FileLocks.MAX_LOCKS_PER_OWNER
-              + " locks of the file, which is the limit");
+          "the file has " + FileLocks.MAX_LOCKS_PER_FILE + " locks, which is the limit");
     }
     return changed;
   }
 
-  private static LockReply.Builder describeConflicts(
-      Transaction transaction, List<FileLock> conflicts) {
+  private static LockReply describeConflicts(Transaction transaction, List<FileLock> conflicts) {
+    Map<Long, EntryRow> overdue = LockRows.findSessions(transaction, conflicts);
+    overdue.values().removeIf(session -> !LockRows.isOverdue(transaction, session));
     long minClosingMicros =
         transaction.getTimeMicros() - TimeUnit.MICROSECONDS.convert(FileLocks.RELEASE_TIMEOUT);
-    Optional<FileLock> retained =
-        conflicts.stream().filter(held -> held.getClosingMicros() < minClosingMicros).findFirst();
+    for (FileLock held : conflicts) {
+      if (!overdue.containsKey(held.getSessionId()) && held.getClosingMicros() < minClosingMicros) {
+        return LockReply.newBuilder().setConflict(held).build();
+      }
+    }
     return LockReply.newBuilder()
-        .setConflict(retained.orElse(conflicts.getFirst()))
-        .setReleasing(retained.isEmpty())
-        .addAllHolderSessionIds(conflicts.stream().map(FileLock::getSessionId).distinct().toList());
+        .setConflict(conflicts.getFirst())
+        .setReleasing(true)
+        .addAllOverdueSessionIds(overdue.keySet().stream().sorted().toList())
+        .build();
   }
 }

@@ -5,7 +5,7 @@ import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 
-/** Runs {@code operation} only while all lock sessions that {@code request} names exist (K3). */
+/** Runs {@code operation} only while all lock sessions that {@code request} names exist (K2). */
 record LockGuard(ClientRequest request, Operation<ClientReply.Builder> operation)
     implements Operation<ClientReply.Builder> {
   private static final int MAX_SESSION_COUNT = 1024;
@@ -19,7 +19,7 @@ record LockGuard(ClientRequest request, Operation<ClientReply.Builder> operation
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     transaction.forEachInParallel(
-        request.getLockSessionIdsList(), id -> ChangeLockSession.getLockSession(transaction, id));
+        request.getLockSessionIdsList(), id -> LockRows.getSession(transaction, id));
     return operation.run(transaction);
   }
 }

@@ -7,13 +7,17 @@ import io.spatefs.protocol.FileLocks;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Status;
+import java.util.List;
 
 /**
- * The collector's step on a marked entry: releases some detached pages, and removes the writers and
- * locks that formats 1 and 2 have stored. The reply has the work that is left.
+ * The collector's step on a marked entry: ends the registrations of dead writers, deletes the file
+ * if it was the temporary file of one, and releases some detached pages. The reply has the work
+ * that is left.
  */
 final class MaintainContent extends ClientOperation {
   private final EntryLocation location;
@@ -26,23 +30,33 @@ final class MaintainContent extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    WriteSet writes = transaction.getWrites();
-    if (location.directory().getId() == FileLocks.FORMAT_2_DIRECTORY_ID) {
-      writes.removeEntry(location.directory(), location.name());
+    if (location.directory().getId() == FileLocks.LOCK_DIRECTORY_ID) {
+      LockRows.maintainRow(transaction, location, request.getMaintainContent().getMinAgeMicros());
+      return ClientReply.newBuilder().setStatus(Status.OK);
     }
+    WriteSet writes = transaction.getWrites();
     EntryRow file = location.findEntry(transaction);
     if (file == null || !Contents.needsMaintenance(file.getContent())) {
       Contents.removeMarker(writes, location);
       return ClientReply.newBuilder().setStatus(Status.OK);
     }
-    if (file.getContent().getWritersList().stream()
+    long nowMicros = transaction.getTimeMicros();
+    long expiredMicros = nowMicros - request.getMaintainContent().getMinAgeMicros();
+    ContentChange change = ExtentPages.startChange(transaction, location, file);
+    List<ContentWriter> expired =
+        Writers.removeWriters(change, writer -> writer.getRenewalMicros() <= expiredMicros);
+    Writers.putForwardingRecords(
+        writes,
+        expired,
+        location.toLocator(),
+        ContentReply.newBuilder().setResult(ContentReply.Result.EXPIRED));
+    if (expired.stream()
         .anyMatch(writer -> writer.getTemporaryName().equals(location.name().encode()))) {
-      Contents.removeFile(transaction, location, file);
+      location.removeEntry(writes);
+      Disposal.disposeEntry(transaction, file);
       Contents.removeMarker(writes, location);
       return createReply(file.toByteString());
     }
-    ContentChange change = ExtentPages.startChange(transaction, location, file);
-    Writers.removeInlineWriters(change);
     if (change.getFile().getContent().hasStagedPublication()) {
       // The remaining work would abort the publication, so it is left for a later pass.
       return createReply(Contents.putChange(transaction, location, file, change));

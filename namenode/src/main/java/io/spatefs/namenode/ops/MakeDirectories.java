@@ -42,10 +42,8 @@ final class MakeDirectories extends ClientOperation {
     EntryRow parent = location.directory();
     requirePartition(transaction, parent, firstDepth - 1);
     leafCreation.requireCreatable(parent, null);
-    DirectoryChecks.prepareAddition(
-        transaction,
-        parent,
-        () -> DirectoryChecks.locateDirectory(transaction, firstPath.getParent()));
+    transaction.confirmDirectory(
+        parent, () -> DirectoryChecks.locateDirectory(transaction, firstPath.getParent()));
 
     EntryRow.Builder first = createLevel(transaction, parent, firstDepth);
     PlacementPolicy.placeDirectory(transaction, parent, firstPath, request, first);
@@ -61,16 +59,9 @@ final class MakeDirectories extends ClientOperation {
     SubtreeGuard.prepareCreation(transaction, firstPath, parent, first);
 
     EntryRow entry = first.build();
-    transaction.recordPath(parent, firstPath.getParent());
-    if (!first.getPlacement().getInherited()) {
-      // The next request runs there. Its fetches then overlap with this commit.
-      transaction.prefetchPath(entry, firstPath);
-    }
     for (int depth = firstDepth; ; depth++) {
-      ByteString encoded =
-          depth == firstDepth
-              ? location.addEntry(transaction.getWrites(), entry)
-              : location.addFirstEntry(transaction.getWrites(), entry);
+      transaction.recordPath(location.directory(), path.getPrefix(depth - 1));
+      ByteString encoded = location.addEntry(transaction.getWrites(), entry);
       if (depth == lastDepth) {
         return createReply(encoded).setMissingDepth(depth == path.getDepth() ? 0 : depth + 1);
       }

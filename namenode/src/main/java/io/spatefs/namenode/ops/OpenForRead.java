@@ -25,12 +25,7 @@ final class OpenForRead extends ClientOperation {
     stopAtFollowedSymlink(file.parent(), file.attributes());
     requireExpectedId(file.attributes());
     ClientReply.Builder reply =
-        describeEntry(
-            transaction, file.attributes(), this, request.getOpenForRead().getWithXattrs());
-    if (principal.superuser() && file.attributes().getContent().getWritersCount() > 0) {
-      // Format 1 stored no marker for a file's writers, so only a walk of the tree finds them.
-      reply.getContentBuilder().addMaintainedEntries(file.location().toLocator());
-    }
+        describeEntry(file.attributes(), this, request.getOpenForRead().getWithXattrs());
     if (request.getWithHandle() && file.attributes().getLinkCount() > 0) {
       reply.getHandleBuilder().setInodePartition(file.location().directory().getChildPartition());
     }
@@ -39,9 +34,9 @@ final class OpenForRead extends ClientOperation {
 
   /** Returns what the caller of {@code operation} may see of {@code entry}. */
   static ClientReply.Builder describeEntry(
-      Transaction transaction, EntryRow entry, ClientOperation operation, boolean withXattrs) {
+      EntryRow entry, ClientOperation operation, boolean withXattrs) {
     return createReply(entry.toByteString())
         .addAllXattrs(withXattrs ? Xattrs.listVisible(entry, operation.principal) : List.of())
-        .setContent(ContentReplies.createReply(entry, operation.isReadable(transaction, entry)));
+        .setContent(ContentReplies.createReply(entry, operation.isReadable(entry)));
   }
 }

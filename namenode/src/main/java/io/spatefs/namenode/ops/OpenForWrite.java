@@ -1,6 +1,8 @@
 package io.spatefs.namenode.ops;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.content.ContentChange;
+import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
@@ -9,8 +11,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
-import io.spatefs.protocol.wire.ContentReply;
-import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileContent;
@@ -46,13 +47,7 @@ final class OpenForWrite extends ClientOperation {
       throw new OperationException(Status.IS_DIRECTORY);
     }
     Arguments.require(file.getType() == EntryType.FILE, "only a regular file can be opened");
-    EntryHandle handle = findHandle(file.getId());
-    Permissions.require(
-        principal.hasAccess(file, Permissions.WRITE)
-            || (content.getReopen()
-                && handle != null
-                && handle.getWritable()
-                && Sessions.isLive(transaction, handle.getSession())));
+    Permissions.requireAccess(principal, file, Permissions.WRITE);
     long nowMicros = transaction.getTimeMicros();
     ContentChange change = ExtentPages.startChange(transaction, location, file);
     Arguments.require(
@@ -61,21 +56,21 @@ final class OpenForWrite extends ClientOperation {
     Arguments.require(
         file.hasContent() || change.getFile().getSize() == 0,
         "the file has a size but no contents, so it can only be truncated to 0");
-    Writers.removeInlineWriters(change);
+    // Frees the slots of dead writers even where no collector runs.
+    Writers.removeWriters(change, writer -> writer.getExpiryMicros() < nowMicros);
     FileContent.Builder opened = change.getFile().getContentBuilder();
     if (located) {
       opened.clearCompactionRequested();
     }
     // A file with a second writer is no longer the first one's to delete.
-    opened.clearTemporaryName();
-    ContentReply.Builder reply =
-        Writers.addWriter(
-            transaction,
-            change.getFile(),
-            location,
-            content.getWriter(),
-            isReadable(transaction, file));
-    return createReply(Contents.putChange(transaction, location, file, change)).setContent(reply);
+    opened.getWritersBuilderList().forEach(ContentWriter.Builder::clearTemporaryName);
+    ContentWriter writer = Writers.createWriter(content.getWriter(), isReadable(file), nowMicros);
+    Writers.addWriter(opened, writer);
+    ByteString encoded = Contents.putChange(transaction, location, file, change);
+    return createReply(encoded)
+        .setContent(
+            ContentReplies.createWriterReply(
+                change.getFile(), writer, writer.getReservedKeysList(), location.toLocator()));
   }
 
   private LocatedFile readLocatedFile(Transaction transaction) {

@@ -38,7 +38,6 @@ public final class Operations {
     return switch (request.getOperationCase()) {
       case STAT -> new Stat(request, principal);
       case LIST -> new ListDirectory(request, principal);
-      case SUM_USAGE -> new SumUsage(request, principal);
       case GET_CHILD_CHANGE_TIME -> new GetChildChangeTime(request, principal);
       case CREATE -> new Create(request, principal, request.getCreate().getEntryType(), 0644);
       case MKDIR -> {
@@ -58,17 +57,14 @@ public final class Operations {
       case COMMIT_CONTENT -> new CommitContent(request, principal);
       case COLLECT_GARBAGE -> new CollectGarbage(request, principal);
       case READ_EXTENT_PAGE -> new ReadExtentPage(request, principal);
-      case CHANGE_SESSION -> new ChangeSession(request, principal);
-      case LIST_SESSIONS -> new ListSessions(request, principal);
-      case SWEEP_SESSIONS -> new SweepSessions(request, principal);
+      case PIN_FILES -> new PinFiles(request, principal);
       case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
       case GET_CLUSTER_IDENTITY, PROPOSE_CLUSTER_IDENTITY ->
           new IdentifyCluster(request, principal);
       case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
       case SET_LOCK, TEST_LOCK -> new LockFile(request, principal);
       case CHANGE_LOCK_SESSION -> new ChangeLockSession(request, principal);
-      // A survey concerns several partitions, so Procedures creates it.
-      case SURVEY_PARTITIONS, OPERATION_NOT_SET ->
+      case OPERATION_NOT_SET ->
           throw new OperationException(
               Status.INVALID_ARGUMENT, "the request has no operation that this namenode knows");
     };
@@ -77,7 +73,6 @@ public final class Operations {
   /** Returns the operation for a peer's {@code request}, which must be of a kind that has one. */
   public static Operation<PartitionReply.Builder> createOperation(PartitionRequest request) {
     return switch (request.getKindCase()) {
-      case SCAN_USAGE -> new ScanUsage(request);
       case INSPECT_DIRECTORY -> new InspectDirectory(request);
       case CONFIRM_DIRECTORY ->
           transaction -> DirectoryChecks.answerConfirmation(transaction, request);
@@ -85,14 +80,12 @@ public final class Operations {
       case PROVE_OBSTACLE -> new ProveObstacle(request);
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));
-      case REDUCE_RANKS ->
-          transaction -> DirectoryRanks.reduceLocalRanks(transaction, request.getReduceRanks());
       case READ_ROW -> transaction -> ExtentPages.readRow(transaction, request.getReadRow());
       case QUERY_DEPARTURE ->
           transaction ->
               Departures.readLastRecord(transaction, request.getQueryDeparture().getId());
       case RECLAIM_LINKS -> new ReclaimLinks(request.getReclaimLinks());
-      case PREPARE -> Steps.createOperation(request.getPrepare().getStep());
+      case PREPARE -> Steps.createOperation(request.getPrepare());
       default -> throw new IllegalArgumentException("unexpected kind " + request.getKindCase());
     };
   }

@@ -46,7 +46,6 @@ final class PlacementPolicy {
           .setChildPartition(transaction.getPartitionIndex())
           .setPlacement(placement.setBudget(budget).setInherited(true));
     } else {
-      transaction.recordGroup(parent);
       entry
           .setChildPartition(hashDirectory(transaction, path, entry))
           .setPlacement(placement.setBudget(GROUP_BUDGET));

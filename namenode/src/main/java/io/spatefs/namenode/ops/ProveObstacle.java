@@ -39,12 +39,9 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
             Fragments.getFragment(directory, transaction.getPartitionIndex()),
             Name.decode(request.getName()),
             Page.MAX_ENTRY_COUNT);
-    return PartitionReply.newBuilder()
-        .setStatus(Status.OK)
-        .setSummary(
-            InspectDirectory.summarizePage(page, proof.getRequiredOwner())
-                .clearSubdirectories()
-                .setDirectory(directory));
+    return InspectDirectory.summarizePage(page, request.getRequiredOwner())
+        .clearPage()
+        .setAttributes(directory.toByteString());
   }
 
   /** If the top has moved, the proof says nothing about the obstacle. */

@@ -35,7 +35,11 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
     EntryRow replaced = location.findEntry(transaction);
-    DirectoryChecks.prepareAddition(transaction, location.directory(), step::getDirectoryLocator);
+    if (step.getEntry().getType() == EntryType.DIRECTORY) {
+      DirectoryChecks.requireLocalEntry(
+          transaction, location.directory(), step.getDirectoryLocator());
+    }
+    transaction.confirmDirectory(location.directory(), step::getDirectoryLocator);
     PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
     if (replaced != null) {
       requireReplaceable(step.getEntry().getType(), replaced, step.getReplace());
@@ -46,7 +50,7 @@ record PutEntry(EntryLocation location, Step.PutEntry step)
         if (step.hasRequiredInodePartition()) {
           Inodes.requireInodePartition(replaced, step.getRequiredInodePartition());
         }
-        reply.getStepBuilder().setPreviousRow(replaced.toByteString());
+        reply.setAttributes(replaced.toByteString());
       } else {
         Permissions.requireOwner(step.getRequiredOwnersList(), replaced);
       }

@@ -25,14 +25,9 @@ final class ReadExtentPage extends ClientOperation {
   @Override
   public ClientReply.Builder run(Transaction transaction) {
     ByteString key = RecordKeys.encodePageKey(request.getReadExtentPage().getKey());
-    // Many clients may read one small file. The collector must not see a page that it has deleted.
-    boolean cacheable = !request.getReadExtentPage().getWithSecrets();
-    ByteString row = cacheable ? transaction.findImmutableRow(key) : null;
-    if (row == null) {
-      row = ExtentPages.readRow(transaction, key).getRow();
-      transaction.cacheImmutableRow(key, row);
-    }
-    List<Extent> extents = Messages.parse(ExtentPage.parser(), row).getExtentsList();
+    List<Extent> extents =
+        Messages.parse(ExtentPage.parser(), ExtentPages.readRow(transaction, key).getRow())
+            .getExtentsList();
     ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
     reply
         .getContentBuilder()

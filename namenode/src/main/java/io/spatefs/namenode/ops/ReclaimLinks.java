@@ -27,7 +27,7 @@ record ReclaimLinks(Step removal) implements Operation<PartitionReply.Builder> {
       if (link.exists()) {
         // Unlike removeUnreachableEntry, this waits for the intent of a repetition.
         transaction.getWrites().removeEntry(directory, name);
-        reply.getStepBuilder().addLinkRows(link.getEncoded());
+        reply.getPageBuilder().addAttributes(link.getEncoded());
       }
     }
     return reply;
@@ -37,7 +37,7 @@ record ReclaimLinks(Step removal) implements Operation<PartitionReply.Builder> {
   public PartitionReply.Builder run(Transaction transaction) {
     Inodes.unlinkUnreachable(
         transaction,
-        Steps.runStep(transaction, removal).getLinkRowsList().stream()
+        Steps.runStep(transaction, removal).getPage().getAttributesList().stream()
             .map(link -> Messages.parse(EntryRow.parser(), link))
             .toList());
     return PartitionReply.newBuilder().setStatus(Status.OK);

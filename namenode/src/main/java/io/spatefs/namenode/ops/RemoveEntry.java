@@ -3,16 +3,28 @@ package io.spatefs.namenode.ops;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
-import io.spatefs.protocol.wire.StepResult;
 
 /** Removes an entry for a delete or a rename that another partition decides, and returns it. */
 record RemoveEntry(EntryLocation location, Step.RemoveEntry step)
     implements Operation<PartitionReply.Builder> {
+  /** Tells those who hold {@code entry} open that it moves from {@code source} to {@code path}. */
+  static void recordMove(
+      Transaction transaction,
+      EntryLocation source,
+      EntryRow entry,
+      SpatePath path,
+      EntryPath locators) {
+    Departures.recordMove(transaction, entry.getId(), locators);
+    Contents.forwardWriters(
+        transaction.getWrites(), entry, source, locators.getLocatorsList().getLast(), path);
+  }
 
   @Override
   public PartitionReply.Builder run(Transaction transaction) {
@@ -23,10 +35,13 @@ record RemoveEntry(EntryLocation location, Step.RemoveEntry step)
     }
     location.removeEntry(transaction.getWrites());
     if (step.hasDestination()) {
-      Departures.recordMove(transaction, entry, step.getDestination());
+      recordMove(
+          transaction,
+          location,
+          entry,
+          SpatePath.decode(step.getDestinationPath()),
+          step.getDestination());
     }
-    return PartitionReply.newBuilder()
-        .setStatus(Status.OK)
-        .setStep(StepResult.newBuilder().setPreviousRow(entry.toByteString()));
+    return PartitionReply.newBuilder().setStatus(Status.OK).setAttributes(entry.toByteString());
   }
 }

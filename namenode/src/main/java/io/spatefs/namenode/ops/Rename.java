@@ -41,8 +41,9 @@ final class Rename extends UnlinkingOperation {
     Step.Builder removal = Steps.createStep(source);
     removal
         .getRemoveEntryBuilder()
+        .setDestinationPath(destination.encode())
         .setDestination(Departures.resolvePath(transaction, destination));
-    ByteString removed = Steps.runStep(transaction, removal.build()).getPreviousRow();
+    ByteString removed = Steps.runStep(transaction, removal.build()).getAttributes();
     return moveEntry(transaction, source, Messages.parse(EntryRow.parser(), removed), target);
   }
 
@@ -73,17 +74,11 @@ final class Rename extends UnlinkingOperation {
     EntryRow moved =
         HardLinks.isLink(entry)
             ? entry
-            : Writers.markForwarded(PlacementPolicy.keepChecksum(transaction, path, entry))
+            : PlacementPolicy.keepChecksum(transaction, path, entry)
                 .clearWatchId()
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
-    boolean reparentsDirectory =
-        entry.getType() == EntryType.DIRECTORY
-            && source.directory().getId() != target.directory().getId();
-    if (reparentsDirectory) {
-      DirectoryRanks.prepareMove(transaction, source, entry, target, destination);
-    }
     if (HardLinks.isLink(entry)) {
       if (Permissions.getRequiredOwners(principal, source.directory()).isEmpty()) {
         Inodes.ignoreChanges(transaction, entry);
@@ -94,11 +89,17 @@ final class Rename extends UnlinkingOperation {
     }
     if (source.isLocal(transaction)) {
       source.removeEntry(transaction.getWrites());
-      Departures.recordMove(
-          transaction, entry, Departures.resolvePath(transaction, destination).build());
+      RemoveEntry.recordMove(
+          transaction,
+          source,
+          entry,
+          destination,
+          Departures.resolvePath(transaction, destination).build());
     }
     try {
-      if (reparentsDirectory && !DirectoryRanks.isRanked(entry)) {
+      if (entry.getType() == EntryType.DIRECTORY
+          && source.directory().getId() != target.directory().getId()
+          && !DirectoryChecks.isLocalLeaf(transaction, source, entry)) {
         transaction.awaitStepCapacity(target.directory().getChildPartition());
         transaction.lockEntry(source.directory(), source.name());
         transaction.<Runnable>forEachInParallel(
@@ -113,16 +114,9 @@ final class Rename extends UnlinkingOperation {
       if (e.getStatus() != Status.SAME_FILE || !source.isLocal(transaction)) {
         throw e;
       }
-      // The step's answer may be older than the inode in the reply.
-      EntryRow other = target.findEntry(transaction);
-      if (other == null || other.getId() != entry.getId()) {
-        throw new OperationException(Status.UNAVAILABLE, "the destination has just changed");
-      }
       // POSIX: both names stay.
       transaction.discardWrites();
     }
-    Writers.forwardWriters(
-        transaction, entry, () -> Departures.resolvePath(transaction, destination));
     return createReply((HardLinks.isLink(entry) ? file : moved).toByteString());
   }
 
@@ -137,7 +131,7 @@ final class Rename extends UnlinkingOperation {
     }
     ByteString replacedLink =
         Steps.runStep(transaction, Steps.createStep(target).setPutEntry(put).build())
-            .getPreviousRow();
+            .getAttributes();
     if (!replacedLink.isEmpty()) {
       Inodes.unlink(
           transaction,

@@ -11,7 +11,6 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentEdit;
-import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.SetAttributesRequest;
@@ -29,13 +28,17 @@ final class SetAttributes extends ClientOperation {
     Arguments.validateIdentity(changes.hasGroup(), changes.getGroup());
     Arguments.require(changes.getSize() >= 0, "size must not be negative");
     Arguments.require(
-        Timestamps.isValidExtraNanos(changes.getMtimeExtraNanos())
-            && Timestamps.isValidExtraNanos(changes.getAtimeExtraNanos()),
+        isValidExtraNanos(changes.getMtimeExtraNanos())
+            && isValidExtraNanos(changes.getAtimeExtraNanos()),
         "mtime_extra_nanos and atime_extra_nanos must be from 0 to 999");
     if (changes.hasXattrChange()) {
       Arguments.validate(
           () -> ExtendedAttributes.validateName(changes.getXattrChange().getXattr().getName()));
     }
+  }
+
+  private static boolean isValidExtraNanos(int nanos) {
+    return nanos >= 0 && nanos < Timestamps.NANOS_PER_MICRO;
   }
 
   @Override
@@ -52,9 +55,6 @@ final class SetAttributes extends ClientOperation {
         !changes.hasSize() || current.getType() == EntryType.FILE,
         "only a regular file has a settable size");
     requirePermissions(current);
-    if (changes.hasAdoptedVersion()) {
-      return replaceSource(transaction, location, current);
-    }
     Arguments.require(
         !changes.hasSize() || !current.hasContent() || changes.hasAdopted(),
         "size cannot be set on a file that has contents; truncate it");
@@ -80,22 +80,6 @@ final class SetAttributes extends ClientOperation {
       return createReply(Contents.putChange(transaction, location, current, change));
     }
     return createReply(location.putEntry(transaction.getWrites(), updated.build()));
-  }
-
-  private ClientReply.Builder replaceSource(
-      Transaction transaction, EntryLocation location, EntryRow file) {
-    ContentEdit edit =
-        Contents.createAdoption(changes.getAdopted(), changes.getSize(), principal).toBuilder()
-            .clearTruncatedSize()
-            .setExpectedVersion(changes.getAdoptedVersion())
-            // After a compaction, an owned source may already be garbage.
-            .setRequiredVersion(changes.getAdoptedVersion())
-            .build();
-    ContentChange change = ExtentPages.startChange(transaction, location, file);
-    return change.applyEdit(edit)
-        ? createReply(Contents.putChange(transaction, location, file, change))
-        : createReply(file.toByteString())
-            .setContent(ContentReply.newBuilder().setResult(ContentReply.Result.CONFLICT));
   }
 
   private void updateRemovableFlag(

@@ -6,9 +6,9 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
-import io.spatefs.protocol.wire.StepResult;
 
 /** The parts of operations that may have to run in another partition than the operation's own. */
 final class Steps {
@@ -22,11 +22,11 @@ final class Steps {
   }
 
   /** Runs {@code step} as a part of {@code transaction}, wherever its entry is. */
-  static StepResult runStep(Transaction transaction, Step step) {
+  static PartitionReplyOrBuilder runStep(Transaction transaction, Step step) {
     int partition = step.getDirectory().getChildPartition();
     return partition == transaction.getPartitionIndex()
-        ? createOperation(step).run(transaction).getStep()
-        : transaction.prepareStep(partition, step).getStep();
+        ? createOperation(step).run(transaction)
+        : transaction.prepareStep(partition, step);
   }
 
   static Operation<PartitionReply.Builder> createOperation(Step step) {
@@ -36,12 +36,6 @@ final class Steps {
       case UNLINK -> transaction -> Inodes.runUnlink(transaction, step.getUnlink());
       case REMOVE_ENTRY -> new RemoveEntry(location, step.getRemoveEntry());
       case REMOVE_LINKS -> transaction -> ReclaimLinks.removeLinks(transaction, step);
-      case EDIT_CONTENT -> new EditContent(location, step.getEditContent());
-      case PUT_SESSION_ROW ->
-          transaction -> {
-            SessionRows.putRow(transaction, location.name(), step.getPutSessionRow().toBuilder());
-            return PartitionReply.newBuilder().setStatus(Status.OK);
-          };
       case KIND_NOT_SET -> throw new OperationException(Status.UNAVAILABLE, "unknown kind of step");
     };
   }

@@ -9,8 +9,8 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
 import io.spatefs.protocol.wire.Status;
-import io.spatefs.protocol.wire.StepResult;
 
 /**
  * An operation that may remove or replace a link. It starts in the partition of its path, and is
@@ -32,7 +32,7 @@ abstract class UnlinkingOperation extends ClientOperation {
         try {
           Permissions.requireAccess(principal, location.directory(), Permissions.WRITE);
           ClientReply.Builder reply = runAtInode(transaction, location);
-          transaction.recordLoad(location.directory(), path, Math.max(0, path.getDepth() - 1));
+          transaction.recordLoad(path, Math.max(0, path.getDepth() - 1));
           return reply;
         } catch (OperationException e) {
           if (Statuses.isRetryable(e.getStatus())) {
@@ -64,8 +64,8 @@ abstract class UnlinkingOperation extends ClientOperation {
   /**
    * Returns the link that a step has removed, or throws if its name has changed since the redirect.
    */
-  static EntryRow getRemovedLink(StepResult result) {
-    EntryRow entry = Messages.parse(EntryRow.parser(), result.getPreviousRow());
+  static EntryRow getRemovedLink(PartitionReplyOrBuilder stepReply) {
+    EntryRow entry = Messages.parse(EntryRow.parser(), stepReply.getAttributes());
     if (!HardLinks.isLink(entry)) {
       throw new OperationException(Status.ID_MISMATCH);
     }

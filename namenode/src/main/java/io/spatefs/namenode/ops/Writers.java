@@ -1,163 +1,114 @@
 package io.spatefs.namenode.ops;
 
-import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
-import io.spatefs.namenode.content.ContentReplies;
-import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.SessionKeys;
+import io.spatefs.namenode.content.StagedPublications;
+import io.spatefs.namenode.error.OperationException;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryLocator;
-import io.spatefs.protocol.wire.EntryPath;
-import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
-import io.spatefs.protocol.wire.SessionRow;
-import io.spatefs.protocol.wire.Step;
-import io.spatefs.protocol.wire.WriterGroup;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Table;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
-/**
- * The rows of writers, and the records by which they find a file that has moved (H2). A file's
- * entry only counts its writers, by the partition of their rows.
- */
+/** The registrations of a file's writers, and the records by which they follow its renames. */
 final class Writers {
-  /** Bounds the size of a row. */
+  /** How long forwarding records are kept. A renewal extends it only when half has passed. */
+  private static final long FORWARDING_MICROS = TimeUnit.DAYS.toMicros(30);
+
+  /** These bound the size of an entry. */
+  private static final int MAX_WRITER_COUNT = 1024;
+
   private static final int MAX_RESERVED_KEY_COUNT = 4096;
 
   private Writers() {}
 
-  /** Stores a new writer of {@code file}, which is at {@code location}. Returns the reply to it. */
-  static ContentReply.Builder addWriter(
-      Transaction transaction,
-      EntryRow.Builder file,
-      EntryLocation location,
-      ContentWriter requested,
-      boolean readable) {
-    ContentWriter writer =
-        ContentWriter.newBuilder()
-            .setToken(requested.getToken())
-            .addAllReservedKeys(requested.getReservedKeysList())
-            .setSessionId(requested.getSessionId())
-            .setReadable(readable)
-            .setFileId(file.getId())
-            .setLocator(location.toLocator())
-            .build();
-    putWriter(transaction, writer);
-    changeWriterCount(file.getContentBuilder(), transaction.getPartitionIndex(), 1);
-    return ContentReplies.createWriterReply(
-        file, writer, writer.getReservedKeysList(), transaction.getPartitionIndex());
+  /** Returns the registration of a new writer. */
+  static ContentWriter createWriter(ContentWriter requested, boolean readable, long nowMicros) {
+    return ContentWriter.newBuilder()
+        .setToken(requested.getToken())
+        .addAllReservedKeys(requested.getReservedKeysList())
+        .setReadable(readable)
+        .setExpiryMicros(nowMicros + FORWARDING_MICROS)
+        .setRenewalMicros(nowMicros)
+        .build();
   }
 
-  /** Adds {@code delta} to the writers in {@code partition}, and returns their group afterwards. */
-  static WriterGroup changeWriterCount(FileContent.Builder content, int partition, int delta) {
-    WriterGroup.Builder group = WriterGroup.newBuilder().setPartition(partition);
-    int index =
-        Iterables.indexOf(
-            content.getWriterGroupsList(), other -> other.getPartition() == partition);
-    if (index >= 0) {
-      group.mergeFrom(content.getWriterGroups(index));
-      content.removeWriterGroups(index);
-    }
-    if (group.setWriterCount(group.getWriterCount() + delta).getWriterCount() > 0) {
-      content.addWriterGroups(group);
-    }
-    return group.build();
-  }
-
-  static @Nullable ContentWriter findWriter(Transaction transaction, ByteString token) {
-    SessionRow row = SessionRows.readRow(transaction, encodeWriterName(token));
-    return row.hasWriter() ? row.getWriter() : null;
-  }
-
-  static void putWriter(Transaction transaction, ContentWriter writer) {
-    Arguments.require(
-        writer.getReservedKeysCount() <= MAX_RESERVED_KEY_COUNT,
-        "the writer has " + MAX_RESERVED_KEY_COUNT + " unpublished blobs, which is the limit");
-    SessionRows.putRow(
-        transaction,
-        encodeWriterName(writer.getToken()),
-        SessionRow.newBuilder().setWriter(writer));
-  }
-
-  static void removeWriter(Transaction transaction, ByteString token) {
-    SessionRows.removeRow(transaction, encodeWriterName(token));
-  }
-
-  /** Returns where the file of {@code writer} is, or was when it was deleted. */
-  static EntryLocation locateFile(Transaction transaction, ContentWriter writer) {
-    EntryLocation opened = decodeLocation(writer.getLocator());
-    if (opened.isLocal(transaction) && isFile(opened.findEntry(transaction), writer.getFileId())) {
-      return opened;
-    }
-    List<EntryLocator> destination =
-        readDestination(transaction, writer.getFileId()).getLocatorsList();
-    return destination.isEmpty() ? opened : decodeLocation(destination.getLast());
-  }
-
-  /** Returns whether {@code entry} has the attributes of the file {@code fileId}. */
-  static boolean isFile(@Nullable EntryRow entry, long fileId) {
-    return entry != null && entry.getId() == fileId && !HardLinks.isLink(entry);
-  }
-
-  /** Returns the destination of the last move of a file, which is empty if none is recorded. */
-  static EntryPath readDestination(Transaction transaction, long fileId) {
-    return SessionRows.readRow(transaction, encodeForwardingName(fileId))
-        .getForwarding()
-        .getDestination();
-  }
-
-  /** Returns {@code entry} as it must be stored by a move that calls {@link #forwardWriters}. */
-  static EntryRow.Builder markForwarded(EntryRow.Builder entry) {
-    if (entry.hasContent()) {
-      entry
-          .getContentBuilder()
-          .getWriterGroupsBuilderList()
-          .forEach(group -> group.setForwarded(true));
-    }
-    return entry;
-  }
-
-  /** Stores one forwarding record in each partition that has writers of {@code file}. */
-  static void forwardWriters(
-      Transaction transaction, EntryRow file, Supplier<EntryPath.Builder> destination) {
-    for (WriterGroup group : file.getContent().getWriterGroupsList()) {
-      Step.Builder step =
-          Steps.createStep(
-              new EntryLocation(
-                  SessionRows.getDirectory(group.getPartition()),
-                  encodeForwardingName(file.getId())));
-      step.getPutSessionRowBuilder().getForwardingBuilder().setDestination(destination.get());
-      Steps.runStep(transaction, step.build());
+  static void renewWriter(ContentWriter.Builder writer, long nowMicros) {
+    writer.setRenewalMicros(nowMicros);
+    if (writer.getExpiryMicros() - nowMicros < FORWARDING_MICROS / 2) {
+      writer.setExpiryMicros(nowMicros + FORWARDING_MICROS);
     }
   }
 
-  static void removeForwardingRecord(Transaction transaction, long fileId) {
-    SessionRows.removeRow(transaction, encodeForwardingName(fileId));
+  /** Adds {@code writer}. A file that is full refuses it retryably, and never evicts a live one. */
+  static void addWriter(FileContent.Builder content, ContentWriter writer) {
+    int keyCount =
+        content.getWritersList().stream().mapToInt(ContentWriter::getReservedKeysCount).sum();
+    if (content.getWritersCount() >= MAX_WRITER_COUNT
+        || keyCount + writer.getReservedKeysCount() > MAX_RESERVED_KEY_COUNT) {
+      throw new OperationException(
+          Status.OVERLOADED,
+          "the file has %d writers or %d unpublished blobs, which is the limit"
+              .formatted(MAX_WRITER_COUNT, MAX_RESERVED_KEY_COUNT));
+    }
+    content.addWriters(writer);
   }
 
-  /** Ends the writers that formats 1 and 2 stored in the entry, whose clients cannot connect. */
-  static void removeInlineWriters(ContentChange change) {
-    for (ContentWriter writer : change.getFile().getContent().getWritersList()) {
-      change.abortStagedPublication(writer.getToken());
-      change.discardBlobs(writer.getReservedKeysList());
-      change.getFile().getContentBuilder().clearWriters();
+  /** Ends the registrations that match, makes garbage of their blobs, and returns them. */
+  static List<ContentWriter> removeWriters(ContentChange change, Predicate<ContentWriter> filter) {
+    FileContent.Builder content = change.getFile().getContentBuilder();
+    List<ContentWriter> writers = content.build().getWritersList();
+    content.clearWriters().addAllWriters(writers.stream().filter(filter.negate()).toList());
+    List<ContentWriter> removed = writers.stream().filter(filter).toList();
+    removed.forEach(
+        writer -> discardWrites(change, writer.getToken(), writer.getReservedKeysList()));
+    return removed;
+  }
+
+  /** Makes garbage of what the writer with {@code token} has not published. */
+  static void discardWrites(
+      ContentChange change, ByteString token, Collection<ByteString> reservedKeys) {
+    if (StagedPublications.isStagedBy(change.getFile().getContent(), token)) {
+      change.abortStagedPublication();
+    }
+    change.discardBlobs(reservedKeys);
+  }
+
+  /**
+   * Leaves {@code record} for each of {@code writers} at {@code source}. It is stored as an outcome
+   * with the writer's expiry as its timestamp, so that of a dead writer expires by itself.
+   */
+  static void putForwardingRecords(
+      WriteSet writes,
+      List<ContentWriter> writers,
+      EntryLocator source,
+      ContentReply.Builder record) {
+    ByteString value = ClientReply.newBuilder().setContent(record).build().toByteString();
+    for (ContentWriter writer : writers) {
+      writes.writeRow(Table.OUTCOMES, encodeForwardingKey(writer, source), value);
     }
   }
 
-  private static EntryLocation decodeLocation(EntryLocator locator) {
-    return EntryLocation.decode(locator, locator.getPartition());
-  }
-
-  private static Name encodeWriterName(ByteString token) {
-    return Name.decode(SessionRows.encodeName(SessionKeys.WRITER_TAG).encode().concat(token));
-  }
-
-  private static Name encodeForwardingName(long fileId) {
-    return SessionRows.encodeName(SessionKeys.FORWARDING_TAG, fileId);
+  static ByteString encodeForwardingKey(ContentWriter writer, EntryLocator source) {
+    ByteBuffer hash =
+        ByteBuffer.wrap(
+            Hashing.sha256()
+                .newHasher()
+                .putBytes(writer.getToken().toByteArray())
+                .putLong(source.getDirectoryId())
+                .putBytes(source.getName().toByteArray())
+                .hash()
+                .asBytes());
+    return RecordKeys.encodeOutcomeKey(writer.getExpiryMicros(), hash.getLong(), hash.getLong());
   }
 }

@@ -2,9 +2,9 @@ package io.spatefs.namenode.ownership;
 
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.coherence.TakeoverBroadcast;
-import io.spatefs.namenode.grant.GrantRegistry.Predecessor;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
+import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
@@ -39,7 +39,6 @@ final class Acquisition {
   private @Nullable TakeoverBroadcast broadcast;
 
   private long unservedSinceNanos;
-  private long clientLeaseExpiryNanos;
 
   Acquisition(
       Environment environment,
@@ -69,11 +68,6 @@ final class Acquisition {
 
   @Nullable TakeoverBroadcast getBroadcast() {
     return broadcast;
-  }
-
-  /** Returns until when client caches may use the grants of earlier owners (M3). */
-  long getClientLeaseExpiryNanos() {
-    return clientLeaseExpiryNanos;
   }
 
   long getRecordedEpoch() {
@@ -110,29 +104,25 @@ final class Acquisition {
     LeaseId owner = recorded.getOwner();
     environment
         .lease()
-        .revokeOwner(
+        .revoke(
             owner,
             partition,
-            expired -> {
+            () -> {
               if (!isCancelled()) {
                 // If the claim succeeds, no instance has shared an entry since the revocation.
                 claim(
                     PartitionHandoff.getDefaultInstance(),
-                    TakeoverBroadcast.start(sharers, partition, recorded.getEpoch() + 1, owner),
-                    expired ? Predecessor.EXPIRED : Predecessor.STOPPED);
+                    TakeoverBroadcast.start(sharers, partition, owner));
               }
             });
   }
 
   /** Claims the epoch after the recorded one, whose owner no longer serves it. */
   void claim(PartitionHandoff handoff) {
-    claim(handoff, null, handoff.getGrantsRecalled() ? Predecessor.RECALLED : Predecessor.STOPPED);
+    claim(handoff, null);
   }
 
-  private void claim(
-      PartitionHandoff handoff, @Nullable TakeoverBroadcast started, Predecessor predecessor) {
-    clientLeaseExpiryNanos =
-        environment.loop().getMonotonicNanos() + predecessor.getClientLeaseNanos();
+  private void claim(PartitionHandoff handoff, @Nullable TakeoverBroadcast started) {
     broadcast = started;
     markTransferring();
     long epoch = recorded.getEpoch() + 1;
@@ -203,24 +193,50 @@ final class Acquisition {
     }
   }
 
-  /** Leaves the reclamation records in the store, because no operation has to wait for them. */
+  /** Decisions and intents sort before reclamations, for which no operation has to wait. */
   private void loadTransactions(
       PartitionState claimed,
       PartitionHandoff handoff,
       PendingRecordReader reader,
       List<PendingRecord> records) {
     reader.readPage(
+        /* urgent= */ true,
         unlessCancelled(
             page -> {
               records.addAll(page.records());
               if (page.fenced()) {
                 restart();
-              } else if (page.hasMore()) {
+              } else if (page.hasMore() && !records.getLast().hasReclamation()) {
                 loadTransactions(claimed, handoff, reader, records);
               } else {
-                ownership.completeAcquisition(this, claimed, handoff, records);
+                OwnedPartition owned =
+                    ownership.completeAcquisition(this, claimed, handoff, records);
+                if (page.hasMore()) {
+                  owned.beginRecovery();
+                  loadReclamations(owned, reader);
+                }
               }
             }));
+  }
+
+  private void loadReclamations(OwnedPartition owned, PendingRecordReader reader) {
+    reader.readPage(
+        /* urgent= */ false,
+        page -> {
+          if (!owned.isServing()) {
+            return;
+          }
+          if (page.fenced()) {
+            ownership.abandon(partition);
+            return;
+          }
+          page.records().forEach(owned::recoverRecord);
+          if (page.hasMore()) {
+            loadReclamations(owned, reader);
+          } else {
+            owned.endRecovery();
+          }
+        });
   }
 
   private <T> Consumer<T> unlessCancelled(Consumer<T> callback) {

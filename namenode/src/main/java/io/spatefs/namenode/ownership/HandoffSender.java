@@ -4,6 +4,7 @@ import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.wire.HandoffReply;
 import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.PartitionHandoff;
@@ -22,14 +23,19 @@ public final class HandoffSender {
   /** Leaves room in the 16 MiB frame, which long link targets could otherwise exceed. */
   private static final int MAX_REPLY_BYTES = 8 << 20;
 
+  /** Paces handoffs, so that hundreds of new instances cannot occupy this one's loop. */
+  private static final int ENTRIES_PER_SECOND = 400_000;
+
   private final Environment environment;
   private final FleetView fleet;
   private final Ownership ownership;
+  private final TokenBucket entryBudget;
 
   public HandoffSender(Environment environment, FleetView fleet, Ownership ownership) {
     this.environment = environment;
     this.fleet = fleet;
     this.ownership = ownership;
+    this.entryBudget = new TokenBucket(environment.loop(), () -> ENTRIES_PER_SECOND);
   }
 
   /** Handles a request for this instance, and responds once the released partitions are drained. */
@@ -50,10 +56,11 @@ public final class HandoffSender {
       } else if (owned.getLog().getEpoch() != request.getEpochs(index)) {
         reply.addStalePartitions(partition);
       } else if (owned.isServing()
-          && owned.getGrants().recallGrants()
           && entryCount < TARGET_REPLY_ENTRY_COUNT
-          && environment.scheduler().hasBackgroundTime()) {
-        entryCount += owned.getCache().countSnapshotEntries();
+          && entryBudget.hasTokens()) {
+        int snapshotEntryCount = owned.getCache().countSnapshotEntries();
+        entryCount += snapshotEntryCount;
+        entryBudget.consume(snapshotEntryCount);
         ownership.beginDrain(owned);
         owned.getLog().flush(owned.getLog().getLastSequence());
         draining.add(owned);
@@ -62,10 +69,8 @@ public final class HandoffSender {
     awaitDrained(
         draining.iterator(),
         () -> {
-          long startNanos = environment.loop().getMonotonicNanos();
           releaseAll(draining, request, reply);
           responder.accept(reply.setTimestampMicros(environment.clock().readMicros()).build());
-          environment.scheduler().chargeBackground(startNanos);
         });
   }
 
@@ -85,12 +90,10 @@ public final class HandoffSender {
       if (ownership.getOwned(partition.getIndex()) != partition) {
         continue;
       }
-      var handoff =
-          PartitionHandoff.newBuilder().setPartition(partition.getIndex()).setGrantsRecalled(true);
+      var handoff = PartitionHandoff.newBuilder().setPartition(partition.getIndex());
       PartitionHandoff withoutState = handoff.build();
       partition.getSharers().export(handoff, MAX_SHARED_KEY_COUNT);
       partition.getCache().addSnapshot(handoff);
-      partition.getRenewals().exportTimes(handoff);
       PartitionHandoff withState = handoff.build();
       byteCount += withState.getSerializedSize();
       reply.addReleased(byteCount <= MAX_REPLY_BYTES ? withState : withoutState);

@@ -6,7 +6,6 @@ import io.spatefs.namenode.cache.MetadataCache;
 import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.coherence.SharerRegistry;
 import io.spatefs.namenode.commit.CommitLog;
-import io.spatefs.namenode.grant.GrantRegistry;
 import io.spatefs.namenode.health.PeerHealth;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
@@ -34,10 +33,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link OwnershipState} of every partition, and where requests for unserved ones go. */
@@ -49,7 +46,6 @@ public final class Ownership implements OwnedPartitions {
   private final FleetView fleet;
   private final MetadataCache cache;
   private final SharerRegistry sharers;
-  private final GrantRegistry grants;
   private final Listener listener;
   private final HandoffReceiver handoffs;
   private final DeferredFlusher flusher;
@@ -70,9 +66,6 @@ public final class Ownership implements OwnedPartitions {
   public interface Listener extends OwnedPartition.RecordListener {
     /** Undecided operations of a partition that has stopped serving must start again. */
     void onStopServing();
-
-    /** Earlier epochs have left {@code recordCount} reclamation records, which are not read yet. */
-    void onStoredReclamations(OwnedPartition partition, int recordCount);
   }
 
   public Ownership(
@@ -80,14 +73,12 @@ public final class Ownership implements OwnedPartitions {
       FleetView fleet,
       MetadataCache cache,
       SharerRegistry sharers,
-      GrantRegistry grants,
       Listener listener,
       Consumer<String> logSink) {
     this.environment = environment;
     this.fleet = fleet;
     this.cache = cache;
     this.sharers = sharers;
-    this.grants = grants;
     this.listener = listener;
     this.handoffs = new HandoffReceiver(environment, fleet);
     this.flusher = new DeferredFlusher(environment.loop(), this);
@@ -110,11 +101,6 @@ public final class Ownership implements OwnedPartitions {
   @Override
   public @Nullable OwnedPartition getServing(int partition) {
     return servingPartitions[partition];
-  }
-
-  @Override
-  public Stream<OwnedPartition> streamServing() {
-    return Arrays.stream(servingPartitions).filter(Objects::nonNull);
   }
 
   public int countOwnedPartitions() {
@@ -187,14 +173,6 @@ public final class Ownership implements OwnedPartitions {
       if (outdated) {
         transition(partition, new Unowned());
       }
-      if (state instanceof Serving serving) {
-        // Clients drop their grants while the partition is still served, ahead of its handoff.
-        if (fleet.isAssigned(partition)) {
-          serving.partition().getGrants().resumeGrants();
-        } else {
-          serving.partition().getGrants().recallGrants();
-        }
-      }
       acquireIfAssigned(partition);
     }
     handoffs.onRoutingChange();
@@ -218,7 +196,6 @@ public final class Ownership implements OwnedPartitions {
     if (owned != null) {
       listener.onStopServing();
       owned.getSharers().close();
-      owned.getGrants().close();
       owned.getLocks().close();
       owned.getLog().close();
     }
@@ -298,27 +275,12 @@ public final class Ownership implements OwnedPartitions {
     PartitionCache cached = cache.resetPartition(index, commits::getDurableSequence);
     cached.restoreSnapshot(handoff, commits.getHeader().getCreationWatermarkMicros());
     OwnedPartition partition =
-        new OwnedPartition(
-            index,
-            commits,
-            cached,
-            sharers.createTable(index),
-            grants.createTable(commits, cached, acquisition.getClientLeaseExpiryNanos()),
-            this,
-            listener);
-    partition
-        .getSharers()
-        .restore(handoff, claimed.getEpoch(), fleet.getInstanceId(), acquisition.getBroadcast());
-    partition.getRenewals().restoreTimes(handoff, environment.clock().readMicros());
-    environment.lease().confirm(partition::confirmClaim);
+        new OwnedPartition(index, commits, cached, sharers.createTable(index), this, listener);
+    partition.getSharers().restore(handoff, fleet.getInstanceId(), acquisition.getBroadcast());
     transition(index, new Serving(partition));
-    int reclamationCount = commits.getHeader().getPendingRecordCount() - records.size();
     records.forEach(record -> listener.onRecord(partition, record, 0));
-    if (reclamationCount > 0) {
-      listener.onStoredReclamations(partition, reclamationCount);
-    }
     wakeRouteWaiters(index);
-    environment.scheduler().chargeBackground(startNanos);
+    handoffs.recordRestore(environment.loop().getMonotonicNanos() - startNanos);
     return partition;
   }
 

@@ -10,7 +10,7 @@ import io.spatefs.protocol.wire.Read;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads the decisions and intents of a claimed partition from the store, in key order. */
+/** Reads the pending records of a claimed partition from the store, in key order. */
 final class PendingRecordReader {
   private static final int MAX_RECORDS_PER_READ = 1000;
 
@@ -28,7 +28,7 @@ final class PendingRecordReader {
     this.epoch = epoch;
   }
 
-  void readPage(Consumer<RecordPage> callback) {
+  void readPage(boolean urgent, Consumer<RecordPage> callback) {
     int limit = Math.min(MAX_RECORDS_PER_READ, environment.options().nameScanSize());
     environment.meter().recordStoreRead();
     environment
@@ -38,9 +38,9 @@ final class PendingRecordReader {
                 .setPartition(partition)
                 .setEpoch(epoch)
                 .setKey(nextKey)
-                .setEndKey(RecordKeys.RECLAMATION_START)
+                .setEndKey(RecordKeys.PENDING_END)
                 .setLimit(limit)
-                .setUrgent(true)
+                .setUrgent(urgent)
                 .build(),
             result -> {
               boolean hasMore = result.getKeysCount() == limit;

@@ -6,30 +6,24 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
-import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.cache.PartitionCache;
-import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.coherence.LockTable;
 import io.spatefs.namenode.coherence.SharerTable;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.fragment.NameCollector;
 import io.spatefs.namenode.fragment.RangeReads;
-import io.spatefs.namenode.grant.GrantTable;
-import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SessionKeys;
-import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
-import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PendingRecord;
-import io.spatefs.protocol.wire.Table;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one partition while this instance owns one epoch of it. */
@@ -38,20 +32,15 @@ public final class OwnedPartition {
   private final CommitLog log;
   private final PartitionCache cache;
   private final SharerTable sharers;
-  private final GrantTable grants;
   private final LockTable locks;
   private final DirectoryRemovals removals;
   private final OwnedPartitions owner;
   private final RecordListener listener;
   private final RangeReads rangeReads = new RangeReads();
-  private final SessionRenewals renewals = new SessionRenewals();
   private final Long2ObjectMap<NameCollector> nameCollectors = new Long2ObjectArrayMap<>();
 
-  /** Null once a renewal that was sent after the claim has been granted. */
-  private @Nullable WaitList claimWaiters = new WaitList();
-
-  private long contentRecordWriteCount;
-  private boolean contentRecordsAbsent;
+  /** While earlier epochs' records are being read: those that this epoch has stored meanwhile. */
+  private @Nullable Set<PendingRecord> newRecords;
 
   /** Does the background work that pending records stand for, whichever owner wrote them. */
   public interface RecordListener {
@@ -64,20 +53,16 @@ public final class OwnedPartition {
       CommitLog log,
       PartitionCache cache,
       SharerTable sharers,
-      GrantTable grants,
       OwnedPartitions owner,
       RecordListener listener) {
     this.index = index;
     this.log = log;
     this.cache = cache;
     this.sharers = sharers;
-    this.grants = grants;
     this.locks = new LockTable(cache);
     this.removals = new DirectoryRemovals(log.getHeader());
     this.owner = owner;
     this.listener = listener;
-    // Only a partition that was never written has an empty header.
-    contentRecordsAbsent = log.getHeader().build().equals(PartitionHeader.getDefaultInstance());
   }
 
   public int getIndex() {
@@ -92,16 +77,8 @@ public final class OwnedPartition {
     return sharers;
   }
 
-  public GrantTable getGrants() {
-    return grants;
-  }
-
   public LockTable getLocks() {
     return locks;
-  }
-
-  public SessionRenewals getRenewals() {
-    return renewals;
   }
 
   public RangeReads getRangeReads() {
@@ -117,41 +94,25 @@ public final class OwnedPartition {
     return cache;
   }
 
-  public long countGarbageRecords() {
-    PartitionHeader.Builder header = log.getHeader();
-    return header.getGarbageEndIndex()
-        - header.getGarbageStartIndex()
-        - header.getGarbageGapCount();
-  }
-
   /** Returns false from the start of a handoff, or after a loss. Nothing may be appended then. */
   public boolean isServing() {
     return owner.getServing(index) == this;
   }
 
-  /**
-   * Returns the list in which writes wait, or null. The claim may have followed a fence of this
-   * instance, whose stale copies only a later renewal drops (L10).
-   */
-  public @Nullable WaitList findClaimQueue() {
-    return claimWaiters;
+  /** Must precede the first write of the epoch if {@link #recoverRecord} is to be called. */
+  public void beginRecovery() {
+    newRecords = new HashSet<>();
   }
 
-  public void confirmClaim() {
-    WaitList waiters = Objects.requireNonNull(claimWaiters);
-    claimWaiters = null;
-    waiters.wakeAll();
+  /** Starts the work of a {@code record} from the store, unless this epoch has stored it. */
+  public void recoverRecord(PendingRecord record) {
+    if (!Objects.requireNonNull(newRecords).contains(record)) {
+      listener.onRecord(this, record, 0);
+    }
   }
 
-  /** Returns false only if no stored or decided row is {@link RecordKeys#isContentRecordKey}. */
-  public boolean mayHaveContentRecords() {
-    return !contentRecordsAbsent;
-  }
-
-  /** Returns the action to run if a scan that starts after this call finds no content record. */
-  public Runnable beginContentRecordScan() {
-    long initialCount = contentRecordWriteCount;
-    return () -> contentRecordsAbsent |= contentRecordWriteCount == initialCount;
+  public void endRecovery() {
+    newRecords = null;
   }
 
   /** Returns the cache of {@code directory}. A new directory needs no store read. */
@@ -167,15 +128,6 @@ public final class OwnedPartition {
             cache.getUncachedCreationTimeMicros(), log.getHeader().getCreationWatermarkMicros());
     return cache.openDirectory(
         directory.getId(), creationTimeMicros, creationTimeMicros > watermarkMicros);
-  }
-
-  /** Returns all children, or null if they exceed {@code limit} or one is uncached or locked. */
-  public @Nullable Page findUnlockedChildren(EntryRow directory, int limit) {
-    Page page = openDirectory(directory).readPage(Name.MIN, limit);
-    return page.hasMore()
-            || locks.findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE) != null
-        ? null
-        : page;
   }
 
   /** Makes additions to {@code directory} need a confirmation that it exists (L8). */
@@ -214,17 +166,19 @@ public final class OwnedPartition {
     if (!recoverable) {
       applyChildChanges(writes, nowMicros);
     }
-    writes.getNewDirectories().forEach(entry -> openDirectory(entry).setChildChangeMicros(0));
     for (long id : writes.getDroppedDirectoryIds()) {
       log.awaitDurable(log.appendChildChangeRemoval(id), _ -> cache.dropReclaimed(id));
     }
-    writes.getRows().forEach(this::applyRow);
+    writes.getRows().forEach(log::append);
     applyGarbage(writes, nowMicros);
     if (writes.getClusterIdentity() != null) {
       log.getHeader().setClusterIdentity(writes.getClusterIdentity());
       log.appendFence();
     }
     for (PendingRecord record : writes.getPendingRecords()) {
+      if (newRecords != null) {
+        newRecords.add(record);
+      }
       listener.onRecord(this, record, log.appendRecord(record));
     }
     return log.getLastSequence();
@@ -263,24 +217,8 @@ public final class OwnedPartition {
             : CachedEntry.createDecided(name, write.value(), sequence));
     if (write.value().isEmpty()) {
       log.awaitDurable(sequence, _ -> cached.purgeTombstone(name));
-      if (cached.getId() == SessionKeys.DIRECTORY_ID) {
-        renewals.recordRemoval(name.bytes());
-      }
     }
     return cached;
-  }
-
-  private void applyRow(Mutation row) {
-    log.append(row);
-    if (row.getTable() == Table.OUTCOMES) {
-      long keyMicros = row.getKey().asReadOnlyByteBuffer().getLong();
-      log.getHeader()
-          .setNewestDepartureMicros(
-              Math.max(log.getHeader().getNewestDepartureMicros(), keyMicros));
-    } else if (!row.getValue().isEmpty() && RecordKeys.isContentRecordKey(row.getKey())) {
-      contentRecordWriteCount++;
-      contentRecordsAbsent = false;
-    }
   }
 
   private void applyGarbage(WriteSet writes, long nowMicros) {
@@ -291,16 +229,9 @@ public final class OwnedPartition {
           garbage.toBuilder().setTimestampMicros(nowMicros).build().toByteString());
       header.setGarbageEndIndex(header.getGarbageEndIndex() + 1);
     }
-    CollectGarbageRequest removal = writes.getGarbageRemoval();
-    if (removal != null) {
-      for (long collectedIndex : removal.getCollectedIndexesList()) {
-        log.append(RecordKeys.encodeGarbageKey(collectedIndex), ByteString.EMPTY);
-      }
-      long startIndex = Math.max(header.getGarbageStartIndex(), removal.getCollectedEndIndex());
-      header
-          .setGarbageStartIndex(startIndex)
-          .setGarbageGapCount(
-              removal.getExpectedRemovalCount() + removal.getCollectedIndexesCount() - startIndex);
+    while (header.getGarbageStartIndex() < writes.getGarbageStartIndex()) {
+      log.append(RecordKeys.encodeGarbageKey(header.getGarbageStartIndex()), ByteString.EMPTY);
+      header.setGarbageStartIndex(header.getGarbageStartIndex() + 1);
     }
   }
 }

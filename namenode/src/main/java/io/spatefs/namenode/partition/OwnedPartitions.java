@@ -1,6 +1,5 @@
 package io.spatefs.namenode.partition;
 
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that this instance owns. */
@@ -9,8 +8,6 @@ public interface OwnedPartitions {
   @Nullable OwnedPartition getOwned(int partition);
 
   @Nullable OwnedPartition getServing(int partition);
-
-  Stream<OwnedPartition> streamServing();
 
   /** Drops all state of {@code partition}, and acquires it again if it is still assigned. */
   void abandon(int partition);

@@ -5,20 +5,14 @@ import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
-import io.spatefs.namenode.wait.WaitList;
-import io.spatefs.protocol.ClientRequests;
-import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.CacheRequest;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.RelayedRequest;
-import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One attempt of a client's operation. As it is, it serves those that may run twice. */
 class ClientProcedure implements Procedure<ClientReply.Builder> {
@@ -58,54 +52,12 @@ class ClientProcedure implements Procedure<ClientReply.Builder> {
 
   @Override
   public ClientReply.Builder run(OwnerTransaction transaction) {
-    GrantSelector selector = createGrantSelector(transaction);
-    if (selector == null) {
-      return operation.run(transaction);
-    }
-    // A partition's first grant needs a commit, which overlaps with the operation's fetches.
-    WaitList preparation = transaction.getPartition().getGrants().prepareGrants();
-    ClientReply.Builder reply = runOperation(transaction);
-    if (reply.getStatus() != Status.REDIRECT) {
-      selector.offerReads(reply);
-      transaction.awaitIfPresent(preparation);
-    }
-    return reply;
-  }
-
-  /** Returns a final error as a reply, without the writes of the run. */
-  final ClientReply.Builder runOperation(OwnerTransaction transaction) {
-    try {
-      return operation.run(transaction);
-    } catch (OperationException e) {
-      if (Statuses.isRetryable(e.getStatus())) {
-        // A refusal is not an outcome, so it must not be stored.
-        throw e;
-      }
-      transaction.rollBack();
-      return e.toReply();
-    }
-  }
-
-  /** Starts the grant of this run. Returns null if the attempt cannot get one. */
-  final @Nullable GrantSelector createGrantSelector(OwnerTransaction transaction) {
-    return responder instanceof GrantIssuer issuer && transaction.findPartition() != null
-        ? new GrantSelector(transaction, request, principal, issuer.beginGrant())
-        : null;
-  }
-
-  @Override
-  public final CacheRequest getCacheRequest() {
-    return request.getCache();
+    return operation.run(transaction);
   }
 
   @Override
   public RequestClass getRequestClass() {
     return RequestClass.CLIENT_READ;
-  }
-
-  @Override
-  public final boolean isBackground() {
-    return ClientRequests.isBackground(request);
   }
 
   @Override

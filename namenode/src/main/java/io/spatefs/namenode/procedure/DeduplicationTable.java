@@ -23,7 +23,6 @@ import io.spatefs.protocol.wire.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,11 +165,9 @@ final class DeduplicationTable {
     // Release 0.1 recorded only the time of the last mutation.
     long newestMicros = Math.max(header.getNewestOutcomeMicros(), header.getFleetTimeMicros());
     long horizon = clock.readMicros() - retentionMicros;
-    // A departure's key is up to an interval later, and reclamation stores one without an outcome.
-    if (LongStream.of(newestMicros, header.getNewestDepartureMicros())
-        .anyMatch(
-            micros ->
-                micros != 0 && header.getOutcomeHorizonMicros() <= micros && micros < horizon)) {
+    if (newestMicros != 0
+        && header.getOutcomeHorizonMicros() <= newestMicros
+        && newestMicros < horizon) {
       deleteBefore(partition.getLog(), horizon);
     }
   }

@@ -8,9 +8,11 @@ import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.EntryPaths;
+import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class MutationProcedure extends ClientProcedure {
   private final DeduplicationTable outcomes;
   private final AuditLog auditLog;
-  private final boolean idempotent;
+  private final boolean poll;
   private DeduplicationTable.@Nullable Registration registration;
-  private boolean pathChecked;
-  private boolean pathCurrent = true;
 
   MutationProcedure(
       Operation<ClientReply.Builder> operation,
@@ -37,7 +37,7 @@ final class MutationProcedure extends ClientProcedure {
     super(operation, request, principal, responder);
     this.outcomes = outcomes;
     this.auditLog = auditLog;
-    this.idempotent = operation.isIdempotent();
+    this.poll = operation.isPoll();
   }
 
   @Override
@@ -55,31 +55,42 @@ final class MutationProcedure extends ClientProcedure {
       return earlier.toBuilder();
     }
     // A write finds its file without its path, which the rename of an ancestor makes obsolete.
-    if (auditLog != AuditLog.DISABLED && request.hasCommitContent() && !pathChecked) {
-      pathCurrent = WriterPathTracker.isPathCurrent(transaction, request);
-      pathChecked = true;
-    }
+    boolean pathCurrent =
+        auditLog == AuditLog.DISABLED
+            || !request.hasCommitContent()
+            || WriterPathTracker.isPathCurrent(transaction, request);
     ClientReply.Builder reply = runOperation(transaction).setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
-    boolean stored = (reply.getStatus() == Status.OK || request.getAttempt() != 1) && !idempotent;
-    GrantSelector selector = createGrantSelector(transaction);
-    Runnable offerWrites = selector == null ? () -> {} : selector.prepareWrites(reply);
+    boolean stored =
+        (reply.getStatus() == Status.OK || request.getAttempt() != 1)
+            && !(poll && transaction.getWrites().isEmpty());
     transaction.runAfterCommit(
         () -> {
           if (stored) {
             outcomes.storeOutcome(registered, reply.build());
           }
-          offerWrites.run();
-          // Renewals and probes would add several lines a second for each mount.
-          if (!idempotent || !(request.hasChangeSession() || request.hasChangeLockSession())) {
-            audit(transaction, reply);
-          }
+          audit(transaction, pathCurrent, reply);
         });
     return reply;
   }
 
-  private void audit(Transaction transaction, ClientReply.Builder reply) {
-    if (auditLog != AuditLog.DISABLED && reply.getStatus() != Status.REDIRECT) {
+  private ClientReply.Builder runOperation(OwnerTransaction transaction) {
+    try {
+      return super.run(transaction);
+    } catch (OperationException e) {
+      if (Statuses.isRetryable(e.getStatus())) {
+        // A refusal is not an outcome, so it must not be stored.
+        throw e;
+      }
+      transaction.rollBack();
+      return e.toReply();
+    }
+  }
+
+  private void audit(Transaction transaction, boolean pathCurrent, ClientReply.Builder reply) {
+    if (auditLog != AuditLog.DISABLED
+        && reply.getStatus() != Status.REDIRECT
+        && reply.getContent().getResult() != ContentReply.Result.MOVED) {
       ClientRequest.Builder logged = getRequest().toBuilder();
       boolean found = !pathCurrent && reply.getContent().hasPath();
       if (found) {

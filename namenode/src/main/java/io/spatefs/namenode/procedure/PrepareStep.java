@@ -30,15 +30,14 @@ final class PrepareStep implements PeerProcedure.Body {
     // abandoned request and its successor, which have one priority, would wound each other forever.
     // A different intent means that the request is a duplicate, was aborted or has changed owner.
     if (transaction.wasWounded()
-        || participant.findIntent(partition, request.getPrepare().getTransactionId()) != stored) {
+        || participant.findIntent(partition, request.getTransactionId()) != stored) {
       throw new OperationException(Status.UNAVAILABLE);
     }
     StoredIntent intent = stored != null ? stored : storeIntent(transaction);
     transaction.awaitDurable(partition.getLog(), intent.getSequence());
     transaction.awaitIfPresent(intent.findListingQueue());
     intent.markInDoubt();
-    reply.getStepBuilder().setIntentId(intent.getId());
-    return reply;
+    return reply.setIntentId(intent.getId());
   }
 
   private StoredIntent storeIntent(OwnerTransaction transaction) {
@@ -47,7 +46,7 @@ final class PrepareStep implements PeerProcedure.Body {
     StoredIntent intent =
         participant.storeIntent(
             transaction.getPartition(),
-            request.getPrepare().getTransactionId(),
+            request.getTransactionId(),
             transaction.getWrites(),
             request.getPriority());
     transaction.rollBack();

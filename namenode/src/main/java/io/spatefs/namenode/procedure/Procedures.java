@@ -1,11 +1,12 @@
 package io.spatefs.namenode.procedure;
 
 import io.spatefs.namenode.error.OperationException;
-import io.spatefs.namenode.grant.CacheSessions;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.ops.Operations;
+import io.spatefs.namenode.ops.ReclaimDirectory;
 import io.spatefs.namenode.ops.WriterPathTracker;
 import io.spatefs.namenode.partition.OwnedPartitions;
+import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.twophase.StoredIntent;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
@@ -15,17 +16,18 @@ import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.ClientRequests;
-import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Resolution;
-import io.spatefs.protocol.wire.ResolutionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.TransactionId;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Turns the requests of clients and peers into procedures for the executor. */
 public final class Procedures {
@@ -35,58 +37,44 @@ public final class Procedures {
   private final TransactionCoordinator coordinator;
   private final SubtreeWatches watches;
   private final TransactionParticipant participant;
-  private final OwnedPartitions partitions;
+  private final Reclaimer reclaimer;
   private final AuditLog auditLog;
   private final DeduplicationTable outcomes;
   private final SharingRequests sharing;
-  private final GrantIssuer.Services grantServices;
 
   public Procedures(
       TransactionServices services,
       TransactionParticipant participant,
-      CacheSessions sessions,
-      OwnedPartitions partitions,
+      Reclaimer reclaimer,
       long instanceId,
       AuditLog auditLog) {
     this.environment = services.environment();
     this.coordinator = services.coordinator();
     this.watches = services.watches();
     this.participant = participant;
-    this.partitions = partitions;
+    this.reclaimer = reclaimer;
     this.auditLog = auditLog;
     this.outcomes = new DeduplicationTable(environment);
-    this.grantServices = new GrantIssuer.Services(sessions, partitions, environment.clock());
     this.sharing = new SharingRequests(instanceId, environment.clock());
   }
 
   /** Starts to delete the expired outcomes of idle partitions. */
-  public void startExpiry() {
+  public void startExpiry(OwnedPartitions partitions) {
     environment
         .loop()
         .scheduleRepeating(
             environment.options().outcomeRetention().dividedBy(EXPIRY_SWEEPS_PER_RETENTION),
-            () -> partitions.streamServing().forEach(outcomes::expireIdle));
+            () ->
+                IntStream.range(0, environment.options().partitionCount())
+                    .mapToObj(partitions::getServing)
+                    .filter(Objects::nonNull)
+                    .forEach(outcomes::expireIdle));
   }
 
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public Procedure<?> createProcedure(
-      Connection connection,
-      ClientRequest request,
-      Principal principal,
-      Consumer<ClientReply.Builder> sender) {
-    // A grant relies on the client's clock, which lease.strict promises not to do.
-    Consumer<ClientReply.Builder> responder =
-        environment.options().strictLease()
-            ? sender
-            : GrantIssuer.wrapSender(grantServices, connection, request, sender);
-    Operation<ClientReply.Builder> operation =
-        switch (request.getOperationCase()) {
-          case SURVEY_PARTITIONS -> new SurveyPartitions(partitions, principal);
-          case LIST_CONTENT_RECORDS ->
-              new SurveyPartitions.RecordScan(
-                  partitions, Operations.createOperation(request, principal));
-          default -> Operations.createOperation(request, principal);
-        };
+      ClientRequest request, Principal principal, Consumer<ClientReply.Builder> responder) {
+    Operation<ClientReply.Builder> operation = Operations.createOperation(request, principal);
     if (request.getPartition() < 0
         || request.getPartition() >= environment.options().partitionCount()) {
       throw new OperationException(Status.INVALID_ARGUMENT, "partition is out of range");
@@ -103,8 +91,9 @@ public final class Procedures {
       PartitionRequest request, Consumer<PartitionReply.Builder> responder) {
     PeerProcedure.Body body =
         switch (request.getKindCase()) {
-          case FETCH -> transaction -> sharing.answerFetch(transaction, request);
-          case PREFETCH_PATH -> transaction -> SharingRequests.prefetchPath(transaction, request);
+          case SHARE_ENTRY_WITH -> transaction -> sharing.shareEntry(transaction, request);
+          case SHARE_PAGE_WITH -> transaction -> sharing.sharePage(transaction, request);
+          case READ_INODE -> transaction -> sharing.readInode(transaction, request);
           case WOUND -> transaction -> SharingRequests.contestLock(transaction, request);
           case SEAL_DIRECTORY ->
               transaction -> FragmentRequests.sealDirectory(transaction, request.getDirectory());
@@ -115,18 +104,15 @@ public final class Procedures {
               transaction ->
                   FragmentRequests.readChildChangeTime(transaction, request.getDirectory());
           case PREPARE -> new PrepareStep(participant, request);
-          case RESOLVE -> transaction -> resolveIntent(transaction, request.getResolve());
-          case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getQueryOutcome());
+          case RESOLVE -> transaction -> resolveIntent(transaction, request);
+          case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getTransactionId());
           case UPDATE_WATCH, ANNOUNCE_CHANGE -> new UpdateWatch(watches, request);
           case INSPECT_DIRECTORY ->
               transaction -> RemovalRequests.inspectDirectory(transaction, request);
           case CONFIRM_DIRECTORY ->
               transaction -> RemovalRequests.confirmDirectory(transaction, request);
-          case CONFIRM_DIRECTORIES ->
-              transaction ->
-                  RemovalRequests.confirmDirectories(transaction, request.getConfirmDirectories());
-          case RECLAIM_DIRECTORIES ->
-              transaction -> RemovalRequests.reclaimDirectories(transaction, request);
+          case RECLAIM_DIRECTORY ->
+              transaction -> reclaimDirectory(transaction, request.getDirectory());
           default -> Operations.createOperation(request)::run;
         };
     environment.meter().recordPeerRequest(request.getPartition());
@@ -135,13 +121,13 @@ public final class Procedures {
 
   /** The reply lets the coordinator drop its decision. */
   private PartitionReply.Builder resolveIntent(
-      OwnerTransaction transaction, ResolutionRequest request) {
+      OwnerTransaction transaction, PartitionRequest request) {
     StoredIntent intent =
         participant.findIntent(transaction.getPartition(), request.getTransactionId());
     if (intent != null) {
-      intent.resolve(request.getResolution());
+      intent.resolve(request.getResolve());
     }
-    if (request.getResolution().hasCommittedIntentId()) {
+    if (request.getResolve().hasCommittedIntentId()) {
       // Covers the intent's writes. A replaced owner lacks the intent too, and must not reply (L7).
       transaction.requireLatestEpoch();
     }
@@ -161,5 +147,16 @@ public final class Procedures {
           .requireDurable(transaction.getPartition().getLog().getLastSequence());
     }
     return PartitionReply.newBuilder().setStatus(Status.OK).setResolution(resolution);
+  }
+
+  private PartitionReply.Builder reclaimDirectory(
+      OwnerTransaction transaction, EntryRow directory) {
+    RemovalRequests.stopAdditions(transaction, directory);
+    // A time repair does not adjust a record inside an intent, so its time cannot prove emptiness.
+    EntryRow reclaimed = directory.toBuilder().clearCreationTimeMicros().build();
+    PartitionReply.Builder reply =
+        new ReclaimDirectory(reclaimed, reclaimer.getPageLimit()).run(transaction);
+    transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));
+    return reply;
   }
 }

@@ -7,7 +7,6 @@ import io.spatefs.namenode.fragment.RangeReads;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.EntryRange;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.RangeReadId;
@@ -31,8 +30,7 @@ final class ReadFragment implements PeerProcedure.Body {
   public PartitionReply.Builder run(OwnerTransaction transaction) {
     OwnedPartition partition = transaction.getPartition();
     Name start = Name.decode(request.getName());
-    Page page =
-        transaction.readPage(request.getDirectory(), start, request.getReadFragment().getLimit());
+    Page page = transaction.readPage(request.getDirectory(), start, request.getLimit());
     if (read == null || readPartition != partition) {
       transaction.awaitIfPresent(partition.getRangeReads().findReaderQueue(page.directoryId()));
       readPartition = partition;
@@ -40,10 +38,7 @@ final class ReadFragment implements PeerProcedure.Body {
           partition
               .getRangeReads()
               .beginRead(
-                  loop,
-                  page.directoryId(),
-                  start,
-                  Duration.ofMillis(request.getReadFragment().getHoldMillis()));
+                  loop, page.directoryId(), start, Duration.ofMillis(request.getHoldMillis()));
     }
     read.recordPage(page.end());
     // The lock does not stop an intent that is already stored, which would fail the validation.
@@ -54,14 +49,12 @@ final class ReadFragment implements PeerProcedure.Body {
     }
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
-        .setRange(
-            EntryRange.newBuilder()
-                .setPage(page.encode())
-                .setEndName(page.end().encode())
-                .setReadId(
-                    RangeReadId.newBuilder()
-                        .setEpoch(transaction.getEpoch())
-                        .setSequence(read.getSequence())
-                        .setStartName(request.getName())));
+        .setPage(page.encode())
+        .setEndName(page.end().encode())
+        .setRangeReadId(
+            RangeReadId.newBuilder()
+                .setEpoch(transaction.getEpoch())
+                .setSequence(read.getSequence())
+                .setStartName(request.getName()));
   }
 }

@@ -4,20 +4,11 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.ops.Operations;
-import io.spatefs.namenode.ops.ReclaimDirectories;
-import io.spatefs.namenode.removal.Reclaimer;
 import io.spatefs.namenode.txn.OwnerTransaction;
-import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.protocol.Statuses;
-import io.spatefs.protocol.wire.ConfirmationBatch;
-import io.spatefs.protocol.wire.ConfirmationResults;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
-import io.spatefs.protocol.wire.Reclamation;
-import io.spatefs.protocol.wire.Status;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's answers that order the removal of a directory and additions to it (L8). */
@@ -46,11 +37,11 @@ public final class RemovalRequests {
 
   static PartitionReply.Builder inspectDirectory(
       OwnerTransaction transaction, PartitionRequest request) {
-    PartitionReply.Builder reply = Operations.createOperation(request).run(transaction);
-    if (reply.getSummary().getEntryCount() == 0 && request.getName().isEmpty()) {
+    PartitionReply.Builder summary = Operations.createOperation(request).run(transaction);
+    if (summary.getEntryCount() == 0 && request.getName().isEmpty()) {
       stopAdditions(transaction, request.getDirectory());
     }
-    return reply;
+    return summary;
   }
 
   /**
@@ -69,41 +60,14 @@ public final class RemovalRequests {
     }
   }
 
-  static PartitionReply.Builder reclaimDirectories(
-      OwnerTransaction transaction, PartitionRequest request) {
-    List<EntryRow> directories = new ArrayList<>();
-    for (Reclamation reclamation : request.getReclaimDirectories().getDirectoriesList()) {
-      // The creation time can prove emptiness without a store read. A time repair leaves it
-      // unchanged inside an intent, but an intent replaces only a directory that is empty.
-      EntryRow directory = Reclaimer.identifyDirectory(reclamation).build();
-      stopAdditions(transaction, directory);
-      directories.add(directory);
-    }
-    return new ReclaimDirectories(directories).run(transaction);
-  }
-
   /** Answers {@code OK} only if any removal of the directory has yet to inspect or reclaim it. */
   static PartitionReply.Builder confirmDirectory(
       OwnerTransaction transaction, PartitionRequest request) {
     Name name = Name.decode(request.getName());
     Lock lock = transaction.getPartition().getLocks().find(request.getDirectory().getId(), name);
-    if (lock != null && lock.blocks(transaction, Lock.Mode.WRITE)) {
+    if (lock != null) {
       throw transaction.suspendOn(lock);
     }
     return Operations.createOperation(request).run(transaction);
-  }
-
-  /** Never suspends: one request of {@code batch} may need a lock that another's sender holds. */
-  static PartitionReply.Builder confirmDirectories(
-      OwnerTransaction transaction, ConfirmationBatch batch) {
-    ConfirmationResults.Builder results = ConfirmationResults.newBuilder();
-    for (PartitionRequest request : batch.getRequestsList()) {
-      try {
-        results.addConfirmed(confirmDirectory(transaction, request).getStatus() == Status.OK);
-      } catch (Suspension | OperationException _) {
-        results.addConfirmed(false);
-      }
-    }
-    return PartitionReply.newBuilder().setStatus(Status.OK).setConfirmations(results);
   }
 }

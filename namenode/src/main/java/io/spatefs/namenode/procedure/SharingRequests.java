@@ -1,6 +1,5 @@
 package io.spatefs.namenode.procedure;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.EntryKey;
@@ -13,20 +12,12 @@ import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.resolve.Resolver;
 import io.spatefs.namenode.txn.OwnerTransaction;
-import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.CopyRequest;
-import io.spatefs.protocol.wire.EntryCopy;
-import io.spatefs.protocol.wire.EntryRange;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
-import io.spatefs.store.PathRead;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The owner's answers to instances that want copies of its entries. */
 final class SharingRequests {
@@ -41,99 +32,58 @@ final class SharingRequests {
     this.instanceId = instanceId;
   }
 
-  PartitionReply.Builder answerFetch(OwnerTransaction transaction, PartitionRequest request) {
-    PartitionReply.Builder reply = PartitionReply.newBuilder().setStatus(Status.OK);
-    return switch (request.getFetch().getTargetCase()) {
-      case ENTRY -> reply.setEntry(shareEntry(transaction, request));
-      case PAGE_LIMIT -> reply.setRange(sharePage(transaction, request));
-      case INODE -> reply.setEntry(readInode(transaction, request));
-      case TARGET_NOT_SET ->
-          throw new OperationException(Status.UNAVAILABLE, "unknown target of a fetch");
-    };
-  }
-
   /** Gives a copy of one entry, or of its absence, and records the sharer. */
-  private EntryCopy.Builder shareEntry(OwnerTransaction transaction, PartitionRequest request) {
-    int pathHash = request.getFetch().getEntry().getDirectoryPathHash();
+  PartitionReply.Builder shareEntry(OwnerTransaction transaction, PartitionRequest request) {
     OwnedPartition partition = transaction.getPartition();
     EntryRow directory =
-        request.hasDirectory() ? request.getDirectory() : findByPathHash(partition, pathHash);
+        request.hasDirectory()
+            ? request.getDirectory()
+            : findByPathHash(partition, request.getDirectoryPathHash());
     EntryKey key = new EntryKey(directory.getId(), Name.decode(request.getName()));
     Lock lock = partition.getLocks().find(key.directoryId(), key.name());
     if (lock != null) {
       throw transaction.suspendOn(lock);
     }
     CachedEntry entry = transaction.lookUp(directory, key.name());
-    if (request.hasDirectory() && pathHash != 0) {
-      partition.openDirectory(directory).setPathHash(pathHash);
+    if (request.hasDirectory() && request.getDirectoryPathHash() != 0) {
+      partition.openDirectory(directory).setPathHash(request.getDirectoryPathHash());
     }
     Resolver.awaitDurable(transaction, partition, key, entry);
-    registerSharer(transaction, key, request.getFetch());
-    return EntryCopy.newBuilder()
+    registerSharer(transaction, key, request.getShareEntryWith(), request);
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
         .setDirectoryId(directory.getId())
-        .setRow(entry.getEncoded())
-        .addAllPathRows(sharePath(transaction, request, entry));
-  }
-
-  /** Shares the entries below {@code first} on the request's path, as far as that needs no wait. */
-  private List<ByteString> sharePath(
-      OwnerTransaction transaction, PartitionRequest request, CachedEntry first) {
-    OwnedPartition partition = transaction.getPartition();
-    List<ByteString> values = new ArrayList<>();
-    CachedEntry entry = first;
-    for (ByteString name : request.getFetch().getEntry().getPathNamesList()) {
-      if (!entry.exists() || !PathRead.hasChildrenIn(entry.getAttributes(), partition.getIndex())) {
-        break;
-      }
-      EntryKey key = new EntryKey(entry.getAttributes().getId(), Name.decode(name));
-      entry = partition.openDirectory(entry.getAttributes()).get(key.name());
-      if (entry == null || !isShareable(partition, key, entry)) {
-        break;
-      }
-      registerSharer(transaction, key, request.getFetch());
-      values.add(entry.getEncoded());
-    }
-    return values;
-  }
-
-  /** Returns whether {@code entry} is durable, and no write or invalidation of it is under way. */
-  private static boolean isShareable(OwnedPartition partition, EntryKey key, CachedEntry entry) {
-    return entry.getRequiredSequence() <= partition.getLog().getDurableSequence()
-        && partition.getLocks().find(key.directoryId(), key.name()) == null
-        && partition.getSharers().findFetchQueue(key) == null;
-  }
-
-  /** Caches the ancestors of a directory whose first request is about to arrive. */
-  static PartitionReply.Builder prefetchPath(
-      OwnerTransaction transaction, PartitionRequest request) {
-    transaction.resolveDirectory(Principal.SERVER, SpatePath.decode(request.getPrefetchPath()));
-    return PartitionReply.newBuilder().setStatus(Status.OK);
+        .setAttributes(entry.getEncoded());
   }
 
   /** Returns an inode at once, and shares it only if no write is in progress or likely (H4). */
-  private EntryCopy.Builder readInode(OwnerTransaction transaction, PartitionRequest request) {
+  PartitionReply.Builder readInode(OwnerTransaction transaction, PartitionRequest request) {
     OwnedPartition partition = transaction.getPartition();
     EntryKey key = new EntryKey(request.getDirectory().getId(), Name.decode(request.getName()));
     CachedEntry inode = transaction.lookUp(request.getDirectory(), key.name());
     boolean shared =
-        request.getFetch().hasSharer()
+        request.getReadInode().hasSharer()
             && inode.exists()
-            && isShareable(partition, key, inode)
+            && inode.getRequiredSequence() <= partition.getLog().getDurableSequence()
+            && partition.getLocks().find(key.directoryId(), key.name()) == null
+            && partition.getSharers().findFetchQueue(key) == null
             && Math.abs(clock.readMicros() - inode.getAttributes().getCtimeMicros())
                 >= MIN_SHARED_INODE_AGE_MICROS;
     if (shared) {
-      registerSharer(transaction, key, request.getFetch());
+      registerSharer(transaction, key, request.getReadInode().getSharer(), request);
     }
-    return EntryCopy.newBuilder().setRow(inode.getEncoded()).setShared(shared);
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setAttributes(inode.getEncoded())
+        .setShared(shared);
   }
 
   /**
    * Gives a read replica a page of a directory. Any later write in the directory invalidates it.
    */
-  private EntryRange.Builder sharePage(OwnerTransaction transaction, PartitionRequest request) {
+  PartitionReply.Builder sharePage(OwnerTransaction transaction, PartitionRequest request) {
     Name start = Name.decode(request.getName());
-    Page page =
-        transaction.readPage(request.getDirectory(), start, request.getFetch().getPageLimit());
+    Page page = transaction.readPage(request.getDirectory(), start, request.getLimit());
     Lock lock =
         transaction
             .getPartition()
@@ -142,8 +92,15 @@ final class SharingRequests {
     if (lock != null) {
       throw transaction.suspendOn(lock);
     }
-    registerSharer(transaction, new EntryKey(page.directoryId(), Name.LISTING), request.getFetch());
-    return EntryRange.newBuilder().setPage(page.encode()).setEndName(page.end().encode());
+    registerSharer(
+        transaction,
+        new EntryKey(page.directoryId(), Name.LISTING),
+        request.getSharePageWith(),
+        request);
+    return PartitionReply.newBuilder()
+        .setStatus(Status.OK)
+        .setPage(page.encode())
+        .setEndName(page.end().encode());
   }
 
   /**
@@ -162,15 +119,13 @@ final class SharingRequests {
     return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 
-  /** Records that the sender has {@code key}, once no invalidation of it is in progress. */
-  private void registerSharer(OwnerTransaction transaction, EntryKey key, CopyRequest request) {
-    LeaseId sharer = request.getSharer();
+  /** Records that {@code sharer} has {@code key}, once no invalidation of it is in progress. */
+  private void registerSharer(
+      OwnerTransaction transaction, EntryKey key, LeaseId sharer, PartitionRequest request) {
     SharerTable sharers = transaction.getPartition().getSharers();
     transaction.awaitIfPresent(sharers.findFetchQueue(key));
     // This instance's own fetch was voided when it became the owner.
     if (sharer.getInstanceId() != instanceId) {
-      transaction.awaitIfPresent(
-          sharers.getFetchGuard().checkFetch(request, transaction.getEpoch()));
       sharers.register(key, sharer, Duration.ofMillis(request.getPinMillis()));
       if (request.getHoldMillis() > 0) {
         sharers.holdCopies(key, Duration.ofMillis(request.getHoldMillis()));

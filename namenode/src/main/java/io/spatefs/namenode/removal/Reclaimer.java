@@ -1,10 +1,10 @@
 package io.spatefs.namenode.removal;
 
-import io.spatefs.namenode.instance.Environment;
+import io.spatefs.namenode.cache.Name;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
-import io.spatefs.namenode.partition.StoreReader;
 import io.spatefs.namenode.peer.PeerClient;
-import io.spatefs.namenode.removal.ReclamationBacklog.Item;
+import io.spatefs.namenode.wait.TokenBucket;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
@@ -19,134 +19,110 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/**
- * Has the children of deleted directories removed, in batches by their partition. The number of
- * calls in flight is fixed, so batches grow with the backlog. See journal/background-work.md.
- */
+/** Drives and paces the removal of the children of deleted directories. */
 public final class Reclaimer {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int MAX_CALL_COUNT = 512;
-  private static final int MAX_BATCH_SIZE = 16;
+  private static final int MIN_CALL_LIMIT = 8;
+
+  /**
+   * A call waits up to 200 ms for a deferred commit, so this allows 40,000 directories a second.
+   */
+  private static final int MAX_CALL_LIMIT = 8192;
+
+  private static final int PAGE_LIMIT = 128;
+  private static final int ENTRIES_PER_SECOND = 10_000;
+
+  /** Past this backlog, pages shrink, so that a wide tree does not turn into records at once. */
+  private static final int MAX_BACKLOG = 16_384;
 
   private final PeerClient peers;
   private final EventLoop loop;
-  private final ReclamationBacklog backlog;
-
-  /** By the partition of the children, in the order of their next call. */
-  private final SequencedMap<Integer, Deque<Item>> queues = new LinkedHashMap<>();
-
+  private final TokenBucket entryBudget;
+  private final Deque<Item> backlog = new ArrayDeque<>();
   private int callCount;
-  private boolean sendScheduled;
-  private boolean partitionStopped;
 
-  public Reclaimer(Environment environment, PeerClient peers, StoreReader store) {
+  /**
+   * A congestion window: refused calls cost the owners CPU time and remove nothing. It shrinks only
+   * while most calls are refused, so one owner without budget does not slow the others.
+   */
+  private int callLimit = MIN_CALL_LIMIT;
+
+  private record Item(OwnedPartition partition, PendingRecord record) {}
+
+  public Reclaimer(PeerClient peers, EventLoop loop) {
     this.peers = peers;
-    loop = environment.loop();
-    backlog = new ReclamationBacklog(environment.options(), store, this::enqueueItem);
-  }
-
-  public static EntryRow.Builder identifyDirectory(Reclamation reclamation) {
-    return EntryRow.newBuilder()
-        .setId(reclamation.getDirectoryId())
-        .setChildPartition(reclamation.getChildPartition())
-        .setFragment(reclamation.getFragment())
-        .setCreationTimeMicros(reclamation.getCreationTimeMicros());
+    this.loop = loop;
+    this.entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
   }
 
   /** Starts the work of {@code record} once commit {@code sequence} is durable. */
   public void trackReclamation(OwnedPartition partition, PendingRecord record, long sequence) {
-    backlog.addRecord(partition, record, sequence);
+    partition
+        .getLog()
+        .awaitDurable(
+            sequence,
+            durable -> {
+              if (durable) {
+                backlog.add(new Item(partition, record));
+                sendCalls();
+              }
+            });
   }
 
-  /** Starts the work of the {@code recordCount} records that earlier epochs have stored. */
-  public void recoverReclamations(OwnedPartition partition, long recordCount) {
-    backlog.addStoredRecords(partition, recordCount);
-  }
-
-  public long countRecords() {
-    return backlog.countRecords();
-  }
-
-  public void onStopServing() {
-    partitionStopped = true;
-    scheduleSend();
-  }
-
-  private void enqueueItem(Item item) {
-    queues
-        .computeIfAbsent(
-            item.record().getReclamation().getChildPartition(), _ -> new ArrayDeque<>(2))
-        .add(item);
-    scheduleSend();
-  }
-
-  /** Defers the calls, so that the records of one commit or read can share one. */
-  private void scheduleSend() {
-    if (!sendScheduled) {
-      sendScheduled = true;
-      loop.execute(this::sendCalls);
+  /** Returns how many entries this instance may remove now, or throws a retryable error. */
+  public int getPageLimit() {
+    if (!entryBudget.hasTokens()) {
+      throw new OperationException(Status.OVERLOADED);
     }
+    return backlog.size() < MAX_BACKLOG ? PAGE_LIMIT : 1;
+  }
+
+  public void recordRemovals(int entryCount) {
+    entryBudget.consume(Math.max(1, entryCount));
   }
 
   private void sendCalls() {
-    sendScheduled = false;
-    if (partitionStopped) {
-      partitionStopped = false;
-      backlog.dropStoppedPartitions();
-    }
-    while (callCount < MAX_CALL_COUNT && !queues.isEmpty()) {
-      Map.Entry<Integer, Deque<Item>> queue = queues.pollFirstEntry();
-      List<Item> batch = new ArrayList<>();
-      while (batch.size() < MAX_BATCH_SIZE && !queue.getValue().isEmpty()) {
-        Item item = queue.getValue().removeFirst();
-        if (item.partition().isServing()) {
-          batch.add(item);
-        }
-      }
-      if (!queue.getValue().isEmpty()) {
-        queues.put(queue.getKey(), queue.getValue());
-      }
-      if (!batch.isEmpty()) {
-        reclaimBatch(queue.getKey(), batch);
+    while (callCount < callLimit && !backlog.isEmpty()) {
+      Item item = backlog.removeFirst();
+      if (item.partition.isServing()) {
+        Reclamation reclamation = item.record.getReclamation();
+        EntryRow directory =
+            EntryRow.newBuilder()
+                .setId(reclamation.getDirectoryId())
+                .setChildPartition(reclamation.getChildPartition())
+                .setFragment(reclamation.getFragment())
+                .setCreationTimeMicros(reclamation.getCreationTimeMicros())
+                .build();
+        callCount++;
+        peers.call(
+            PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true),
+            reply -> onReply(item, directory, reply));
       }
     }
   }
 
-  private void reclaimBatch(int partition, List<Item> batch) {
-    PartitionRequest.Builder request = PartitionRequest.newBuilder().setPartition(partition);
-    batch.forEach(
-        item ->
-            request.getReclaimDirectoriesBuilder().addDirectories(item.record().getReclamation()));
-    sendCall(
-        request,
-        reply -> {
-          if (reply.getStatus() != Status.OK) {
-            batch.forEach(this::enqueueItem);
-            return;
-          }
-          for (int index = 0; index < batch.size(); index++) {
-            ListingPage links = reply.getReclamation().getLinks(index);
-            if (links.getNamesCount() > 0) {
-              reclaimLinks(batch.get(index), links);
-            } else if (links.getHasMore()) {
-              enqueueItem(batch.get(index));
-            } else {
-              backlog.removeRecord(batch.get(index));
-            }
-          }
-        });
+  private void onReply(Item item, EntryRow directory, PartitionReply.Builder reply) {
+    if (reply.getStatus() == Status.OVERLOADED) {
+      callLimit = Math.max(MIN_CALL_LIMIT, callLimit - 1);
+    } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
+      callLimit = Math.min(MAX_CALL_LIMIT, callLimit + 1);
+    }
+    if (reply.getStatus() != Status.OK) {
+      loop.schedule(RETRY_DELAY, () -> endCall(item, false));
+    } else if (reply.getPage().getNamesCount() > 0) {
+      reclaimLinks(item, directory, reply.getPage());
+    } else {
+      endCall(item, !reply.getPage().getHasMore());
+    }
   }
 
-  /** Has the owners of the inodes of {@code links} remove them from their directory (H3). */
-  private void reclaimLinks(Item item, ListingPage links) {
-    EntryRow directory = identifyDirectory(item.record().getReclamation()).build();
+  /** Has the owners of the inodes of {@code links} remove them from {@code directory} (H3). */
+  private void reclaimLinks(Item item, EntryRow directory, ListingPage links) {
     Map<Integer, Step.Builder> removals = new TreeMap<>();
     for (int index = 0; index < links.getNamesCount(); index++) {
       int partition =
@@ -156,36 +132,29 @@ public final class Reclaimer {
           .getRemoveLinksBuilder()
           .addNames(links.getNames(index));
     }
+    List<Status> statuses = new ArrayList<>();
+    Consumer<PartitionReply.Builder> callback =
+        reply -> {
+          statuses.add(reply.getStatus());
+          if (statuses.size() == removals.size()) {
+            boolean failed = statuses.stream().anyMatch(status -> status != Status.OK);
+            loop.schedule(failed ? RETRY_DELAY : Duration.ZERO, () -> endCall(item, false));
+          }
+        };
     removals.forEach(
         (partition, removal) ->
-            sendCall(
+            peers.call(
                 PartitionRequest.newBuilder().setPartition(partition).setReclaimLinks(removal),
-                _ -> {
-                  removals.remove(partition);
-                  if (removals.isEmpty()) {
-                    enqueueItem(item);
-                  }
-                }));
+                callback));
   }
 
-  /** A call that fails counts as in flight until its retry is due. */
-  private void sendCall(
-      PartitionRequest.Builder request, Consumer<PartitionReply.Builder> callback) {
-    callCount++;
-    peers.call(
-        request,
-        reply -> {
-          Runnable completion =
-              () -> {
-                callCount--;
-                callback.accept(reply);
-                scheduleSend();
-              };
-          if (reply.getStatus() == Status.OK) {
-            completion.run();
-          } else {
-            loop.schedule(RETRY_DELAY, completion);
-          }
-        });
+  private void endCall(Item item, boolean reclaimed) {
+    if (!reclaimed) {
+      backlog.add(item);
+    } else if (item.partition.isServing()) {
+      item.partition.getLog().appendRecordRemoval(item.record);
+    }
+    callCount--;
+    sendCalls();
   }
 }

@@ -67,7 +67,8 @@ public final class RemovalCheck {
     ObstacleProof.Builder proof = ObstacleProof.newBuilder();
     traceAncestors(obstacle.node).reversed().forEach(node -> proof.addNames(node.name));
     return PeerClient.createRequest(obstacle.fragment, obstacle.start)
-        .setProveObstacle(proof.setRequiredOwner(rules.remover().user()));
+        .setRequiredOwner(rules.remover().user())
+        .setProveObstacle(proof);
   }
 
   /**

@@ -2,8 +2,8 @@ package io.spatefs.namenode.removal;
 
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.DirectorySummary;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PartitionReplyOrBuilder;
 
 /**
  * The permission rule of a recursive delete, for one user: every directory that is not empty needs
@@ -38,7 +38,7 @@ public record RemovalRules(Principal remover) {
   }
 
   /** Returns whether the entries in {@code summary} make {@code directory} an obstacle. */
-  public boolean isObstacle(EntryRow directory, DirectorySummary summary) {
+  public boolean isObstacle(EntryRow directory, PartitionReplyOrBuilder summary) {
     return isObstacle(directory, summary.getEntryCount() > 0, summary.getHasForeignEntry());
   }
 

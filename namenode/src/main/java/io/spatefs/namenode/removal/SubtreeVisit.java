@@ -6,10 +6,9 @@ import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.DirectoryInspection;
-import io.spatefs.protocol.wire.DirectorySummary;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -104,30 +103,29 @@ final class SubtreeVisit {
     Int2LongMap epochs = fencedEpochs;
     peers.call(
         PeerClient.createRequest(directory, range.start)
-            .setInspectDirectory(
-                DirectoryInspection.newBuilder()
-                    .setLimit(Page.MAX_ENTRY_COUNT)
-                    .setRequiredOwner(rules.getRequiredOwner(directory))
-                    .setFencedEpoch(epochs.get(directory.getChildPartition()))),
+            .setInspectDirectory(true)
+            .setLimit(Page.MAX_ENTRY_COUNT)
+            .setRequiredOwner(rules.getRequiredOwner(directory))
+            .setFencedEpoch(epochs.get(directory.getChildPartition())),
         reply -> {
           if (cancelled) {
             return;
           }
           if (reply.getStatus() == Status.OK) {
-            epochs.put(directory.getChildPartition(), reply.getSummary().getEpoch());
-            onSummary(range, reply.getSummary());
+            epochs.put(directory.getChildPartition(), reply.getEpoch());
+            onSummary(range, reply);
           } else {
             loop.schedule(RETRY_DELAY, () -> sendCall(range));
           }
         });
   }
 
-  private void onSummary(Range range, DirectorySummary summary) {
+  private void onSummary(Range range, PartitionReply.Builder summary) {
     pendingWeight -= range.getWeight();
     if (rules.isObstacle(range.node.directory, summary)) {
       obstacles.add(new Obstacle(range.node, range.fragment, range.start));
     } else {
-      ListingPage page = summary.getSubdirectories();
+      ListingPage page = summary.getPage();
       if (page.getHasMore()) {
         unvisited.push(new Range(range.node, range.fragment, Name.decode(summary.getEndName())));
       }

@@ -19,26 +19,17 @@ import java.util.Map;
  */
 public final class BaseFilters {
   private static final long MAX_CACHED_BYTES = 32 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 1024;
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final EventLoop loop;
   private final PeerClient peers;
   private final Map<Long, WaitList> fetches = new HashMap<>();
-  private final Cache<Long, Attachment> filters =
+  private final Cache<Long, ByteString> filters =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
-          .<Long, Attachment>weigher(
-              (_, attachment) ->
-                  ENTRY_OVERHEAD_BYTES + attachment.withFilter.getBaseFilter().size())
+          .<Long, ByteString>weigher((_, filter) -> ENTRY_OVERHEAD_BYTES + filter.size())
           .build();
-
-  /** The last row that needed a filter, which is reused because it lists up to 65 partitions. */
-  private record Attachment(EntryRow directory, EntryRow withFilter) {
-    Attachment(EntryRow directory, ByteString filter) {
-      this(directory, directory.toBuilder().setBaseFilter(filter).build());
-    }
-  }
 
   public BaseFilters(EventLoop loop, PeerClient peers) {
     this.loop = loop;
@@ -50,16 +41,12 @@ public final class BaseFilters {
     if (!Fragments.isSplit(directory) || !directory.getBaseFilter().isEmpty()) {
       return directory;
     }
-    Attachment attachment = filters.getIfPresent(directory.getId());
-    if (attachment == null) {
+    ByteString filter = filters.getIfPresent(directory.getId());
+    if (filter == null) {
       throw reader.suspendOn(
           fetches.computeIfAbsent(directory.getId(), _ -> fetchFilter(directory)));
     }
-    if (!attachment.directory.equals(directory)) {
-      attachment = new Attachment(directory, attachment.withFilter.getBaseFilter());
-      filters.put(directory.getId(), attachment);
-    }
-    return attachment.withFilter;
+    return directory.toBuilder().setBaseFilter(filter).build();
   }
 
   private WaitList fetchFilter(EntryRow directory) {
@@ -75,7 +62,7 @@ public final class BaseFilters {
             .setReadRow(RecordKeys.encodeBaseFilterKey(directory.getId())),
         reply -> {
           if (reply.getStatus() == Status.OK) {
-            filters.put(directory.getId(), new Attachment(directory, reply.getRow()));
+            filters.put(directory.getId(), reply.getRow());
             endFetch.run();
           } else {
             loop.schedule(CacheLoader.PEER_RETRY_DELAY, endFetch);

@@ -6,28 +6,25 @@ import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.Fetch;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.NameScan;
-import io.spatefs.namenode.cache.Page;
-import io.spatefs.namenode.cache.PartitionCache;
 import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.partition.OwnedPartitions;
-import io.spatefs.namenode.partition.StoreReader;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.wire.CopyRequest;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionReply;
+import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 
 /** Fills cache misses, one fetch per key: from the store if owned, and otherwise from the owner. */
@@ -48,11 +45,6 @@ public final class CacheLoader {
   private final PeerClient peers;
   private final PathPrefetcher prefetcher;
 
-  /** The hash of the path of a missing entry's directory, and the names that follow the entry. */
-  private record PathContext(int directoryHash, List<ByteString> laterNames) {
-    static final PathContext NONE = new PathContext(0, List.of());
-  }
-
   public CacheLoader(
       Environment environment,
       FleetView fleet,
@@ -70,73 +62,44 @@ public final class CacheLoader {
 
   /** Suspends {@code reader} until the fetch of {@code key} ends, with or without a result. */
   Suspension load(Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key) {
-    return load(reader, directory, cached, key, PathContext.NONE);
+    return load(reader, directory, cached, key, 0);
   }
 
   private Suspension load(
-      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, PathContext path) {
+      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     if (reader.getRequestClass() != RequestClass.PEER && reader.getReadSet().recordMiss()) {
       environment.meter().recordCacheMiss();
     }
     OwnedPartition owner = partitions.getOwned(directory.getChildPartition());
     if (owner == null) {
-      loadFromOwner(reader, directory, cached, key, path);
+      loadFromOwner(reader, directory, cached, key, pathHash);
     } else {
       store.requireCapacity();
-      Fetch fetch =
-          cached.joinFetch(
-              path.laterNames.isEmpty() ? widen(key, directory, cached) : key,
-              reader.createWaiter());
+      Fetch fetch = cached.joinFetch(widen(key, directory, cached), reader.createWaiter());
       if (fetch != null) {
         loadFromStore(
-            owner,
-            cached,
-            fetch,
-            path.laterNames,
-            reader.getRequestClass() == RequestClass.CLIENT_MUTATION);
+            owner, cached, fetch, reader.getRequestClass() == RequestClass.CLIENT_MUTATION);
       }
     }
     return new Suspension();
   }
 
-  /** Loads the range {@code key} of an owned directory, for a reader that has yet to ask. */
-  void readAhead(EntryRow directory, CachedDirectory cached, Fetch.Key key) {
-    OwnedPartition owner = partitions.getServing(directory.getChildPartition());
-    Fetch fetch = owner == null ? null : cached.joinFetch(key, new Waiter(() -> {}));
-    if (owner != null && fetch != null) {
-      loadFromStore(owner, cached, fetch, List.of(), /* forWrite= */ false);
-    }
-  }
-
-  /**
-   * Like {@link #load}, for the name {@code index} of {@code path}. Also loads the later names:
-   * from peers those of {@code path}, and from the store those of {@code fullPath}.
-   */
+  /** Like {@link #load}, for the name {@code index} of {@code path}. Prefetches the later names. */
   Suspension loadAncestor(
-      Reader reader,
-      EntryRow directory,
-      CachedDirectory cached,
-      SpatePath path,
-      int index,
-      SpatePath fullPath) {
+      Reader reader, EntryRow directory, CachedDirectory cached, SpatePath path, int index) {
     // A reader with locks must wound whoever delays its fetch, which takes the directory's id.
     WaitList prefetch =
         reader.getWaitPriority() == LockHolder.NO_PRIORITY
             ? prefetcher.handleMiss(reader, path, index, directory, cached)
             : null;
-    if (prefetch != null) {
-      return reader.suspendOn(prefetch);
-    }
-    // A copy of the last name would only delay its writers.
-    boolean owned = partitions.getOwned(directory.getChildPartition()) != null;
-    return load(
-        reader,
-        directory,
-        cached,
-        new Fetch.Key(new Name(path.getNameBytes(index)), 0),
-        new PathContext(
-            path.getPrefix(index).hashCode(),
-            PathEntries.listNames(owned ? fullPath : path, index + 1)));
+    return prefetch != null
+        ? reader.suspendOn(prefetch)
+        : load(
+            reader,
+            directory,
+            cached,
+            new Fetch.Key(new Name(path.getNameBytes(index)), 0),
+            path.getPrefix(index).hashCode());
   }
 
   /** An imported directory's first miss is often its only one, and a get is cheaper than a scan. */
@@ -153,11 +116,7 @@ public final class CacheLoader {
   }
 
   private void loadFromStore(
-      OwnedPartition owner,
-      CachedDirectory cached,
-      Fetch fetch,
-      List<ByteString> laterNames,
-      boolean forWrite) {
+      OwnedPartition owner, CachedDirectory cached, Fetch fetch, boolean forWrite) {
     Fetch.Key key = fetch.getKey();
     Read.Builder read =
         owner
@@ -168,20 +127,13 @@ public final class CacheLoader {
                     : RecordKeys.encodeEntryKey(cached.getId(), key.name().bytes()));
     if (key.limit() > 0) {
       read.setLimit(key.limit())
-          .setMaxBytes(Page.LARGE_PAGE_BYTES)
           .setEndKey(RecordKeys.encodeEntryKey(cached.getId(), Name.MAX.bytes()));
     }
     store.read(
         owner,
-        read.addAllPathNames(laterNames),
+        read,
         forWrite,
-        result ->
-            cached.endFetch(
-                fetch,
-                () -> {
-                  applyRows(owner, cached, key, result);
-                  PathEntries.fillFromStore(owner, read, result.getValuesList());
-                }));
+        result -> cached.endFetch(fetch, () -> applyRows(owner, cached, key, result)));
   }
 
   private void applyRows(
@@ -203,11 +155,7 @@ public final class CacheLoader {
         last = new Name(RecordKeys.decodeName(rows.getKeys(index)));
         cached.fill(last, rows.getValues(index));
       }
-      cached.cover(
-          key.name(),
-          rows.getKeysCount() < key.limit() && !rows.getTruncated()
-              ? Name.MAX
-              : last.getSuccessor());
+      cached.cover(key.name(), rows.getKeysCount() < key.limit() ? Name.MAX : last.getSuccessor());
     }
   }
 
@@ -220,34 +168,21 @@ public final class CacheLoader {
   }
 
   private void loadFromOwner(
-      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, PathContext path) {
+      Reader reader, EntryRow directory, CachedDirectory cached, Fetch.Key key, int pathHash) {
     Waiter waiter = reader.createWaiter();
     Fetch fetch = cached.joinFetch(key, waiter);
     if (fetch != null) {
-      CopyRequest.Builder request =
-          CopyRequest.newBuilder()
-              .setSharer(Objects.requireNonNull(fleet.getGeneration()))
+      LeaseId self = Objects.requireNonNull(fleet.getGeneration());
+      PartitionRequest.Builder request =
+          PeerClient.createRequest(directory, key.name())
+              .setLimit(key.limit())
+              .setDirectoryPathHash(pathHash)
               .setHoldMillis(reader.getReadSet().requestHoldMillis(directory.getId()))
               .setPinMillis(reader.getReadSet().getPinMillis());
-      if (key.limit() == 0) {
-        request
-            .getEntryBuilder()
-            .setDirectoryPathHash(path.directoryHash)
-            .addAllPathNames(path.laterNames);
-      } else {
-        request.setPageLimit(key.limit());
-      }
       environment.meter().recordPeerFetch();
-      PartitionCache copies = cached.getPartition();
-      long invalidationCount = copies.getInvalidationCount();
       peers.call(
-          PeerClient.createRequest(directory, key.name()).setFetch(request),
-          reply -> {
-            if (copies.getInvalidationCount() == invalidationCount) {
-              PathEntries.fillFromOwner(copies, path.laterNames, reply.getEntry());
-            }
-            onOwnerReply(cached, fetch, reply);
-          });
+          key.limit() == 0 ? request.setShareEntryWith(self) : request.setSharePageWith(self),
+          reply -> onOwnerReply(cached, fetch, reply));
     }
     if (reader.getWaitPriority() != LockHolder.NO_PRIORITY) {
       // The fetch may wait for a lock whose holder waits for one of this reader's.
@@ -266,13 +201,10 @@ public final class CacheLoader {
     if (reply.getStatus() != Status.OK) {
       environment.loop().schedule(PEER_RETRY_DELAY, () -> cached.endFetch(fetch, () -> {}));
     } else if (fetch.getKey().limit() == 0) {
-      cached.endFetch(fetch, () -> cached.fill(name, reply.getEntry().getRow()));
+      cached.endFetch(fetch, () -> cached.fill(name, reply.getAttributes()));
     } else {
       cached.endFetch(
-          fetch,
-          () ->
-              cached.fill(
-                  reply.getRange().getPage(), name, Name.decode(reply.getRange().getEndName())));
+          fetch, () -> cached.fill(reply.getPage(), name, Name.decode(reply.getEndName())));
     }
   }
 }

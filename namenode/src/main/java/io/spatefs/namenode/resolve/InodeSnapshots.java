@@ -12,7 +12,7 @@ import io.spatefs.namenode.partition.OwnedPartitions;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.wire.CopyRequest;
+import io.spatefs.protocol.wire.InodeRead;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -80,17 +80,17 @@ public final class InodeSnapshots {
 
   private void sendRead(InodeKey key, Snapshot snapshot) {
     nextSnapshots.put(key, new Snapshot());
-    CopyRequest.Builder read = CopyRequest.newBuilder().setInode(true);
+    InodeRead.Builder read = InodeRead.newBuilder();
     Consumer<PartitionReply.Builder> endFetch = requestCopy(key, read);
     environment.meter().recordPeerFetch();
     peers.call(
         PeerClient.createRequest(HardLinks.getInodeDirectory(key.partition), key.name)
-            .setFetch(read),
+            .setReadInode(read),
         reply -> {
           endFetch.accept(reply);
           if (reply.getStatus() == Status.OK) {
-            snapshot.value = reply.getEntry().getRow();
-            endRead(key, snapshot, !reply.getEntry().getShared());
+            snapshot.value = reply.getAttributes();
+            endRead(key, snapshot, !reply.getShared());
           } else {
             environment
                 .loop()
@@ -100,7 +100,7 @@ public final class InodeSnapshots {
   }
 
   /** Asks in {@code read} for a copy if this instance can keep one. Returns what caches it. */
-  private Consumer<PartitionReply.Builder> requestCopy(InodeKey key, CopyRequest.Builder read) {
+  private Consumer<PartitionReply.Builder> requestCopy(InodeKey key, InodeRead.Builder read) {
     LeaseId self = fleet.getGeneration();
     if (self == null || partitions.getOwned(key.partition) != null) {
       return _ -> {};
@@ -113,8 +113,8 @@ public final class InodeSnapshots {
         cached.endFetch(
             fetch,
             () -> {
-              if (reply.getEntry().getShared()) {
-                cached.fill(key.name, reply.getEntry().getRow());
+              if (reply.getShared()) {
+                cached.fill(key.name, reply.getAttributes());
               }
             });
   }

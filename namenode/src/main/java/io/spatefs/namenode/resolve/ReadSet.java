@@ -36,8 +36,7 @@ public final class ReadSet {
   private boolean awaitedInode;
   private long requiredSequence;
   private int maxDirectoryCount;
-  private int missedPathHash;
-  private int pathMissCount;
+  private int prefetchedPathHash;
   private boolean passedWatch;
   private boolean missedCache;
   private boolean lostCopies;
@@ -112,11 +111,6 @@ public final class ReadSet {
     return versions;
   }
 
-  /** Returns whether an inode may have been read from a snapshot, and not from the cache (H4). */
-  public boolean hasUsedSnapshot() {
-    return subscription != null;
-  }
-
   InodeSnapshots.@Nullable Subscription getSubscription() {
     return subscription;
   }
@@ -160,11 +154,12 @@ public final class ReadSet {
     return first;
   }
 
-  /** Counts a cache miss on {@code path}. Returns the number of consecutive ones on that path. */
-  int countPathMiss(SpatePath path) {
-    pathMissCount = missedPathHash == path.hashCode() ? pathMissCount + 1 : 1;
-    missedPathHash = path.hashCode();
-    return pathMissCount;
+  /** Returns whether the previous prefetch was for another path, or guessed other partitions. */
+  boolean recordPrefetch(SpatePath path, boolean inGroup) {
+    int hash = inGroup ? ~path.hashCode() : path.hashCode();
+    boolean other = prefetchedPathHash != hash;
+    prefetchedPathHash = hash;
+    return other;
   }
 
   /** Owners evict sharer records by age, and a long path can take longer than that to fetch. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads entries, paths and pages from cache, and suspends the reader for what is not valid. */
 public final class Resolver {
-  public static final int SEARCH_ACCESS = 1;
+  private static final int SEARCH_ACCESS = 1;
 
   private static final EntryRow ROOT_PARENT =
       EntryRow.newBuilder()
@@ -79,21 +79,15 @@ public final class Resolver {
     if (path.isRoot()) {
       return ROOT_PARENT;
     }
-    EntryRow parent = resolveDirectory(reader, principal, path.getParent(), path);
+    EntryRow parent = resolveDirectory(reader, principal, path.getParent());
     requireSearchable(principal, parent);
     return parent;
   }
 
   public EntryRow resolveDirectory(Reader reader, Principal principal, SpatePath path) {
-    return resolveDirectory(reader, principal, path, path);
-  }
-
-  /** A cache miss also loads the rest of {@code fullPath}, which starts with {@code path}. */
-  private EntryRow resolveDirectory(
-      Reader reader, Principal principal, SpatePath path, SpatePath fullPath) {
     CachedEntry[] entries = findMemoizedEntries(reader, path);
     if (entries == null) {
-      return filters.attachFilter(reader, walk(reader, principal, path, fullPath));
+      return filters.attachFilter(reader, walk(reader, principal, path));
     }
     int depth = entries.length - 1;
     for (int index = 0; index < depth; index++) {
@@ -116,7 +110,7 @@ public final class Resolver {
     SpatePath parent = path.getParent();
     CachedEntry[] memoized = findMemoizedEntries(reader, parent);
     if (memoized == null) {
-      walk(reader, Principal.SERVER, parent, path);
+      walk(reader, Principal.SERVER, parent);
     } else {
       entries.addAll(Arrays.asList(memoized));
     }
@@ -131,7 +125,7 @@ public final class Resolver {
     return reader.getReadSet().hasMissedCache() ? null : memo.find(path);
   }
 
-  private EntryRow walk(Reader reader, Principal principal, SpatePath path, SpatePath fullPath) {
+  private EntryRow walk(Reader reader, Principal principal, SpatePath path) {
     ReadSet reads = reader.getReadSet();
     int firstIndex = reads.getEntries().size();
     EntryRow directory = lookUp(reader, ROOT_PARENT, Name.MIN).getAttributes();
@@ -141,8 +135,7 @@ public final class Resolver {
       directory = selectFragment(reader, directory, name);
       CachedEntry entry = findCached(reader, directory, name);
       if (entry == null) {
-        throw loader.loadAncestor(
-            reader, directory, reads.getLastDirectory(), path, index, fullPath);
+        throw loader.loadAncestor(reader, directory, reads.getLastDirectory(), path, index);
       }
       if (!entry.exists()) {
         throw new OperationException(
@@ -285,36 +278,17 @@ public final class Resolver {
     throw new Suspension();
   }
 
-  /**
-   * Returns up to {@code limit} entries from {@code start}. Only the last page has fewer than both
-   * that and {@link Page#MAX_ENTRY_COUNT}.
-   */
+  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
   public Page readPage(Reader reader, EntryRow directory, Name start, int limit) {
     CachedDirectory cached = open(reader, directory);
     Page page = cached.readPage(start, limit);
-    Fetch.Key missing = findMissingRange(page, limit);
-    if (missing != null) {
-      throw loader.load(reader, directory, cached, missing);
-    }
-    if (page.hasMore() && !start.equals(Name.MIN)) {
-      // A reader of a later page probably continues, and the store can work while it does.
-      Page next = cached.readPage(page.end(), Math.min(limit, Page.MAX_ENTRY_COUNT));
-      missing = findMissingRange(next, limit);
-      if (missing != null) {
-        loader.readAhead(directory, cached, missing);
-      }
+    if (page.hasMore() && page.entries().size() < limit) {
+      // One more than is missing, to learn whether the listing ends there.
+      throw loader.load(
+          reader, directory, cached, new Fetch.Key(page.end(), limit - page.entries().size() + 1));
     }
     requireListable(reader, cached, start, page.end());
     return page;
-  }
-
-  /** Returns null if the cached {@code page} is long enough for a reader of {@code limit}. */
-  private static Fetch.@Nullable Key findMissingRange(Page page, int limit) {
-    int entryCount = page.entries().size();
-    // One more than is missing, to learn whether the listing ends there.
-    return page.hasMore() && entryCount < Math.min(limit, Page.MAX_ENTRY_COUNT)
-        ? new Fetch.Key(page.end(), limit - entryCount + 1)
-        : null;
   }
 
   /** Like {@link #readPage}. Keeps the encoding of a whole directory until that changes. */

@@ -10,7 +10,6 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Resolution;
 import io.spatefs.protocol.wire.Status;
@@ -157,7 +156,7 @@ public final class StoredIntent implements LockHolder {
     }
     TransactionId id = record.getIntent().getTransactionId();
     peers.call(
-        PartitionRequest.newBuilder().setPartition(id.getSourcePartition()).setQueryOutcome(id),
+        TransactionCoordinator.createRequest(id.getSourcePartition(), id).setQueryOutcome(true),
         reply -> {
           if (reply.getStatus() == Status.OK) {
             resolve(reply.getResolution());

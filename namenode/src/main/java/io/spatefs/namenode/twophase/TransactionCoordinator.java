@@ -7,13 +7,10 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.wire.CacheRequest;
 import io.spatefs.protocol.wire.Decision;
-import io.spatefs.protocol.wire.IntentRequest;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Resolution;
-import io.spatefs.protocol.wire.ResolutionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import io.spatefs.protocol.wire.TransactionId;
@@ -46,8 +43,7 @@ public final class TransactionCoordinator {
    * Asks {@code participant} to prepare {@code step} for {@code holder}, which runs in {@code
    * source}.
    */
-  public Preparation prepare(
-      OwnedPartition source, LockHolder holder, int participant, Step step, CacheRequest cache) {
+  public Preparation prepare(OwnedPartition source, LockHolder holder, int participant, Step step) {
     TransactionId id =
         TransactionId.newBuilder()
             .setSourcePartition(source.getIndex())
@@ -57,11 +53,7 @@ public final class TransactionCoordinator {
     Preparation preparation = new Preparation(id, participant, step);
     undecided.put(id, holder);
     peers.call(
-        PartitionRequest.newBuilder()
-            .setPartition(participant)
-            .setPriority(holder.getPriority())
-            .setPrepare(
-                IntentRequest.newBuilder().setTransactionId(id).setStep(step).setCache(cache)),
+        createRequest(participant, id).setPriority(holder.getPriority()).setPrepare(step),
         reply -> {
           if (preparation.getState() == Preparation.State.PREPARING) {
             preparation.recordReply(reply.build());
@@ -82,7 +74,7 @@ public final class TransactionCoordinator {
             Decision.newBuilder()
                 .setTransactionId(preparation.getId())
                 .setDestinationPartition(preparation.getPartition())
-                .setIntentId(preparation.getReply().getStep().getIntentId()))
+                .setIntentId(preparation.getReply().getIntentId()))
         .build();
   }
 
@@ -138,10 +130,8 @@ public final class TransactionCoordinator {
   private void sendDecision(StoredDecision stored) {
     Decision decision = stored.record.getDecision();
     peers.call(
-        createResolve(
-            decision.getDestinationPartition(),
-            decision.getTransactionId(),
-            Resolution.newBuilder().setCommittedIntentId(decision.getIntentId())),
+        createRequest(decision.getDestinationPartition(), decision.getTransactionId())
+            .setResolve(Resolution.newBuilder().setCommittedIntentId(decision.getIntentId())),
         reply -> {
           if (stored.partition.isServing() && reply.getStatus() != Status.OK) {
             loop.schedule(RETRY_DELAY, () -> sendDecision(stored));
@@ -157,8 +147,8 @@ public final class TransactionCoordinator {
   /** Sent once: if it is lost, the participant asks. */
   private void sendAbort(Preparation aborted) {
     peers.call(
-        createResolve(
-            aborted.getPartition(), aborted.getId(), Resolution.newBuilder().setAborted(true)),
+        createRequest(aborted.getPartition(), aborted.getId())
+            .setResolve(Resolution.newBuilder().setAborted(true)),
         _ -> {});
   }
 
@@ -166,10 +156,7 @@ public final class TransactionCoordinator {
     return status == Status.OK || Statuses.isRetryable(status);
   }
 
-  private static PartitionRequest.Builder createResolve(
-      int partition, TransactionId id, Resolution.Builder resolution) {
-    return PartitionRequest.newBuilder()
-        .setPartition(partition)
-        .setResolve(ResolutionRequest.newBuilder().setTransactionId(id).setResolution(resolution));
+  static PartitionRequest.Builder createRequest(int partition, TransactionId id) {
+    return PartitionRequest.newBuilder().setPartition(partition).setTransactionId(id);
   }
 }

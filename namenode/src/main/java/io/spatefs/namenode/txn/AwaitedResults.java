@@ -9,7 +9,6 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import io.spatefs.protocol.wire.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +54,6 @@ final class AwaitedResults {
     return result != null && result.value != null;
   }
 
-  /** Sends all {@code requests}, whose replies {@link #awaitReplies} returns in a later run. */
-  void startCalls(List<PartitionRequest> requests) {
-    requests.forEach(this::startCall);
-  }
-
   /** Sends all {@code requests} at once, and suspends until each has a final reply. */
   List<PartitionReply> awaitReplies(List<PartitionRequest> requests) {
     List<Result<PartitionReply>> results = requests.stream().map(this::startCall).toList();
@@ -72,8 +66,7 @@ final class AwaitedResults {
                 result.value != null
                     && Statuses.isRetryable(result.value.getStatus())
                     && results.contains(result))) {
-      throw transaction.backOff(
-          replies.stream().anyMatch(reply -> reply.getStatus() == Status.OVERLOADED));
+      throw transaction.backOff();
     }
     return replies;
   }

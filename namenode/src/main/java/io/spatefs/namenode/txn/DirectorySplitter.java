@@ -8,8 +8,8 @@ import io.spatefs.namenode.fragment.NameCollector;
 import io.spatefs.namenode.fragment.SplitPolicy;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.partition.OwnedPartition;
-import io.spatefs.namenode.partition.StoreReader;
 import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.resolve.StoreReader;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
@@ -26,6 +26,9 @@ import java.util.function.Supplier;
 
 /** Starts the split of an owned directory that has become hot: collects its names first (F2). */
 public final class DirectorySplitter {
+  /** Bounds the filter, which is one row, to 1.25 MiB. */
+  private static final int MAX_NAME_COUNT = 1 << 20;
+
   private static final int SAMPLE_SIZE = 64;
   private static final Duration OVERSIZED_RETRY_DELAY = Duration.ofMinutes(10);
 
@@ -53,14 +56,6 @@ public final class DirectorySplitter {
                 : 0);
   }
 
-  void recordOperation(long directoryId) {
-    policy.recordOperation(directoryId);
-  }
-
-  void recordGroup(long directoryId) {
-    policy.recordGroup(directoryId, environment.loop().getMonotonicNanos());
-  }
-
   /** Counts a new name of {@code directory}, whose entry {@code locator} supplies. */
   void recordAddition(
       OwnedPartition partition,
@@ -70,8 +65,7 @@ public final class DirectorySplitter {
     long id = directory.getId();
     if (directory.getFragment()
         || id == RecordKeys.ROOT_ID
-        || !policy.recordAddition(
-            partition.getIndex(), id, internalRename, environment.loop().getMonotonicNanos())
+        || !policy.recordAddition(id, internalRename, environment.loop().getMonotonicNanos())
         || partition.getNameCollectors().containsKey(id)
         || oversizedDirectoryIds.contains(id)) {
       return;
@@ -93,8 +87,7 @@ public final class DirectorySplitter {
               .getLog()
               .createRead(RecordKeys.encodeEntryKey(split.directoryId, start.bytes()))
               .setEndKey(RecordKeys.encodeEntryKey(split.directoryId, Name.MAX.bytes()))
-              .setLimit(Page.LARGE_PAGE_ENTRY_COUNT)
-              .setMaxBytes(Page.LARGE_PAGE_BYTES),
+              .setLimit(Page.MAX_ENTRY_COUNT),
           /* urgent= */ true,
           rows -> addRows(split, rows));
     }
@@ -111,16 +104,16 @@ public final class DirectorySplitter {
     }
     if (rows.getFenced()) {
       endSplit(split);
-    } else if (split.names.getNameCount() > NameCollector.MAX_NAME_COUNT) {
+    } else if (split.names.getNameCount() > MAX_NAME_COUNT) {
       oversizedDirectoryIds.add(split.directoryId);
       long id = split.directoryId;
       environment.loop().schedule(OVERSIZED_RETRY_DELAY, () -> oversizedDirectoryIds.remove(id));
       endSplit(split);
-    } else if (names.size() == Page.LARGE_PAGE_ENTRY_COUNT || rows.getTruncated()) {
+    } else if (names.size() == Page.MAX_ENTRY_COUNT) {
       scanNames(split, names.getLast().getSuccessor());
     } else {
       split.names.markComplete();
-      split.partition.getGrants().suspendDirectory(split.directoryId, () -> requestSplit(split));
+      requestSplit(split);
     }
   }
 
@@ -128,7 +121,6 @@ public final class DirectorySplitter {
   private void requestSplit(Split split) {
     List<Integer> fragmentPartitions =
         Fragments.placeFragments(
-            split.directoryId,
             split.partition.getIndex(),
             SplitPolicy.selectFragmentCount(split.sample),
             environment.options().partitionCount());
@@ -145,6 +137,5 @@ public final class DirectorySplitter {
 
   private static void endSplit(Split split) {
     split.partition.getNameCollectors().remove(split.directoryId);
-    split.partition.getGrants().resumeDirectory(split.directoryId);
   }
 }

@@ -5,28 +5,24 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
-import io.spatefs.namenode.cache.PageBuilder;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.peer.PeerClient;
-import io.spatefs.protocol.BaseFilter;
 import io.spatefs.protocol.Fragments;
-import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.EntryRow;
-import io.spatefs.protocol.wire.FragmentRead;
-import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of a split directory (F3). It reads all fragments, and then has each validate its part.
- * The run that sends the validations is the listing's linearization point.
+ * One page of a split directory (F3). It reads all fragments, merges and encodes their pages in one
+ * run, and then has each fragment validate its page. That run is the listing's linearization point.
  */
 final class FragmentListing {
   private static final int MIN_LOCK_MILLIS = 32;
@@ -37,9 +33,8 @@ final class FragmentListing {
   private int failureCount;
   private @Nullable Candidate candidate;
 
-  /** {@code encoded} is null until the page has been merged. */
   private record Candidate(
-      @Nullable ByteString encoded, long requiredSequence, List<PartitionRequest> validations) {}
+      ByteString encoded, long requiredSequence, List<PartitionRequest> validations) {}
 
   FragmentListing(OwnerTransaction transaction, long directoryId) {
     this.transaction = transaction;
@@ -53,60 +48,33 @@ final class FragmentListing {
   ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     List<PartitionRequest> reads = createReads(directory, start, limit);
-    List<PartitionReply> replies = transaction.callAll(reads);
     if (candidate == null) {
-      // Inodes must be read in this run. Other pages are merged while the ranges are validated.
+      List<PartitionReply> replies = transaction.callAll(reads);
+      Page page = mergePages(replies, limit);
       candidate =
           new Candidate(
-              hasLinks(replies) ? encodePage(mergePages(replies, limit), encoder) : null,
+              encodePage(page, encoder),
               transaction.getReadSet().getRequiredSequence(),
-              createValidations(reads, replies));
-      transaction.getResults().startCalls(candidate.validations);
-      throw transaction.yieldToNetwork();
+              IntStream.range(0, reads.size())
+                  .mapToObj(
+                      index ->
+                          reads.get(index).toBuilder()
+                              .setName(page.end().encode())
+                              .setValidateFragment(replies.get(index).getRangeReadId())
+                              .build())
+                  .toList());
     }
-    ByteString encoded =
-        candidate.encoded != null
-            ? candidate.encoded
-            : encodePage(mergePages(replies, limit), encoder);
-    candidate = new Candidate(encoded, candidate.requiredSequence, candidate.validations);
     if (transaction.callAll(candidate.validations).stream()
             .allMatch(reply -> reply.getStatus() == Status.OK)
-        && !encoded.isEmpty()) {
+        && !candidate.encoded.isEmpty()) {
       transaction.getReadSet().requireDurable(candidate.requiredSequence);
-      return encoded;
+      return candidate.encoded;
     }
     reads.forEach(transaction.getResults()::discardCall);
     candidate.validations.forEach(transaction.getResults()::discardCall);
     candidate = null;
     failureCount++;
     throw transaction.backOff();
-  }
-
-  private static boolean hasLinks(List<PartitionReply> replies) {
-    return replies.stream()
-        .anyMatch(
-            reply ->
-                reply.getRange().getPage().getAttributesList().stream()
-                    .anyMatch(HardLinks::isLink));
-  }
-
-  private static List<PartitionRequest> createValidations(
-      List<PartitionRequest> reads, List<PartitionReply> replies) {
-    ByteString end = findCommonEnd(replies).encode();
-    return IntStream.range(0, reads.size())
-        .mapToObj(
-            index ->
-                reads.get(index).toBuilder()
-                    .setName(end)
-                    .setValidateFragment(replies.get(index).getRange().getReadId())
-                    .build())
-        .toList();
-  }
-
-  /** Returns the end of the range that all of {@code replies} cover. */
-  private static Name findCommonEnd(List<PartitionReply> replies) {
-    return Collections.min(
-        Lists.transform(replies, reply -> Name.decode(reply.getRange().getEndName())));
   }
 
   /** Returns no bytes if the inode of a link is gone, which means that {@code page} is stale. */
@@ -122,49 +90,45 @@ final class FragmentListing {
   }
 
   private List<PartitionRequest> createReads(EntryRow directory, Name start, int limit) {
-    // Four standard deviations make a short page unlikely.
-    double meanCount = (double) limit / (directory.getFragmentPartitionsCount() - 1);
-    int fragmentLimit = Math.min(limit, (int) (meanCount + 4 * Math.sqrt(meanCount)) + 10);
-    // All names from before the split may be in the range, with the filter's false positives.
-    int baseLimit =
-        Math.min(
-            limit,
-            fragmentLimit + BaseFilter.getNameCapacity(directory.getBaseFilter()) + limit / 64);
+    // The margin makes a short page unlikely. The base may have all names of the range.
+    int fragmentLimit =
+        Math.min(limit, 3 * limit / (2 * directory.getFragmentPartitionsCount()) + 20);
     return Fragments.listFragments(directory).stream()
         .map(
             fragment ->
                 PeerClient.createRequest(fragment, start)
+                    .setLimit(
+                        fragment.getChildPartition() == directory.getChildPartition()
+                            ? limit
+                            : fragmentLimit)
                     .setPriority(transaction.getPriority())
-                    .setReadFragment(
-                        FragmentRead.newBuilder()
-                            .setLimit(
-                                fragment.getChildPartition() == directory.getChildPartition()
-                                    ? baseLimit
-                                    : fragmentLimit)
-                            .setHoldMillis(
-                                MIN_LOCK_MILLIS << Math.min(failureCount, MAX_LOCK_DOUBLING_COUNT)))
+                    .setHoldMillis(
+                        MIN_LOCK_MILLIS << Math.min(failureCount, MAX_LOCK_DOUBLING_COUNT))
+                    .setReadFragment(true)
                     .build())
         .toList();
   }
 
+  /** Returns up to {@code limit} entries of the range that all of {@code replies} cover. */
   private Page mergePages(List<PartitionReply> replies, int limit) {
-    List<CachedEntry> entries = new ArrayList<>();
+    Name end = Collections.min(Lists.transform(replies, reply -> Name.decode(reply.getEndName())));
+    List<Map.Entry<Name, ByteString>> rows = new ArrayList<>();
     for (PartitionReply reply : replies) {
-      ListingPage part = reply.getRange().getPage();
-      for (int index = 0; index < part.getNamesCount(); index++) {
-        entries.add(
-            CachedEntry.createDurable(
-                Name.decode(part.getNames(index)), part.getAttributes(index)));
+      for (int index = 0; index < reply.getPage().getNamesCount(); index++) {
+        Name name = Name.decode(reply.getPage().getNames(index));
+        if (!name.isBefore(end)) {
+          break;
+        }
+        rows.add(Map.entry(name, reply.getPage().getAttributes(index)));
       }
     }
-    entries.sort(CachedEntry::compareNames);
-    Name end = findCommonEnd(replies);
-    PageBuilder page = new PageBuilder(directoryId, limit);
-    for (CachedEntry entry : entries) {
-      if (entry.compareName(end) >= 0 || !page.addEntry(entry)) {
-        break;
-      }
-    }
-    return page.build(end);
+    rows.sort(Map.Entry.comparingByKey());
+    return new Page(
+        directoryId,
+        rows.stream()
+            .limit(limit)
+            .map(row -> CachedEntry.createDurable(row.getKey(), row.getValue()))
+            .toList(),
+        rows.size() > limit ? rows.get(limit - 1).getKey().getSuccessor() : end);
   }
 }

@@ -12,8 +12,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Asks all fragments of a split directory for their last change, once for many readers (F4). */
+/**
+ * Reads the child change time of split directories (F4). It is {@link #LEAD_MICROS} after the last
+ * change, or the present if that is earlier, so a fragment with a recent change need not ask the
+ * others.
+ */
 public final class FragmentTimes {
+  private static final long LEAD_MICROS = 250_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final EventLoop loop;
@@ -33,18 +38,6 @@ public final class FragmentTimes {
       directoryId = directory.getId();
       missingReplyCount = directory.getFragmentPartitionsCount();
     }
-
-    boolean isCompleteFor(EntryRow directory) {
-      return directoryId == directory.getId() && missingReplyCount == 0;
-    }
-
-    long getLastChangeMicros() {
-      return lastChangeMicros;
-    }
-
-    WaitList getWaiters() {
-      return waiters;
-    }
   }
 
   public FragmentTimes(EventLoop loop, PeerClient peers) {
@@ -52,14 +45,28 @@ public final class FragmentTimes {
     this.peers = peers;
   }
 
-  /** Returns a query that is sent now, or after the one in flight if it has waiters by then. */
-  Query joinQuery(EntryRow directory) {
-    Query query = nextQueries.get(directory.getId());
+  long readChildChangeMicros(OwnerTransaction transaction, EntryRow directory) {
+    long nowMicros = transaction.getTimeMicros();
+    Query query = transaction.getTimeQuery();
+    if (query != null && query.directoryId == directory.getId() && query.missingReplyCount == 0) {
+      // An mtime that was set explicitly after the last change must not be overtaken.
+      return query.lastChangeMicros <= directory.getMtimeSetMicros()
+          ? query.lastChangeMicros
+          : Math.clamp(nowMicros, query.lastChangeMicros, query.lastChangeMicros + LEAD_MICROS);
+    }
+    long localMicros =
+        transaction.readChildChangeMicros(
+            Fragments.getFragment(directory, transaction.getPartitionIndex()));
+    if (localMicros > directory.getMtimeSetMicros() && nowMicros <= localMicros + LEAD_MICROS) {
+      return Math.max(nowMicros, localMicros);
+    }
+    query = nextQueries.get(directory.getId());
     if (query == null) {
       query = new Query(directory);
       sendQuery(directory, query);
     }
-    return query;
+    transaction.setTimeQuery(query);
+    throw transaction.suspendOn(query.waiters);
   }
 
   private void sendQuery(EntryRow directory, Query query) {

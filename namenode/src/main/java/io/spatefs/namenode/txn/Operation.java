@@ -8,8 +8,11 @@ public interface Operation<R> {
   /** Throws an {@link OperationException} to fail without any effect. */
   R run(Transaction transaction);
 
-  /** Returns whether any attempt may run again at any time, so that no outcome is stored (E1). */
-  default boolean isIdempotent() {
+  /**
+   * Returns whether the operation is a mutation that looks for work, and may run twice if it finds
+   * none. A run without writes then stores no outcome, and so needs no commit.
+   */
+  default boolean isPoll() {
     return false;
   }
 

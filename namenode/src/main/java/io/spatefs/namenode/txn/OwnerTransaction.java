@@ -3,32 +3,46 @@ package io.spatefs.namenode.txn;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.commit.WriteSet;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.partition.OwnedPartition;
+import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.resolve.ReadSet;
+import io.spatefs.namenode.resolve.Reader;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.wait.Suspension;
+import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.CacheRequest;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +51,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most transactions are one cached read, so the parts that others need are created on demand.
  */
-public final class OwnerTransaction extends PartitionTransaction {
+public final class OwnerTransaction implements Transaction, Reader {
+  private final TransactionServices services;
   private final Procedure<?> procedure;
   private final Runnable resume;
-
+  private final ReadSet reads = new ReadSet();
   private @Nullable OwnedPartition partition;
   private @Nullable WriteSet writes;
   private @Nullable LockSet locks;
@@ -48,27 +63,28 @@ public final class OwnerTransaction extends PartitionTransaction {
   private @Nullable PreparedSteps steps;
   private PrepareLimiter.@Nullable Permit preparePermit;
   private @Nullable SubtreePermission subtreePermission;
-  private @Nullable FragmentReads fragmentReads;
+  private @Nullable FragmentListing fragmentListing;
+  private FragmentTimes.@Nullable Query timeQuery;
   private @Nullable Runnable commitAction;
-  private @Nullable Resumption resumption;
+  private @Nullable Waiter waiter;
   private long[] ids = LongArrays.EMPTY_ARRAY;
   private int usedIdCount;
   private long timeMicros;
-
+  private int woundCount;
+  private boolean loadRecorded;
+  private boolean additionRecorded;
   private boolean progressed;
 
   /** {@code resume} schedules the next run of {@code procedure}. */
   public OwnerTransaction(TransactionServices services, Procedure<?> procedure, Runnable resume) {
-    super(services);
+    this.services = services;
     this.procedure = procedure;
     this.resume = resume;
   }
 
   /** Moves to {@code next}, or to no partition, and releases all that the transaction holds. */
   public void bind(@Nullable OwnedPartition next) {
-    if (resumption != null) {
-      resumption.cancelWaiter();
-    }
+    cancelWaiter();
     reads.unpinDirectories();
     if (partition != null) {
       releaseLocks();
@@ -82,7 +98,7 @@ public final class OwnerTransaction extends PartitionTransaction {
     partition = next;
     locks = null;
     results = null;
-    fragmentReads = null;
+    fragmentListing = null;
     ids = LongArrays.EMPTY_ARRAY;
   }
 
@@ -109,7 +125,6 @@ public final class OwnerTransaction extends PartitionTransaction {
     boolean distributed = steps != null && !steps.isEmpty();
     if (writes != null || distributed) {
       WriteSet decided = getWrites();
-      awaitIfPresent(getPartition().findClaimQueue());
       prepareWrites();
       if (steps != null) {
         steps.commit(decided);
@@ -125,9 +140,32 @@ public final class OwnerTransaction extends PartitionTransaction {
   /** Returns only if the buffered writes may be applied in this run (C1). */
   public void prepareWrites() {
     if (writes != null && !writes.getEntries().isEmpty()) {
+      awaitRangeLocks(writes);
       getLocks().prepareWrites(writes, null);
-      getPartition().getGrants().recordWrites(writes, getCacheRequest().getCacheId());
     }
+  }
+
+  /**
+   * Suspends while a listing has locked one of {@code buffered}. The listing may wait for entry
+   * locks.
+   */
+  private void awaitRangeLocks(WriteSet buffered) {
+    for (WriteSet.EntryWrite write : buffered.getEntries()) {
+      WaitList queue =
+          getPartition().getRangeReads().findWriterQueue(write.directory().getId(), write.name());
+      if (queue != null) {
+        releaseLocks();
+        throw suspendOn(queue);
+      }
+    }
+  }
+
+  FragmentTimes.@Nullable Query getTimeQuery() {
+    return timeQuery;
+  }
+
+  void setTimeQuery(FragmentTimes.Query query) {
+    timeQuery = query;
   }
 
   /** Runs {@code action} right after the writes of this run are applied, if they are. */
@@ -149,13 +187,13 @@ public final class OwnerTransaction extends PartitionTransaction {
     progressed = true;
   }
 
-  /** Returns false only if the transaction has never asked for a lock or a permit. */
-  public boolean mayBlockOthers() {
-    return locks != null || preparePermit != null;
+  public OwnedPartition getPartition() {
+    checkState(partition != null, "a read replica has no partition to lock or write");
+    return Objects.requireNonNull(partition);
   }
 
   public boolean wasWounded() {
-    return resumption != null && resumption.wasWounded();
+    return woundCount > 0;
   }
 
   /** Like {@link #readRows}, for several reads at once. */
@@ -165,24 +203,8 @@ public final class OwnerTransaction extends PartitionTransaction {
 
   /** Resumes after a short random delay, in which the winner of a conflict can proceed. */
   Suspension backOff() {
-    return backOff(/* overloaded= */ false);
-  }
-
-  /** Like {@link #backOff()}. The delay doubles with each refusal by an overloaded peer. */
-  Suspension backOff(boolean overloaded) {
-    getResumption().scheduleAfterBackoff(overloaded);
+    resumeAfterRandomDelay(1);
     return new Suspension();
-  }
-
-  /** Resumes once the loop has written to its sockets. */
-  Suspension yieldToNetwork() {
-    // A timer, unlike a task, runs after the buffered sends are flushed.
-    services.environment().loop().schedule(Duration.ofNanos(1), createWaiter()::wake);
-    return new Suspension();
-  }
-
-  CacheRequest getCacheRequest() {
-    return procedure.getCacheRequest();
   }
 
   boolean holdsLocks() {
@@ -211,13 +233,6 @@ public final class OwnerTransaction extends PartitionTransaction {
     return results;
   }
 
-  private Resumption getResumption() {
-    if (resumption == null) {
-      resumption = new Resumption(services.environment().loop(), resume);
-    }
-    return resumption;
-  }
-
   private LockSet getLocks() {
     if (locks == null) {
       locks = new LockSet(this, getPartition());
@@ -225,17 +240,28 @@ public final class OwnerTransaction extends PartitionTransaction {
     return locks;
   }
 
-  private FragmentReads getFragmentReads() {
-    if (fragmentReads == null) {
-      fragmentReads = new FragmentReads(services.fragmentTimes(), this);
-    }
-    return fragmentReads;
-  }
-
   private void endRun() {
     if (locks != null) {
       locks.endRun();
     }
+  }
+
+  private void resumeAfterRandomDelay(int delayFactor) {
+    EventLoop loop = services.environment().loop();
+    loop.schedule(
+        Duration.ofMillis(2 + loop.getRandom().nextInt(10 * delayFactor)), createWaiter()::wake);
+  }
+
+  private void cancelWaiter() {
+    if (waiter != null) {
+      waiter.cancel();
+      waiter = null;
+    }
+  }
+
+  @Override
+  public ReadSet getReadSet() {
+    return reads;
   }
 
   @Override
@@ -262,17 +288,36 @@ public final class OwnerTransaction extends PartitionTransaction {
   @Override
   public void wound() {
     releaseLocks();
-    getResumption().scheduleAfterWound();
+    // Repeated wounds mean that the winner needs longer, for example to fetch the rest of its path.
+    resumeAfterRandomDelay(1 << Math.clamp(woundCount++ - 1L, 0, 6));
   }
 
   @Override
   public Waiter createWaiter() {
-    return getResumption().createWaiter();
+    cancelWaiter();
+    Waiter created = new Waiter(resume);
+    waiter = created;
+    return created;
   }
 
   @Override
   public int getPartitionIndex() {
     return procedure.getPartitionIndex();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return services.environment().options().partitionCount();
+  }
+
+  @Override
+  public PartitionHeaderOrBuilder getHeader() {
+    return getPartition().getLog().getHeader();
+  }
+
+  @Override
+  public long getEpoch() {
+    return getPartition().getLog().getEpoch();
   }
 
   @Override
@@ -301,13 +346,46 @@ public final class OwnerTransaction extends PartitionTransaction {
   }
 
   @Override
-  @Nullable WriteSet findWrites() {
-    return writes;
+  public void discardWrites() {
+    writes = null;
   }
 
   @Override
-  public void discardWrites() {
-    writes = null;
+  public <T> void forEachInParallel(List<T> items, Consumer<T> reader) {
+    Suspension last = null;
+    for (T item : items) {
+      try {
+        reader.accept(item);
+      } catch (Suspension suspension) {
+        last = suspension;
+      } catch (OperationException e) {
+        // This operation's own reads may fill the bound, so it continues when they have returned.
+        throw last != null && e.getStatus() == Status.OVERLOADED ? last : e;
+      }
+    }
+    if (last != null) {
+      throw last;
+    }
+  }
+
+  @Override
+  public EntryRow resolveParent(Principal principal, SpatePath path) {
+    return services.resolver().resolveParent(this, principal, path);
+  }
+
+  @Override
+  public EntryRow resolveDirectory(Principal principal, SpatePath path) {
+    return services.resolver().resolveDirectory(this, principal, path);
+  }
+
+  @Override
+  public List<EntryRow> resolveAncestors(SpatePath path) {
+    return services.resolver().resolveAncestors(this, path);
+  }
+
+  @Override
+  public boolean hasPassedWatch() {
+    return reads.hasPassedWatch();
   }
 
   @Override
@@ -323,28 +401,82 @@ public final class OwnerTransaction extends PartitionTransaction {
   }
 
   @Override
+  public ByteString readInodeSnapshot(EntryRow directory, Name name) {
+    checkState(getRequestClass() == RequestClass.CLIENT_READ, "only a read may use a snapshot");
+    return services.resolver().readInodeSnapshot(this, directory, name);
+  }
+
+  @Override
   public boolean hasDiscardedStepError() {
     return steps != null && steps.hasDiscardedError();
   }
 
   @Override
+  public void ignoreVersion(CachedEntry entry) {
+    reads.getEntries().removeIf(entry::equals);
+  }
+
+  @Override
+  public Page readPage(EntryRow directory, Name start, int limit) {
+    return services.resolver().readPage(this, directory, start, limit);
+  }
+
+  @Override
   public ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
-    return Fragments.isSplit(directory)
-        ? getFragmentReads().readEncodedPage(directory, start, limit, encoder)
-        : services.resolver().readEncodedPage(this, directory, start, limit, encoder);
+    if (Fragments.isSplit(directory)) {
+      if (fragmentListing == null || fragmentListing.getDirectoryId() != directory.getId()) {
+        fragmentListing = new FragmentListing(this, directory.getId());
+      }
+      return fragmentListing.readEncodedPage(directory, start, limit, encoder);
+    }
+    return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
+  }
+
+  @Override
+  public @Nullable Page findReclaimableChildren(EntryRow directory, int limit) {
+    OwnedPartition owned = getPartition();
+    Page page = owned.openDirectory(directory).readPage(Name.MIN, limit);
+    if (page.hasMore()
+        || owned.getLocks().findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE)
+            != null) {
+      return null;
+    }
+    owned.recordPossibleRemoval(directory);
+    return page;
   }
 
   @Override
   public long readChildChangeMicros(EntryRow directory) {
-    return Fragments.isSplit(directory)
-        ? getFragmentReads().readChildChangeMicros(directory)
-        : services.resolver().readChildChangeMicros(this, directory);
+    if (Fragments.isSplit(directory)) {
+      return services.fragmentTimes().readChildChangeMicros(this, directory);
+    }
+    return services.resolver().readChildChangeMicros(this, directory);
   }
 
   @Override
   public ReadResult readRows(Read.Builder read) {
     return readAllRows(List.of(read.build())).getFirst();
+  }
+
+  @Override
+  public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
+    services.resolver().requireListable(this, directory, start);
+    return readRows(
+        filter
+            .setKey(RecordKeys.encodeEntryKey(directory.getId(), start.bytes()))
+            .setEndKey(RecordKeys.encodeEntryKey(directory.getId(), Name.MAX.bytes())));
+  }
+
+  @Override
+  public @Nullable ByteString findImmutableRow(ByteString key) {
+    return services.immutableRows().getIfPresent(key);
+  }
+
+  @Override
+  public void putImmutableRow(ByteString key, ByteString value) {
+    getWrites().writeRow(key, value);
+    services.immutableRows().put(key, value);
   }
 
   @Override
@@ -398,6 +530,7 @@ public final class OwnerTransaction extends PartitionTransaction {
     checkState(
         otherPartition != getPartitionIndex(), "a step in the own partition needs no intent");
     awaitStepCapacity(otherPartition);
+    awaitRangeLocks(getWrites());
     getLocks().prepareWrites(getWrites(), Lock.Mode.WRITE);
     if (steps == null) {
       steps = new PreparedSteps(services.coordinator(), this);
@@ -412,5 +545,64 @@ public final class OwnerTransaction extends PartitionTransaction {
       subtreePermission = new SubtreePermission(services.watches(), this);
     }
     subtreePermission.requireRemovable(remover, path, parent, entry);
+  }
+
+  @Override
+  public void requireLatestEpoch() {
+    reads.requireDurable(getPartition().getLog().appendFence());
+  }
+
+  @Override
+  public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {
+    CachedDirectory cached = getPartition().openDirectory(directory);
+    if (!cached.isConfirmed(directory.getFragment()) && getPartition().mayBeRemoved(directory)) {
+      PartitionRequest.Builder request =
+          PeerClient.createConfirmation(
+              locator.get(), directory.getId(), cached.getConfirmationSequence());
+      request.getConfirmDirectoryBuilder().setExpectedSplit(directory.getFragment());
+      if (call(request.setPriority(getWaitPriority()).build()).getStatus() != Status.OK) {
+        throw new OperationException(
+            Status.UNAVAILABLE, "directory " + directory.getId() + " was just moved or removed");
+      }
+    }
+    cached.markConfirmed(directory.getFragment());
+    if (!additionRecorded) {
+      additionRecorded = true;
+      boolean internalRename = writes != null && writes.removesChildOf(directory.getId());
+      services.splitter().recordAddition(getPartition(), directory, internalRename, locator);
+    }
+  }
+
+  @Override
+  public void recordLoad(SpatePath path, int depth) {
+    if (!loadRecorded) {
+      loadRecorded = true;
+      services
+          .environment()
+          .meter()
+          .recordOperation(
+              getPartitionIndex(), getRequestClass() == RequestClass.CLIENT_MUTATION, path, depth);
+    }
+  }
+
+  @Override
+  public int getAddedSubdirectoryCount(EntryRow directory) {
+    return getPartition().openDirectory(directory).getAddedSubdirectoryCount();
+  }
+
+  @Override
+  public boolean isKnownLeaf(EntryRow directory) {
+    Page page = getPartition().openDirectory(directory).readPage(Name.MIN, Page.MAX_ENTRY_COUNT);
+    return !page.hasMore()
+        && page.entries().stream().noneMatch(entry -> EntryRows.isDirectory(entry.getEncoded()))
+        && getPartition()
+                .getLocks()
+                .findInRange(directory.getId(), Name.MIN, Name.MAX, Lock.Mode.WRITE)
+            == null;
+  }
+
+  @Override
+  public void recordPath(EntryRow directory, SpatePath path) {
+    getPartition().openDirectory(directory).setPathHash(path.hashCode());
   }
 }

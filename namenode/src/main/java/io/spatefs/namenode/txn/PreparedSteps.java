@@ -5,7 +5,6 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.twophase.Preparation;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
-import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.Status;
@@ -49,12 +48,7 @@ final class PreparedSteps {
       abortFrom(usedCount);
       prepared.add(
           new Prepared(
-              coordinator.prepare(
-                  transaction.getPartition(),
-                  transaction,
-                  partition,
-                  step,
-                  transaction.getCacheRequest()),
+              coordinator.prepare(transaction.getPartition(), transaction, partition, step),
               List.copyOf(readEntries)));
     }
     Prepared current = prepared.get(usedCount);
@@ -71,21 +65,12 @@ final class PreparedSteps {
     if (reply.getStatus() == Status.REDIRECT) {
       throw new OperationException(reply.getClientReply().toBuilder());
     }
-    if (Statuses.isRetryable(reply.getStatus())) {
-      throw transaction.backOff(reply.getStatus() == Status.OVERLOADED);
-    }
     // The error holds only if all that led to the step was valid at the moment that it was found.
-    if (current.readEntries.equals(readEntries)) {
+    if (!Statuses.isRetryable(reply.getStatus()) && current.readEntries.equals(readEntries)) {
       throw new OperationException(reply.getStatus());
     }
-    // Two transactions that keep outdating each other's errors need a random delay.
-    if (errorDiscarded) {
-      throw transaction.backOff();
-    }
-    errorDiscarded = true;
-    // A first backoff would outlast the time for which an inode's owner keeps a copy valid (H4).
-    transaction.createWaiter().wake();
-    throw new Suspension();
+    errorDiscarded |= !Statuses.isRetryable(reply.getStatus());
+    throw transaction.backOff();
   }
 
   /** Adds a decision to {@code writes} for each step of this run, and aborts the others. */

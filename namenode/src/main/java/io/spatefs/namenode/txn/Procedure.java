@@ -2,7 +2,6 @@ package io.spatefs.namenode.txn;
 
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.resolve.RequestClass;
-import io.spatefs.protocol.wire.CacheRequest;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
@@ -43,14 +42,6 @@ public interface Procedure<R> {
   default void refuse(Status status, String message) {
     respond(createError(new OperationException(status, message)));
   }
-
-  /** Returns whether no user waits for the procedure, so that it runs in the background class. */
-  default boolean isBackground() {
-    return false;
-  }
-
-  /** Returns the client cache for which the procedure writes, and the keys that it has released. */
-  CacheRequest getCacheRequest();
 
   /** Returns whether a read replica may run the procedure. */
   default boolean isReplicaRead() {

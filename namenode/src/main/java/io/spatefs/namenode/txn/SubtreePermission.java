@@ -7,6 +7,7 @@ import io.spatefs.namenode.removal.RemovalCheck;
 import io.spatefs.namenode.removal.RemovalRules;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.removal.WatchedSubtree;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.EntryRow;
@@ -65,8 +66,11 @@ final class SubtreePermission {
     PartitionReply reply = transaction.call(awaited.request);
     transaction.getResults().discardCall(awaited.request);
     proof = null;
-    EntryRow directory = reply.getStatus() == Status.OK ? reply.getSummary().getDirectory() : null;
-    if (directory != null && rules.isObstacle(directory, reply.getSummary())) {
+    EntryRow directory =
+        reply.getStatus() == Status.OK
+            ? Messages.parse(EntryRow.parser(), reply.getAttributes())
+            : null;
+    if (directory != null && rules.isObstacle(directory, reply)) {
       awaited.subtree.endCheck(awaited.check);
       throw new OperationException(Status.PERMISSION_DENIED);
     }

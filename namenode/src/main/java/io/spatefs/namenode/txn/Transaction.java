@@ -15,7 +15,6 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import io.spatefs.protocol.wire.SessionState;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.List;
@@ -97,10 +96,7 @@ public interface Transaction {
   /** Returns whether a step's error was discarded because an entry that led to it had changed. */
   boolean hasDiscardedStepError();
 
-  /**
-   * Returns up to {@code limit} entries from {@code start}. Only the last page has fewer than both
-   * that and {@link Page#MAX_ENTRY_COUNT}.
-   */
+  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
   Page readPage(EntryRow directory, Name start, int limit);
 
   /**
@@ -111,15 +107,13 @@ public interface Transaction {
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder);
 
   /**
-   * Returns all children of the owned {@code directory}. Never waits: returns null if they are more
-   * than {@code limit}, not cached, or locked.
+   * Returns all children of the owned {@code directory}, which this run makes or finds unreachable,
+   * and makes additions to it need a confirmation (L8). Never waits: returns null if the children
+   * are more than {@code limit}, not cached, or locked.
    */
-  default @Nullable Page findUnlockedChildren(EntryRow directory, int limit) {
+  default @Nullable Page findReclaimableChildren(EntryRow directory, int limit) {
     return null;
   }
-
-  /** Makes additions to the owned {@code directory} need a confirmation that it exists (L8). */
-  default void recordPossibleRemoval(EntryRow directory) {}
 
   /** Returns when a child of {@code directory} last changed, or 0 if none has. */
   long readChildChangeMicros(EntryRow directory);
@@ -131,17 +125,11 @@ public interface Transaction {
    */
   ReadResult readRows(Read.Builder read);
 
-  /**
-   * Like {@link #readRows}, for the entries of {@code directory} from {@code start} to before
-   * {@code end}.
-   */
-  ReadResult scanEntries(EntryRow directory, Name start, Name end, Read.Builder filter);
+  /** Like {@link #readRows}, for the entries of {@code directory} from {@code start} on. */
+  ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter);
 
-  /** Returns the value of a row that never changes, if this instance has used it recently. */
+  /** Returns the value of a row that never changes, if this instance has written it recently. */
   @Nullable ByteString findImmutableRow(ByteString key);
-
-  /** Keeps a stored row for {@link #findImmutableRow}. */
-  void cacheImmutableRow(ByteString key, ByteString value);
 
   /** Buffers a row that is never overwritten, and keeps it for {@link #findImmutableRow}. */
   void putImmutableRow(ByteString key, ByteString value);
@@ -203,22 +191,19 @@ public interface Transaction {
 
   long getEpoch();
 
-  /** Records a renewal of a client session in memory, whether or not the transaction commits. */
-  void recordRenewal(long sessionId);
-
-  /** Returns a time after which a client session of this partition has not been renewed. */
-  long getSilentSinceMicros(long sessionId, SessionState session);
-
   /**
    * Counts the operation as load on the directory at the first {@code depth} names of {@code path}.
    */
-  void recordLoad(EntryRow directory, SpatePath path, int depth);
+  void recordLoad(SpatePath path, int depth);
 
   /** Returns how many subdirectories the owned {@code directory} has gained while it was cached. */
   int getAddedSubdirectoryCount(EntryRow directory);
 
-  /** Has the owner of the children of {@code directory} cache its {@code path}. Does not wait. */
-  void prefetchPath(EntryRow directory, SpatePath path);
+  /**
+   * Returns whether the cache shows that the owned {@code directory} has no subdirectory, and no
+   * locked name that could become one.
+   */
+  boolean isKnownLeaf(EntryRow directory);
 
   /** Lets other instances prefetch the entries of {@code directory} by its path. */
   void recordPath(EntryRow directory, SpatePath path);
@@ -230,10 +215,4 @@ public interface Transaction {
    * @param locator supplies where the entry of {@code directory} is, if its owner has to be asked
    */
   void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator);
-
-  /** Counts a new name toward a split of the owned {@code directory}, once per transaction. */
-  default void recordAddition(EntryRow directory, Supplier<EntryLocator> locator) {}
-
-  /** Like {@link #recordAddition}, for a new subdirectory that starts a group. */
-  default void recordGroup(EntryRow directory) {}
 }

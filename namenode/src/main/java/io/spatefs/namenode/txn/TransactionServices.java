@@ -4,10 +4,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.instance.Environment;
-import io.spatefs.namenode.partition.StoreReader;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.resolve.Resolver;
+import io.spatefs.namenode.resolve.StoreReader;
 import io.spatefs.namenode.twophase.PrepareLimiter;
 import io.spatefs.namenode.twophase.TransactionCoordinator;
 

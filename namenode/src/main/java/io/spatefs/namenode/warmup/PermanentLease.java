@@ -39,8 +39,8 @@ final class PermanentLease implements Lease {
   public void advanceFleetTime(long micros) {}
 
   @Override
-  public void revokeOwner(LeaseId target, int partition, Consumer<Boolean> callback) {
-    loop.execute(() -> callback.accept(false));
+  public void revoke(LeaseId target, int partition, Runnable callback) {
+    loop.execute(callback);
   }
 
   @Override

@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
  * writes the addresses of its coordinator and its store, and then one {@link Command} per line.
  */
 public final class TrainingHost implements Training {
-  /** The driver's tasks in a whole training. */
-  public static final int FULL_TASK_COUNT = 1_500;
-
   private static final String DRIVER_CLASS = "io.spatefs.cli.training.TrainingDriver";
   private static final Duration LEASE_DURATION = Duration.ofMillis(300);
   private static final Duration FREEZE_DURATION = LEASE_DURATION.multipliedBy(3);
@@ -42,12 +39,6 @@ public final class TrainingHost implements Training {
 
   /** Small enough for evictions. */
   private static final int CACHE_MEBIBYTES = 4;
-
-  /**
-   * The directory that all tasks share exceeds this rate on a slow machine, and a task's own does
-   * not.
-   */
-  private static final int SPLIT_RATE = 40;
 
   /** Each is followed by an instance id and that instance's address. */
   public enum Command {
@@ -63,7 +54,6 @@ public final class TrainingHost implements Training {
   }
 
   private final String tlsMode;
-  private final int taskCount;
   private final Launcher launcher;
   private final ClusterSecret secret = ClusterSecret.generate();
   private final Map<Long, NettyRuntime> runtimes = new HashMap<>();
@@ -71,10 +61,8 @@ public final class TrainingHost implements Training {
   private final CompletableFuture<TrainingState> result = new CompletableFuture<>();
   private volatile long driverCpuMicros;
   private volatile long totalCpuMicros;
-  private volatile boolean failed;
 
-  public TrainingHost(String tlsMode, int taskCount, Launcher launcher) {
-    this.taskCount = taskCount;
+  public TrainingHost(String tlsMode, Launcher launcher) {
     this.tlsMode = tlsMode;
     this.launcher = launcher;
   }
@@ -89,7 +77,6 @@ public final class TrainingHost implements Training {
         .with(Setting.DEPLOYMENT_COUNT, 1)
         .with(Setting.PARTITION_COUNT, 2048)
         .with(Setting.CACHE_MEBIBYTES, CACHE_MEBIBYTES)
-        .with(Setting.SPLIT_RATE, SPLIT_RATE)
         .with(Setting.TLS_MODE, tlsMode)
         .with(Setting.LEASE_DURATION, LEASE_DURATION.toMillis() + "ms");
   }
@@ -114,8 +101,7 @@ public final class TrainingHost implements Training {
     return Training.super
         .addToReport(report)
         .setProcessCpuMicros(driverCpuMicros)
-        .setTrainingCpuMicros(totalCpuMicros)
-        .setFailedTrainingCount(failed ? 1 : 0);
+        .setTrainingCpuMicros(totalCpuMicros);
   }
 
   /** Blocks until the training has ended. A failure only leaves code uncompiled. */
@@ -129,7 +115,6 @@ public final class TrainingHost implements Training {
       state = TrainingState.TRAINED;
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (!cancellation.isDone()) {
-        failed = true;
         LoggerFactory.getLogger(TrainingHost.class).warn("The training failed", e);
       }
     } finally {
@@ -156,8 +141,7 @@ public final class TrainingHost implements Training {
                 "-cp",
                 System.getProperty("java.class.path"),
                 DRIVER_CLASS,
-                tlsMode,
-                Integer.toString(taskCount))
+                tlsMode)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     var _ = cancellation.thenRunAsync(driver.toHandle()::destroyForcibly);

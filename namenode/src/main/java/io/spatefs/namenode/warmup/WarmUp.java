@@ -3,7 +3,6 @@ package io.spatefs.namenode.warmup;
 import io.spatefs.namenode.Namenode;
 import io.spatefs.namenode.NamenodeOptions;
 import io.spatefs.namenode.lease.Lease;
-import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
@@ -68,8 +67,7 @@ public final class WarmUp {
               options,
               id,
               address,
-              ClusterSecret.generate(),
-              AuditLog.DISABLED));
+              ClusterSecret.generate()));
       table
           .addInstances(RoutedInstance.newBuilder().setInstanceId(id).setAddress(address))
           .addRunLengths(PARTITION_COUNT / 2);
@@ -132,10 +130,6 @@ public final class WarmUp {
         .setSessionId(sequence)
         .setSequence(sequence)
         .setTimestampMicros(loop.getWallClockMicros() + sequence);
-    if (table.getVersion() % ROUND_COUNT == 1) {
-      // No invalidation is acknowledged, so the writes also run the expiry of a client's lease.
-      request.getCacheBuilder().setCacheId(1).setAncestorCount(1);
-    }
     rpc.call(
         "first",
         Envelope.newBuilder().setClientRequest(request),

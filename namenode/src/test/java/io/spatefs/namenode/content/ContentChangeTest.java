@@ -16,7 +16,6 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PageReference;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +74,7 @@ class ContentChangeTest {
       assertThat(applyEdit(edit)).isTrue();
       maxHeight = Math.max(maxHeight, file.getContent().getExtents(0).getPage().getHeight());
       assertThat(file.getContent().getExtentsCount())
-          .isLessThanOrEqualTo(ExtentMap.MAX_ROOT_EXTENTS);
+          .isLessThanOrEqualTo(ExtentMap.MAX_INLINE_EXTENTS);
       assertThat(storedBlobLengths.keySet().containsAll(ExtentMap.collectKeys(expected.toList())))
           .isTrue();
       if (step % 20 == 19) {
@@ -142,50 +141,6 @@ class ContentChangeTest {
       releaseDetachedPages();
       assertStoredState(published);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {200, 1000, ExtentMap.MAX_INLINE_FILE_SIZE})
-  void inlineExtentsMatchByteArrayAndKeepEntrySmall(int size) {
-    Random random = new Random(size);
-    byte[] expected = new byte[size];
-    for (int step = 0; step < 300; step++) {
-      ContentEdit.Builder edit = ContentEdit.newBuilder().setMinSize(size);
-      if (random.nextInt(100) == 0) {
-        int retainedSize = random.nextInt(size);
-        edit.setTruncatedSize(retainedSize);
-        Arrays.fill(expected, retainedSize, size, (byte) 0);
-      }
-      byte[] bytes = new byte[1 + random.nextInt(40)];
-      int offset = random.nextInt(size - bytes.length);
-      if (random.nextInt(5) == 0) {
-        edit.addExtents(ExtentMap.createHole(offset, bytes.length));
-      } else {
-        random.nextBytes(bytes);
-        edit.addExtents(ExtentMap.createInline(offset, ByteString.copyFrom(bytes)));
-      }
-      System.arraycopy(bytes, 0, expected, offset, bytes.length);
-      assertThat(applyEdit(edit)).isTrue();
-
-      byte[] actual = new byte[size];
-      for (Extent extent : flatten(file.getContent().getExtentsList(), new HashSet<>())) {
-        assertThat(extent.getLength()).isEqualTo(extent.getData().size());
-        extent.getData().copyTo(actual, (int) extent.getFileOffset());
-      }
-      assertThat(actual).isEqualTo(expected);
-      assertThat(ExtentMap.isFullyInline(file.getContent().getExtentsList())).isTrue();
-      assertThat(file.getSerializedSize()).isLessThan(800);
-    }
-    assertDeletionLeavesNothing();
-  }
-
-  @Test
-  void refusesInlineAppendPastSizeLimit() {
-    ContentEdit.Builder append =
-        ContentRequests.createInlineEdit(ByteString.copyFrom(new byte[2048])).toBuilder()
-            .setAppend(true);
-    assertThat(List.of(applyEdit(append), applyEdit(append), applyEdit(append)))
-        .containsExactly(true, true, false);
   }
 
   @Test
@@ -266,8 +221,6 @@ class ContentChangeTest {
         List.of(
             blob.toBuilder().clearSeal(),
             blob.toBuilder().setBlobOffset(1),
-            blob.toBuilder().setData(ByteString.copyFromUtf8("a")),
-            blob.toBuilder().clearBlobKey().setData(ByteString.copyFromUtf8("ab")),
             blob.toBuilder().setPage(PageReference.getDefaultInstance()),
             blob.toBuilder()
                 .clearBlobKey()

@@ -30,9 +30,9 @@ class HandleAuthorityTest {
   }
 
   @Test
-  void handleNeedsNoRenewal() {
-    nowMicros += TimeUnit.DAYS.toMicros(100);
-    assertThat(isAccepted(handle, "alice")).isTrue();
+  void handleExpiresAfterOneDay() {
+    nowMicros += TimeUnit.DAYS.toMicros(1);
+    assertThat(isAccepted(handle, "alice")).isFalse();
   }
 
   @Test

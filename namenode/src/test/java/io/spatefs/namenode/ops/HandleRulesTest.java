@@ -83,17 +83,6 @@ class HandleRulesTest {
   }
 
   @Test
-  void reportsDeletionToOldHandleWhosePathWasVerifiedLater() {
-    namespace.expireOutcomes(TimeUnit.MINUTES.toMicros(6));
-    ClientRequest.Builder request = createRequest("/a");
-    request.getDeleteBuilder().setRecursive(true);
-    executeAsRoot(request);
-
-    assertThat(locateEntry().getResult()).isEqualTo(Result.UNKNOWN);
-    assertThat(locateEntry(TimeUnit.MINUTES.toMicros(9)).getResult()).isEqualTo(Result.DELETED);
-  }
-
-  @Test
   void revealsNothingAboutOtherEntries() {
     lastPath =
         readPath("/a/secret").toBuilder()
@@ -130,16 +119,8 @@ class HandleRulesTest {
   }
 
   private LocateReply locateEntry() {
-    return locateEntry(0);
-  }
-
-  private LocateReply locateEntry(long lastPathMicros) {
     ClientRequest.Builder request = createRequest("/").addHandles(handle);
-    request
-        .setExpectedId(handle.getId())
-        .getLocateEntryBuilder()
-        .setLastPath(lastPath)
-        .setLastPathMicros(lastPathMicros);
+    request.setExpectedId(handle.getId()).getLocateEntryBuilder().setLastPath(lastPath);
     ClientReply reply = namespace.execute(BOB, request);
     assertThat(reply.getStatus()).isEqualTo(Status.OK);
     return reply.getLocation();

@@ -22,7 +22,6 @@ import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import io.spatefs.protocol.wire.SessionState;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
 import java.util.ArrayList;
@@ -67,11 +66,6 @@ final class InMemoryNamespace {
     }
   }
 
-  /** Stores {@code entry} as a child of the root, as an earlier format would have. */
-  void putRow(Name name, EntryRow entry) {
-    getChildren(RecordKeys.DEFAULT_ROOT).put(name, entry.toByteString());
-  }
-
   EntryRow getRow(SpatePath path) {
     return transaction.getEntry(
         transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
@@ -107,14 +101,6 @@ final class InMemoryNamespace {
   }
 
   private final class InMemoryTransaction implements Transaction {
-    @Override
-    public void recordRenewal(long sessionId) {}
-
-    @Override
-    public long getSilentSinceMicros(long sessionId, SessionState session) {
-      return 0;
-    }
-
     @Override
     public int getPartitionIndex() {
       return 0;
@@ -238,7 +224,7 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public ReadResult scanEntries(EntryRow directory, Name start, Name end, Read.Builder filter) {
+    public ReadResult scanEntries(EntryRow directory, Name start, Read.Builder filter) {
       throw new UnsupportedOperationException("no directory has a second page");
     }
 
@@ -246,9 +232,6 @@ final class InMemoryNamespace {
     public ByteString findImmutableRow(ByteString key) {
       return null;
     }
-
-    @Override
-    public void cacheImmutableRow(ByteString key, ByteString value) {}
 
     @Override
     public void putImmutableRow(ByteString key, ByteString value) {
@@ -307,7 +290,7 @@ final class InMemoryNamespace {
     public void confirmDirectory(EntryRow directory, Supplier<EntryLocator> locator) {}
 
     @Override
-    public void recordLoad(EntryRow directory, SpatePath path, int depth) {}
+    public void recordLoad(SpatePath path, int depth) {}
 
     @Override
     public int getAddedSubdirectoryCount(EntryRow directory) {
@@ -315,7 +298,9 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public void prefetchPath(EntryRow directory, SpatePath path) {}
+    public boolean isKnownLeaf(EntryRow directory) {
+      return false;
+    }
 
     @Override
     public void recordPath(EntryRow directory, SpatePath path) {}

@@ -3,10 +3,7 @@ package io.spatefs.namenode.ops;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.namenode.cache.Name;
 import io.spatefs.protocol.Messages;
-import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.BlobSeal;
@@ -14,22 +11,11 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.ContentEdit;
-import io.spatefs.protocol.wire.EntryHandle;
-import io.spatefs.protocol.wire.EntryLocator;
-import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.Garbage;
-import io.spatefs.protocol.wire.NoArguments;
-import io.spatefs.protocol.wire.OpenForReadRequest;
-import io.spatefs.protocol.wire.SessionCredential;
-import io.spatefs.protocol.wire.SessionRequest;
 import io.spatefs.protocol.wire.Status;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class WriterRulesTest {
   private static final ByteString PATH = ByteString.copyFromUtf8("/f");
@@ -44,28 +30,16 @@ class WriterRulesTest {
   }
 
   @Test
-  void keepsFirstOfThousandsOfWritersUntilItCloses() {
+  void refusesNewcomerRetryablyInsteadOfEvictingWriter() {
     ClientReply first = openFile(0);
-    for (int index = 1; index < 5000; index++) {
+    for (int index = 1; index < 1024; index++) {
       assertThat(openFile(index).getStatus()).isEqualTo(Status.OK);
     }
+    assertThat(openFile(1024).getStatus()).isEqualTo(Status.OVERLOADED);
 
-    CommitContentRequest.Builder close = CommitContentRequest.newBuilder().setClose(true);
-    assertThat(commit(first, close).getStatus()).isEqualTo(Status.OK);
-    assertThat(commit(first, close).getStatus()).isEqualTo(Status.ID_MISMATCH);
-  }
-
-  @Test
-  void expiresWriterOnlyUnderSessionOfItsLastCommit() {
-    CommitContentRequest.Builder join = CommitContentRequest.newBuilder();
-    join.getWriterBuilder().setSessionId(7);
-    ClientReply opened = openFile(0);
-    commit(opened, join);
-
-    commit(opened, CommitContentRequest.newBuilder().setClose(true).setExpire(true));
-    assertThat(commit(opened, join).getStatus()).isEqualTo(Status.OK);
-    commit(opened, join.clone().setClose(true).setExpire(true));
-    assertThat(commit(opened, join).getStatus()).isEqualTo(Status.ID_MISMATCH);
+    assertThat(commit(first, CommitContentRequest.newBuilder().setClose(true)).getStatus())
+        .isEqualTo(Status.OK);
+    assertThat(openFile(1024).getStatus()).isEqualTo(Status.OK);
   }
 
   @Test
@@ -91,63 +65,6 @@ class WriterRulesTest {
     assertThat(commit(opened, createPublication(createKey(0))).getStatus()).isEqualTo(Status.OK);
     assertThat(commit(opened, createPublication(createKey(0))).getStatus())
         .isEqualTo(Status.INVALID_ARGUMENT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void collectorRemovesWriterOfFormat2(boolean temporary) {
-    ByteString name = ByteString.copyFromUtf8("old");
-    EntryRow.Builder file = EntryRow.newBuilder().setId(99);
-    file.getContentBuilder()
-        .addWritersBuilder()
-        .setToken(createKey(0))
-        .addReservedKeys(createKey(1))
-        .setTemporaryName(temporary ? name : ByteString.EMPTY);
-    namespace.putRow(Name.decode(name), file.build());
-
-    namespace.execute(
-        Principal.SERVER,
-        ClientRequest.newBuilder()
-            .setPath(SpatePath.ROOT.encode())
-            .setLocator(EntryLocator.newBuilder().setDirectoryId(RecordKeys.ROOT_ID).setName(name))
-            .setMaintainContent(NoArguments.getDefaultInstance()));
-
-    assertThat(namespace.getLastWrites().getGarbage())
-        .flatMap(Garbage::getBlobKeysList)
-        .containsExactly(createKey(1));
-    assertThat(namespace.getTransaction().findEntry(RecordKeys.DEFAULT_ROOT, Name.decode(name)))
-        .isEqualTo(temporary ? null : file.clearContent().build());
-  }
-
-  @Test
-  void handleOverridesModeOnlyWhileItsSessionIsLive() {
-    Principal user = new Principal("bob", List.of(), false, false);
-    ClientRequest.Builder request = ClientRequest.newBuilder().setPath(PATH);
-    request.getSetAttributesBuilder().setMode(0600);
-    long fileId = getAttributes(namespace.execute(Principal.SERVER, request)).getId();
-    SessionCredential.Builder session = SessionCredential.newBuilder().setSecret(createKey(0));
-    request.getChangeSessionBuilder().setAction(SessionRequest.Action.OPEN).setSession(session);
-    session.setId(namespace.execute(user, request).getSession().getSessionId());
-    ClientRequest.Builder read =
-        ClientRequest.newBuilder()
-            .setPath(PATH)
-            .setExpectedId(fileId)
-            .setOpenForRead(OpenForReadRequest.getDefaultInstance());
-    read.addHandlesBuilder()
-        .setId(fileId)
-        .setRights(EntryHandle.Rights.READ)
-        .setWritable(true)
-        .setSession(session);
-    ClientRequest.Builder write = read.clone();
-    write.getOpenForWriteBuilder().setReopen(true).getWriterBuilder().setToken(createKey(1));
-    assertThat(namespace.execute(user, read).getContent().getReadable()).isTrue();
-    assertThat(namespace.execute(user, write).getStatus()).isEqualTo(Status.OK);
-
-    request.getChangeSessionBuilder().setAction(SessionRequest.Action.CLOSE).setSession(session);
-    namespace.execute(user, request);
-
-    assertThat(namespace.execute(user, read).getContent().getReadable()).isFalse();
-    assertThat(namespace.execute(user, write).getStatus()).isEqualTo(Status.PERMISSION_DENIED);
   }
 
   private ClientReply openFile(int index) {

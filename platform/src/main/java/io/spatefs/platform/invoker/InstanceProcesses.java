@@ -97,7 +97,6 @@ final class InstanceProcesses {
                     .setInstanceId(entry.instanceId)
                     .setAddress(ports.formatAddress(entry.port))
                     .setPid(entry.pid)
-                    .setAdopted(entry.child == null)
                     .setSuspended(suspendedBytes.containsKey(entry.instanceId))
                     .setResidentBytes(suspendedBytes.getOrDefault(entry.instanceId, 0L))
                     .build())
@@ -127,9 +126,6 @@ final class InstanceProcesses {
     Process child = builder.start();
     try {
       child.getOutputStream().close();
-      if (builder.command().getFirst().equals(Processes.SETSID)) {
-        Processes.waitForJvm(child);
-      }
       ProcessRecord.write(resolveFile(instanceId, port, ProcessRecord.SUFFIX), child.toHandle());
     } catch (IOException e) {
       child.destroyForcibly();

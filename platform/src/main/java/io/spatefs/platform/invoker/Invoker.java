@@ -8,7 +8,6 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.InstanceProcess;
-import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.InvokerMessage;
 import io.spatefs.protocol.wire.InvokerState;
 import io.spatefs.protocol.wire.StartRequest;
@@ -16,11 +15,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -44,9 +41,6 @@ public final class Invoker implements AutoCloseable {
 
   private static final Duration START_INTERVAL = Duration.ofMillis(10);
 
-  private static final Duration THROTTLE_STOP_DURATION = Duration.ofMillis(80);
-  private static final Duration THROTTLE_RUN_DURATION = Duration.ofMillis(20);
-
   private final EventLoop loop;
   private final Network network;
   private final String address;
@@ -58,7 +52,7 @@ public final class Invoker implements AutoCloseable {
           coreCount,
           ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
           System.nanoTime());
-  private final CpuMeter cpuMeter = new CpuMeter(CpuMeter.PROC_STAT);
+  private final StealMeter stealMeter = new StealMeter(StealMeter.PROC_STAT);
   private final ExecutorService processExecutor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("spate-processes").daemon().factory());
@@ -66,9 +60,6 @@ public final class Invoker implements AutoCloseable {
 
   /** The first one is being started, or waits for earlier starts to complete. */
   private final LinkedHashMap<Long, StartRequest> queuedStarts = new LinkedHashMap<>();
-
-  /** The identity of each throttled instance's chain of timers, by instance id. */
-  private final Map<Long, Object> throttles = new HashMap<>();
 
   private List<InstanceProcess> running;
   private InvokerState publishedState = InvokerState.getDefaultInstance();
@@ -95,7 +86,7 @@ public final class Invoker implements AutoCloseable {
             : Math.clamp(memoryBytes / INSTANCE_BYTES, 1, ports.getSize());
     processes = new InstanceProcesses(directory, ports, command);
     processes.adoptRecordedProcesses();
-    cpuMeter.takeSample();
+    stealMeter.takeSample();
     running = processes.listProcesses();
   }
 
@@ -111,7 +102,7 @@ public final class Invoker implements AutoCloseable {
     runProcessTask(
         () -> {
           processes.removeExitedProcesses();
-          cpuMeter.takeSample();
+          stealMeter.takeSample();
           return true;
         },
         _ -> loop.schedule(EXIT_CHECK_INTERVAL, this::checkExits));
@@ -158,34 +149,6 @@ public final class Invoker implements AutoCloseable {
     }
   }
 
-  private void signalInstance(long instanceId, InstanceSignal signal, Consumer<Boolean> callback) {
-    if (signal == InstanceSignal.THROTTLE) {
-      Object throttle = new Object();
-      throttles.put(instanceId, throttle);
-      advanceThrottle(instanceId, throttle, true);
-      callback.accept(running.stream().anyMatch(process -> process.getInstanceId() == instanceId));
-    } else {
-      throttles.remove(instanceId);
-      runProcessTask(() -> processes.signalProcess(instanceId, signal), callback);
-    }
-  }
-
-  private void advanceThrottle(long instanceId, Object throttle, boolean stop) {
-    if (throttle.equals(throttles.get(instanceId))) {
-      runProcessTask(
-          () ->
-              processes.signalProcess(instanceId, stop ? InstanceSignal.STOP : InstanceSignal.CONT),
-          delivered -> {
-            if (!delivered) {
-              throttles.remove(instanceId, throttle);
-            }
-          });
-      loop.schedule(
-          stop ? THROTTLE_STOP_DURATION : THROTTLE_RUN_DURATION,
-          () -> advanceThrottle(instanceId, throttle, !stop));
-    }
-  }
-
   /** Runs {@code task} off the event loop. {@code callback} receives false if it failed. */
   private void runProcessTask(Callable<Boolean> task, Consumer<Boolean> callback) {
     try {
@@ -219,8 +182,7 @@ public final class Invoker implements AutoCloseable {
         InvokerState.newBuilder()
             .setCapacity(capacity)
             .setCoreCount(coreCount)
-            .setStealPercent(cpuMeter.getStealPercent())
-            .setBusyPercent(cpuMeter.getBusyPercent())
+            .setStealPercent(stealMeter.getStealPercent())
             .addAllInstances(running);
     queuedStarts
         .keySet()
@@ -284,8 +246,11 @@ public final class Invoker implements AutoCloseable {
               });
         }
         case SIGNAL ->
-            signalInstance(
-                message.getSignal().getInstanceId(), message.getSignal().getSignal(), respond);
+            runProcessTask(
+                () ->
+                    processes.signalProcess(
+                        message.getSignal().getInstanceId(), message.getSignal().getSignal()),
+                respond);
         default -> connection.close();
       }
     }

@@ -1,6 +1,5 @@
 package io.spatefs.platform.invoker;
 
-import io.spatefs.platform.local.Processes;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
@@ -34,14 +33,6 @@ public final class InvokerCommand implements Callable<Integer> {
       description = "Directory for the namenodes' logs and process records.")
   private Path directory = Path.of("");
 
-  // Outside a CPU cgroup, Linux divides the cores equally among sessions, so all namenodes together
-  // would get the share of one store node. `cluster up` sets this; see journal/cold-fleet.md. It is
-  // off by default, because a terminal's signals then miss the namenodes.
-  @Option(
-      names = "--detach-instances",
-      description = "Starts each namenode in a session of its own, with " + Processes.SETSID + ".")
-  private boolean detachInstances;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     Settings settings = config.loadSettings();
@@ -50,8 +41,7 @@ public final class InvokerCommand implements Callable<Integer> {
         PrivateFiles.createDirectory(directory).toAbsolutePath().resolve("namenode.properties");
     restrictExistingFiles(settings);
     NamenodeCommand command =
-        new NamenodeCommand(
-            settings, configFile, NettyRuntime.mayUseTls(settings, address), detachInstances);
+        new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
         Invoker invoker = new Invoker(runtime, runtime, settings, address, directory, command)) {
       // A copy, because it includes the --set overrides.

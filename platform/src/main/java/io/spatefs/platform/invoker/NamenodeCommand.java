@@ -1,13 +1,10 @@
 package io.spatefs.platform.invoker;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.spatefs.platform.local.JvmOptions;
-import io.spatefs.platform.local.Processes;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.StartRequest;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,17 +26,14 @@ final class NamenodeCommand implements InstanceCommand {
   private static final String NO_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
   private final Path configFile;
-  private final boolean detached;
   private final boolean trainingEnabled;
   private final List<String> jvmCommand = new ArrayList<>();
   private final Optional<AotCache> aotCache;
 
-  NamenodeCommand(Settings settings, Path configFile, boolean usesTls, boolean detached)
-      throws IOException {
-    this.detached = detached;
+  NamenodeCommand(Settings settings, Path configFile, boolean usesTls) {
     this.configFile = configFile;
     String classPath = System.getProperty("java.class.path");
-    jvmCommand.add(Processes.getJavaCommand());
+    jvmCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     jvmCommand.addAll(listJvmOptions(settings));
     Collections.addAll(jvmCommand, "-cp", classPath);
     trainingEnabled =
@@ -59,15 +53,20 @@ final class NamenodeCommand implements InstanceCommand {
   /** journal/instance-start.md has what each option gains. */
   private static List<String> listJvmOptions(Settings settings) {
     int cacheMebibytes = settings.getInt(Setting.CACHE_MEBIBYTES, 0, 1 << 20);
-    List<String> options = new ArrayList<>(JvmOptions.readOptions("common"));
+    List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
         "-Xms32m",
         "-Xmx" + (BASE_HEAP_MEBIBYTES + 4 * cacheMebibytes) + "m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
         "-XX:TrimNativeHeapInterval=5000",
+        "-XX:+UnlockDiagnosticVMOptions",
+        // This optimization can replace a live reference or a field's value (JDK-8385993).
+        "-XX:-ReduceAllocationMerges",
         // Unrelocated pages of the AOT cache are shared among the instances of a machine.
         "-XX:ArchiveRelocationMode=0",
         // A method that has a profile in the AOT cache goes straight to the optimizing compiler.
@@ -82,6 +81,7 @@ final class NamenodeCommand implements InstanceCommand {
         "-XX:FreqInlineSize=100",
         "-XX:InlineSmallCode=800",
         "-Dio.netty.jfr.enabled=false",
+        "-Dio.netty.leakDetection.level=disabled",
         "-XX:ActiveProcessorCount=" + Math.min(2, Runtime.getRuntime().availableProcessors()));
     if (settings.getInt(Setting.TARGET_RATE, 1, Integer.MAX_VALUE) <= MAX_UNOPTIMIZED_RATE) {
       options.add(NO_OPTIMIZING_COMPILER);
@@ -113,7 +113,9 @@ final class NamenodeCommand implements InstanceCommand {
       if (Runtime.version().feature() == 25) {
         options.add("-XX:-ShenandoahPacing");
       }
-      options.addAll(JvmOptions.readHugePageOptions());
+      if (Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     options.addAll(configured);
     return options;
@@ -137,9 +139,6 @@ final class NamenodeCommand implements InstanceCommand {
   @Override
   public List<String> buildArguments(StartRequest request, String address) {
     List<String> arguments = new ArrayList<>(jvmCommand);
-    if (detached) {
-      arguments.addFirst(Processes.SETSID);
-    }
     aotCache.ifPresent(
         cache -> cache.findJvmOption().ifPresentOrElse(arguments::add, cache::startTraining));
     Collections.addAll(

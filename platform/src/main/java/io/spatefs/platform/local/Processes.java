@@ -3,7 +3,6 @@ package io.spatefs.platform.local;
 import io.spatefs.protocol.wire.InstanceSignal;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +10,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Signals processes that Spate started, and waits for their exit. */
 public final class Processes {
-  /** Runs its arguments in a new session, under the same pid. */
-  public static final String SETSID = "/usr/bin/setsid";
-
-  private static final Duration EXEC_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(30);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -42,19 +37,6 @@ public final class Processes {
             == 0;
   }
 
-  /** Waits until setsid or sh has replaced itself with the JVM, whose command line is recorded. */
-  public static void waitForJvm(Process process) throws IOException {
-    String prefix = getJavaCommand() + " -";
-    while (process.isAlive() && !process.info().commandLine().orElse("").startsWith(prefix)) {
-      LockSupport.parkNanos(EXEC_POLL_INTERVAL.toNanos());
-    }
-  }
-
-  /** Returns the path of this JVM's launcher. */
-  public static String getJavaCommand() throws IOException {
-    return Path.of(System.getProperty("java.home"), "bin", "java").toRealPath().toString();
-  }
-
   static void killAll(List<ProcessHandle> processes) throws IOException {
     processes.forEach(ProcessHandle::destroyForcibly);
     if (!waitForExit(processes)) {
@@ -68,7 +50,7 @@ public final class Processes {
   }
 
   /** Sends SIGTERM, and SIGKILL after a timeout. */
-  public static void terminateAll(List<ProcessHandle> processes) throws IOException {
+  static void terminateAll(List<ProcessHandle> processes) throws IOException {
     processes.forEach(ProcessHandle::destroy);
     sendSignal(processes, InstanceSignal.CONT);
     if (!waitForExit(processes)) {

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 /** One store node, coordinator or invoker of a {@link LocalCluster}, running or not. */
 public final class RoleProcess {
   private static final String MAIN_CLASS = "io.spatefs.cli.SpateCommand";
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final Path TRANSPARENT_HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
   private final ClusterFiles files;
   private final Role role;
@@ -78,7 +80,11 @@ public final class RoleProcess {
             .start();
     try {
       process.getOutputStream().close();
-      Processes.waitForJvm(process);
+      // The record must hold the command line that setsid and sh replace themselves with.
+      while (process.isAlive()
+          && !process.info().commandLine().orElse("").startsWith(getJavaCommand() + " -")) {
+        Processes.pauseBetweenPolls();
+      }
       ProcessRecord.write(getRecordFile(), process.toHandle());
     } catch (IOException e) {
       process.destroyForcibly();
@@ -112,11 +118,14 @@ public final class RoleProcess {
         .replaceFirst("^spate [\\w ]+: ", "");
   }
 
+  private static String getJavaCommand() throws IOException {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toRealPath().toString();
+  }
+
   private List<String> buildCommand() throws IOException {
     List<String> command = new ArrayList<>();
-    boolean newSession = detached && Files.isExecutable(Path.of(Processes.SETSID));
-    if (newSession) {
-      command.add(Processes.SETSID);
+    if (detached && Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
     }
     if (Role.SERVERS.contains(role)) {
       // RocksDB and the JVM's crash reports create files by the umask, which Java cannot
@@ -124,31 +133,36 @@ public final class RoleProcess {
       Collections.addAll(command, "/bin/sh", "-c", "umask 077 && exec \"$@\"", "sh");
     }
     Collections.addAll(
-        command, Processes.getJavaCommand(), "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData");
-    command.addAll(JvmOptions.readOptions("common"));
-    command.addAll(JvmOptions.readOptions(role == Role.STORE ? "store" : "control"));
-    if (role == Role.STORE) {
-      command.addAll(JvmOptions.readHugePageOptions());
-      // These nodes have no AOT cache, and a lone writer runs their code only once per commit.
-      command.add("-XX:CompileThresholdScaling=0.15");
+        command,
+        getJavaCommand(),
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-UsePerfData");
+    command.addAll(
+        role == Role.STORE
+            ? List.of(
+                "-XX:+UseG1GC",
+                "-Xms448m",
+                "-Xmx2g",
+                "-Xmn256m",
+                "-XX:MetaspaceSize=128m",
+                "-XX:MaxTenuringThreshold=1",
+                "-XX:G1HeapRegionSize=16m",
+                "-XX:MaxHeapFreeRatio=100")
+            : List.of("-Xms32m", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    if (role == Role.STORE && Files.isDirectory(TRANSPARENT_HUGE_PAGES)) {
+      command.add("-XX:+UseTransparentHugePages");
     }
     Settings settings = Settings.load(files.getServerConfig());
     if (settings.isSet(Setting.LOCAL_JVM_OPTIONS)) {
       Collections.addAll(command, settings.getString(Setting.LOCAL_JVM_OPTIONS).split("\\s+"));
     }
-    command.addAll(buildMainClassArguments());
+    Collections.addAll(command, "-cp", findClassPath(), MAIN_CLASS);
     command.addAll(role.buildArguments(index, address, getDataDirectory()));
-    if (newSession && role == Role.INVOKER) {
-      command.add("--detach-instances");
-    }
     command.add(
         "--config=" + (role == Role.COLLECTOR ? files.getClientConfig() : files.getServerConfig()));
     return command;
-  }
-
-  /** Returns the arguments with which a JVM runs the {@code spate} command. */
-  public static List<String> buildMainClassArguments() {
-    return List.of("-cp", findClassPath(), MAIN_CLASS);
   }
 
   /** Prefers spate.jar, whose manifest names every other jar, to a test's long class path. */

@@ -115,9 +115,6 @@ class InvokerTest {
     startInstance(2);
 
     assertThat(instance.isAlive()).isTrue();
-    assertThat(poolRuntime.callAndWait(pool::listInstances))
-        .extracting(InstanceProcess::getAdopted)
-        .containsExactly(true, false);
     assertThat(signalInstance(1, InstanceSignal.KILL)).isTrue();
     waitUntil(() -> !instance.isAlive() && pool.listInstances().size() == 1);
   }

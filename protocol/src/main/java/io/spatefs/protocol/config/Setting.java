@@ -15,7 +15,7 @@ public enum Setting {
   STORE_ADDRESSES("store.addresses", null, "host:port of each store node."),
   SHARD_COUNT("store.shard.count", "8", "Number of shards; fixed at format."),
   STORE_CACHE_MEBIBYTES("store.cache.mib", "512", "Bound of a store node's block cache."),
-  STORE_ELECTION_TIMEOUT("store.election.timeout", "300ms", "Leader silence before an election."),
+  STORE_ELECTION_TIMEOUT("store.election.timeout", "400ms", "Leader silence before an election."),
   STORE_BATCH_INTERVAL("store.batch.interval", "2ms", "Time between a busy node's log entries."),
   STORE_SNAPSHOT_MEBIBYTES("store.snapshot.mib", "16", "Log growth between a shard's snapshots."),
 
@@ -34,6 +34,12 @@ public enum Setting {
       "transport.send.interval",
       "4ms",
       "Longest wait of a busy connection's messages for a shared packet; 0ms disables the batching."),
+  // Saves a tenth of the namenodes' CPU time at moderate load, but adds up to an interval per hop.
+  // Turn it on if CPU time matters more than latency; see journal/send-pacing.md.
+  SEND_PACE_LOCAL(
+      "transport.send.pace.local",
+      "false",
+      "Batch the sends within a machine as much as those between machines."),
   BIND_HOST(
       "bind.host", null, "Interface to listen on, such as 0.0.0.0; default: the advertised host."),
 
@@ -55,7 +61,7 @@ public enum Setting {
       "autoscaler.spares",
       null,
       "Suspended namenodes beside the smallest fleet; default: one per four cores."),
-  INSTANCE_LIFETIME("instance.lifetime", "15m", "Longest running time of a namenode."),
+  INSTANCE_LIFETIME("instance.lifetime", "15m", "Longest time until a namenode is replaced."),
   INSTANCE_JVM_OPTIONS("instance.jvm.options", null, "Additional JVM options of a namenode."),
   INVOKER_PORT_RANGE("invoker.port.range", null, "FIRST-LAST; default: 1,000 after the invoker's."),
   INSTANCE_TRAINING(
@@ -69,28 +75,18 @@ public enum Setting {
   CLIENT_MODE(
       "client.mode", "direct", "direct: connect to every owner; light: use two connections."),
   CLIENT_DEADLINE("client.deadline", "2m", "How long a client retries one operation."),
-  // Off by default: it answers repeated reads without a request, but a frozen client then delays a
-  // write by a lease. Turn it on for a program that rereads paths; see journal/client-cache.md.
-  CLIENT_CACHE(
-      "client.cache",
-      "false",
-      "Answer the reads of a Java client or Hadoop from a coherent cache."),
-  CLIENT_CACHE_MEBIBYTES(
-      "client.cache.mib", "128", "Bound of the metadata cache of a mount or client."),
 
   // Adapters.
   MOUNT_POINTS(
       "mount.points", null, "Host paths in link targets: /MOUNT or /SOURCE=/PATH, with commas."),
   CONTENT_DIRECTORY("content.directory", null, "Shared directory that holds the bytes of files."),
-  CONTENT_INLINE_MAX(
-      "content.inline.max", "4096", "Size up to which a file's bytes are kept in the store."),
   CONTENT_RETENTION("content.retention", "10m", "How long the bytes of a deleted file are kept."),
   CONTENT_LEASE_TIMEOUT(
       "content.lease.timeout",
       "1h",
       "Silence after which a client's open files are presumed closed."),
   CONTENT_COLLECTION_INTERVAL(
-      "content.collection.interval", "1m", "Time from one collector pass to the next."),
+      "content.collection.interval", "1m", "Length of a collector's pass over all partitions."),
 
   // Observability.
   HTTP_PORT_OFFSET(

@@ -35,6 +35,7 @@ final class FlushScheduler {
   private final BiConsumer<Duration, Runnable> timer;
   private final Executor iterationEnd;
   private final long maxRoundNanos;
+  private final long localPacketNanos;
   private final Runnable flushTask = this::flushPending;
   private final ArrayDeque<Sender> pending = new ArrayDeque<>();
   private final ArrayDeque<Sender> deferred = new ArrayDeque<>();
@@ -48,7 +49,6 @@ final class FlushScheduler {
   /** The buffered output of a connection. */
   abstract static class Sender {
     private long flushedRound;
-    private boolean queued;
 
     abstract void flush();
 
@@ -66,19 +66,13 @@ final class FlushScheduler {
     this.timer = timer;
     this.iterationEnd = iterationEnd;
     maxRoundNanos = settings.getDuration(Setting.SEND_INTERVAL).toNanos();
+    localPacketNanos =
+        settings.getBoolean(Setting.SEND_PACE_LOCAL) ? REMOTE_PACKET_NANOS : LOCAL_PACKET_NANOS;
     roundStartNanos = clockNanos.getAsLong();
   }
 
   /** Must be called when the empty buffer of {@code sender} receives a message. */
   void scheduleFlush(Sender sender) {
-    // A sender that has flushed a full buffer by itself is still queued.
-    if (!sender.queued) {
-      sender.queued = true;
-      addPending(sender);
-    }
-  }
-
-  private void addPending(Sender sender) {
     pending.add(sender);
     if (!flushScheduled) {
       flushScheduled = true;
@@ -104,10 +98,9 @@ final class FlushScheduler {
         deferred.add(sender);
         continue;
       }
-      sender.queued = false;
       sender.flushedRound = round;
       packetCount++;
-      long packetNanos = sender.isSameMachine() ? LOCAL_PACKET_NANOS : REMOTE_PACKET_NANOS;
+      long packetNanos = sender.isSameMachine() ? localPacketNanos : REMOTE_PACKET_NANOS;
       roundNanos = (long) Math.min((double) maxRoundNanos, roundNanos + loadFactor * packetNanos);
       sender.flush();
     }
@@ -121,7 +114,7 @@ final class FlushScheduler {
   private void endRound() {
     roundNanos = 0;
     while (!deferred.isEmpty()) {
-      addPending(deferred.remove());
+      scheduleFlush(deferred.remove());
     }
   }
 }

@@ -60,7 +60,6 @@ final class FrameReader extends ByteToMessageDecoder {
           .addListener(
               future -> {
                 if (future.isSuccess()) {
-                  connection.reportHandshakeProgress();
                   sendHello(context.channel());
                 } else if (future.cause() instanceof SSLException
                     && !(future.cause() instanceof SslHandshakeTimeoutException)) {
@@ -150,11 +149,9 @@ final class FrameReader extends ByteToMessageDecoder {
   private void readEnvelope(Envelope envelope) {
     if (remoteIsUser
         && (envelope.getReplyTo() != 0
-            || !(envelope.hasClientRequest()
-                || envelope.hasRoutingRequest()
-                || envelope.hasCacheRenewal()))) {
+            || !(envelope.hasClientRequest() || envelope.hasRoutingRequest()))) {
       rejectFrame(
-          "a user may send only CLIENT_REQUEST, ROUTING_REQUEST and CACHE_RENEWAL calls, not "
+          "a user may send only CLIENT_REQUEST and ROUTING_REQUEST calls, not "
               + envelope.getBodyCase());
     } else if (envelope.hasRenewal()) {
       Objects.requireNonNull(handshake).applyRenewal(envelope.getRenewal(), credentials.get());

@@ -132,18 +132,12 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
     Objects.requireNonNull(channel).writeAndFlush(output);
   }
 
-  void reportHandshakeProgress() {
-    runtime.runGuarded(() -> handler.onHandshakeProgress(this));
-  }
-
   void completeHandshake(Principal remotePrincipal, boolean inbound) {
     principal = remotePrincipal;
     remote = !TlsMode.isSameMachine(Objects.requireNonNull(channel));
     flush();
     if (inbound) {
       runtime.runGuarded(() -> handler.onAccept(this));
-    } else {
-      reportHandshakeProgress();
     }
   }
 

@@ -46,8 +46,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int UNCAUGHT_EXCEPTION_EXIT_STATUS = 70;
 
-  /** A client has no lease to protect, but one iteration must read all steps of its handshakes. */
-  private static final int CLIENT_CONNECT_BATCH_SIZE = 32;
+  /** A client has no lease to protect, and thousands on one loop make each iteration long. */
+  private static final int CLIENT_CONNECT_BATCH_SIZE = 128;
 
   /** Runs what may block, name resolution and file reads, so that a loop never does. */
   private static final ExecutorService BLOCKING_EXECUTOR =
@@ -259,17 +259,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       public void listen(String address, Handler handler) {
         NettyRuntime.this.listen(address, handler);
       }
-
-      @Override
-      public boolean hasConnectBacklog() {
-        return NettyRuntime.this.hasConnectBacklog();
-      }
     };
-  }
-
-  @Override
-  public boolean hasConnectBacklog() {
-    return connectQueue.hasBacklog();
   }
 
   @Override

@@ -8,7 +8,7 @@ final class ThreadUtilization {
   private static final double AVERAGING_NANOS = 100_000_000;
 
   /** Spares a short command the loading of the management classes. */
-  static final int UNSAMPLED_CALL_COUNT = 1_000;
+  private static final int UNSAMPLED_CALL_COUNT = 1_000;
 
   private long callCount;
   private long sampleNanos = System.nanoTime();

@@ -9,7 +9,6 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,23 +60,6 @@ class NettyRuntimeTest extends TransportFixture {
       for (int index = 0; index < 5 * clients.size(); index++) {
         assertThat(clients.get(index / 5).received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS))
             .isEqualTo(REQUEST);
-      }
-    }
-  }
-
-  @Test
-  void deferredSendsLeaveABusyLoop() throws InterruptedException {
-    List<TestClient> clients = List.of(connect(secret), connect(secret));
-    // The runtime defers nothing until it has sampled its utilization.
-    for (int index = 0; index < ThreadUtilization.UNSAMPLED_CALL_COUNT; index++) {
-      clients.get(0).assertEchoes(REQUEST);
-    }
-
-    server.scheduleRepeating(Duration.ofNanos(1), Thread::onSpinWait);
-    for (int index = 0; index < 300; index++) {
-      clients.forEach(client -> client.connection.send(REQUEST));
-      for (TestClient client : clients) {
-        assertThat(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo(REQUEST);
       }
     }
   }

@@ -20,11 +20,8 @@ import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.store.InMemoryStore;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** The checks that end a simulation. Each throws an {@link AssertionError}. */
 public final class ClusterChecker {
@@ -52,61 +49,8 @@ public final class ClusterChecker {
    * replies.
    */
   public static void checkCluster(SimulatedCluster cluster, UnaryOperator<Attributes> mask) {
-    checkOperations(cluster, UnaryOperator.identity(), mask);
-  }
-
-  /** Like {@link #checkCluster}, but allows reads and errors to be stale. */
-  public static void checkMutations(SimulatedCluster cluster, UnaryOperator<Attributes> mask) {
-    Set<Long> createdIds = new HashSet<>();
-    for (Operation operation : cluster.getHistory()) {
-      ClientRequest request = operation.request();
-      Attributes attributes = operation.getAttributes();
-      if (attributes != null
-          && (request.hasCreate()
-              || request.hasCreateSymlink()
-              || (request.hasMkdir() && !request.getMkdir().getRecursive()))) {
-        createdIds.add(attributes.getId());
-      }
-    }
-    checkOperations(
-        cluster,
-        history ->
-            history
-                .filter(Operation::mayMutate)
-                .map(operation -> removeUnknownExpectedId(operation, createdIds)),
-        mask);
-  }
-
-  /**
-   * The model learns an id that is not in {@code createdIds} from reads, which are omitted. Such an
-   * expected_id is therefore compared only with the reply.
-   */
-  private static Operation removeUnknownExpectedId(Operation operation, Set<Long> createdIds) {
-    ClientRequest request = operation.request();
-    Attributes attributes = operation.getAttributes();
-    return (request.hasDelete()
-                || request.hasSetAttributes()
-                || request.hasRename()
-                || request.hasLink())
-            && !createdIds.contains(request.getExpectedId())
-            && (attributes == null || attributes.getId() == request.getExpectedId())
-        ? new Operation(
-            operation.client(),
-            operation.caller(),
-            request.toBuilder().clearExpectedId().build(),
-            operation.reply(),
-            operation.startNanos(),
-            operation.endNanos())
-        : operation;
-  }
-
-  private static void checkOperations(
-      SimulatedCluster cluster,
-      UnaryOperator<Stream<Operation>> selector,
-      UnaryOperator<Attributes> mask) {
     StoredNamespace stored = awaitCleanup(cluster);
-    List<Operation> history =
-        new ArrayList<>(selector.apply(cluster.getHistory().stream()).toList());
+    List<Operation> history = new ArrayList<>(cluster.getHistory());
     long nowNanos = cluster.getScheduler().getNanos();
     for (var listing : stored.listReachableDirectories().entrySet()) {
       ClientRequest request = Requests.list(listing.getKey(), Integer.MAX_VALUE).build();
@@ -120,6 +64,14 @@ public final class ClusterChecker {
     }
     history.replaceAll(operation -> maskReply(operation, mask));
     requireValid(HistoryChecker.checkHistory(cluster.getInitialEntries(), history));
+    checkStructure(cluster, stored);
+  }
+
+  /** Like {@link #checkCluster}, but allows stale answers. See {@link DurabilityChecker}. */
+  public static void checkDurability(SimulatedCluster cluster) {
+    StoredNamespace stored = awaitCleanup(cluster);
+    DurabilityChecker.checkEntries(
+        cluster.getInitialEntries().values(), cluster.getHistory(), stored);
     checkStructure(cluster, stored);
   }
 
@@ -141,7 +93,6 @@ public final class ClusterChecker {
     if (!stored.findOrphans().isEmpty()) {
       throw new AssertionError("orphans: " + stored.findOrphans());
     }
-    StoredWriters.checkRows(cluster.getStore().getContents(), cluster.getPartitionCount());
     runFsck(cluster.getStore().getContents(), cluster.getPartitionCount());
   }
 

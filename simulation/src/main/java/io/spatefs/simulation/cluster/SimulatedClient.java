@@ -1,8 +1,6 @@
 package io.spatefs.simulation.cluster;
 
 import io.spatefs.chaos.history.Operation;
-import io.spatefs.client.cache.CacheAnswer;
-import io.spatefs.client.cache.MetadataCache;
 import io.spatefs.client.core.Call;
 import io.spatefs.client.core.ClientCore;
 import io.spatefs.client.core.ClientMode;
@@ -15,10 +13,8 @@ import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A process with one session of the production client, which records its operations. */
 public final class SimulatedClient {
@@ -27,25 +23,17 @@ public final class SimulatedClient {
   private final Scheduler scheduler;
   private final List<Operation> history;
   private final int index;
-  private final boolean clocksSteady;
   private final SimulatedProcess process;
   private final Supplier<Session> sessionFactory;
-  private final ClientCore core;
   private Session session;
-  private @Nullable Caches caches;
-
-  /** The caches of a mount. */
-  public record Caches(MetadataCache cache, SimulatedKernel kernel) {}
 
   SimulatedClient(SimulatedCluster cluster, int index, SimulatedProcess process, ClientMode mode) {
     this.scheduler = cluster.getScheduler();
     this.history = cluster.getHistory();
     this.index = index;
-    clocksSteady =
-        cluster.getOptions().maxSkewMicros() == 0 && cluster.getOptions().maxDrift() == 0;
     this.process = process;
     Network network = cluster.getNetwork().attachProcess(process);
-    core = new ClientCore(process, network, cluster.getOptions().settings());
+    ClientCore core = new ClientCore(process, network, cluster.getOptions().settings());
     sessionFactory = () -> core.openSession(mode);
     session = sessionFactory.get();
   }
@@ -55,63 +43,13 @@ public final class SimulatedClient {
     session = sessionFactory.get();
   }
 
-  /** Makes this client a mount, whose later operations pass through the returned caches. */
-  public Caches openCaches(long maxBytes) {
-    Caches opened =
-        new Caches(
-            new MetadataCache(process, core, process::getPrincipal, maxBytes),
-            new SimulatedKernel(scheduler, process));
-    opened.cache.addListener(opened.kernel);
-    caches = opened;
-    return opened;
-  }
-
   public SimulatedProcess getProcess() {
     return process;
   }
 
   /** Starts {@code request}. Past its deadline, a mutation of unknown outcome is resumed. */
   public void startOperation(ClientRequest.Builder request, Consumer<ClientReply> callback) {
-    if (!readFromKernel(request.build(), callback)) {
-      process.execute(
-          () -> new RecordedCall(request.build(), scheduler.getNanos(), callback).start(request));
-    }
-  }
-
-  /** Runs a mount's {@code request} only if one of its caches answers it. */
-  public void readIfCached(ClientRequest request, Consumer<ClientReply> callback) {
-    Caches opened = Objects.requireNonNull(caches);
-    if (!readFromKernel(request, callback)) {
-      process.execute(
-          () -> {
-            long startNanos = scheduler.getNanos();
-            CacheAnswer hit = opened.cache.find(request);
-            if (hit != null) {
-              new RecordedCall(request, startNanos, callback).handleAnswer(hit);
-            }
-          });
-    }
-  }
-
-  /**
-   * Runs the simulation until a mount's cache has sent {@code request} and has its answer, which is
-   * not recorded.
-   */
-  public CacheAnswer runCached(ClientRequest request) {
-    List<CacheAnswer> answers = new ArrayList<>();
-    process.execute(
-        () -> Objects.requireNonNull(caches).cache.execute(session, request, answers::add));
-    scheduler.runUntil(() -> !answers.isEmpty(), CALL_TIMEOUT_NANOS);
-    return answers.getFirst();
-  }
-
-  private boolean readFromKernel(ClientRequest request, Consumer<ClientReply> callback) {
-    ClientReply cached =
-        caches == null || !process.isAlive() ? null : caches.kernel.findReply(request);
-    if (cached != null) {
-      new RecordedCall(request, scheduler.getNanos(), callback).recordReply(cached);
-    }
-    return cached != null;
+    process.execute(() -> new RecordedCall(request, callback));
   }
 
   /** Runs the simulation until {@code request} has an outcome. */
@@ -132,48 +70,23 @@ public final class SimulatedClient {
   private final class RecordedCall {
     private final Operation started;
     private final Consumer<ClientReply> callback;
+    private Call call;
 
-    RecordedCall(ClientRequest request, long startNanos, Consumer<ClientReply> callback) {
+    RecordedCall(ClientRequest.Builder request, Consumer<ClientReply> callback) {
       this.callback = callback;
-      started = new Operation(index, process.getPrincipal(), request, null, startNanos, startNanos);
+      long nowNanos = scheduler.getNanos();
+      started =
+          new Operation(index, process.getPrincipal(), request.build(), null, nowNanos, nowNanos);
       history.add(started);
+      call = session.execute(request, this::handleReply);
     }
 
-    void start(ClientRequest.Builder request) {
-      Caches opened = caches;
-      if (opened == null) {
-        session.execute(request, reply -> handleReply(request::build, reply));
-        return;
-      }
-      CacheAnswer hit = opened.cache.find(request);
-      if (hit != null) {
-        handleAnswer(hit);
-      } else {
-        opened.cache.execute(session, request.build(), this::handleAnswer);
-      }
-    }
-
-    void handleAnswer(CacheAnswer answer) {
-      Objects.requireNonNull(caches).kernel.addAnswer(started.request(), answer);
-      ClientReply reply = answer.getStoredReply();
-      if (answer.isTimeEstimated() && !clocksSteady) {
-        // An estimate of the present lags by the steps and the drift of fleet time.
-        reply = reply.toBuilder().setChildChangeMicros(Long.MAX_VALUE).build();
-      }
-      handleReply(answer::getRequest, reply);
-    }
-
-    private void handleReply(Supplier<ClientRequest> lastAttempt, ClientReply reply) {
+    private void handleReply(ClientReply reply) {
       // A namenode's "unknown" has a timestamp and is final: the outcome has expired.
       if (reply.getStatus() == Status.OUTCOME_UNKNOWN && reply.getTimestampMicros() == 0) {
-        Call[] call = new Call[1];
-        call[0] = session.resume(lastAttempt.get(), next -> handleReply(call[0]::getRequest, next));
-      } else {
-        recordReply(reply);
+        call = session.resume(call.getRequest(), this::handleReply);
+        return;
       }
-    }
-
-    void recordReply(ClientReply reply) {
       history.remove(history.lastIndexOf(started));
       // "Unavailable" promises no effect, so the history must be valid without the operation.
       if (reply.getStatus() != Status.UNAVAILABLE) {

@@ -43,11 +43,7 @@ public final class SimulatedCluster {
     this.scheduler = scheduler;
     this.options = options;
     network = new SimulatedNetwork(scheduler, LinkFaults.createReliable(options.latencyNanos()));
-    store =
-        new SimulatedStore(
-            scheduler,
-            LinkFaults.createReliable(options.storeLatencyNanos()),
-            options.getNamenodeOptions().partitionCount());
+    store = new SimulatedStore(scheduler, LinkFaults.createReliable(options.storeLatencyNanos()));
     platform = new SimulatedPlatform(this);
     for (int index = 0; index < getCoordinatorAddresses().size(); index++) {
       startCoordinator(index);

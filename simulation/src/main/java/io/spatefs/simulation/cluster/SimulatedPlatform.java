@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,6 @@ public final class SimulatedPlatform implements FunctionPlatform {
   private final BitSet usedPorts = new BitSet();
   private final List<LongConsumer> exitListeners = new ArrayList<>();
   private double exitReportLossProbability;
-  private Set<Long> adoptedIds = Set.of();
   private int hostCount = 1;
   private int startCount;
   private int resumptionCount;
@@ -89,9 +87,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
                   options.getNamenodeOptions(),
                   instanceId,
                   address,
-                  SimulatedCluster.SECRET,
-                  // With an audit log, commits also search for the paths of their files.
-                  (_, _, _, _, _) -> {})
+                  SimulatedCluster.SECRET)
               .start();
         });
     return true;
@@ -110,11 +106,6 @@ public final class SimulatedPlatform implements FunctionPlatform {
   /** Spreads the addresses of later instances over {@code count} hosts. */
   public void setHostCount(int count) {
     hostCount = count;
-  }
-
-  /** Lists the present instances as adopted from now on. */
-  public void restartInvoker() {
-    adoptedIds = Set.copyOf(instances.keySet());
   }
 
   private void reportExit(long instanceId) {
@@ -139,7 +130,7 @@ public final class SimulatedPlatform implements FunctionPlatform {
 
   @Override
   public List<Host> listHosts() {
-    return List.of(new Host("invoker:1", CAPACITY, 0, 0, List.copyOf(instances.keySet()), true));
+    return List.of(new Host("invoker:1", CAPACITY, 0, List.copyOf(instances.keySet()), true));
   }
 
   /** Takes effect after a random delay, so requests can overtake each other. */
@@ -175,7 +166,6 @@ public final class SimulatedPlatform implements FunctionPlatform {
                 InstanceProcess.newBuilder()
                     .setInstanceId(instance.id)
                     .setAddress(instance.address)
-                    .setAdopted(adoptedIds.contains(instance.id))
                     .setSuspended(instance.process.isSuspended())
                     .build())
         .toList();

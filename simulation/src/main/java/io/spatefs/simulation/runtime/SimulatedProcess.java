@@ -202,10 +202,6 @@ public final class SimulatedProcess implements EventLoop {
     clockReadNanos = durationNanos;
   }
 
-  public double getClockRate() {
-    return clockRate;
-  }
-
   /** Changes the speed of both clocks, which also steps them by a fraction of the elapsed time. */
   public void setClockRate(double rate) {
     clockRate = rate;

@@ -1,28 +1,16 @@
 package io.spatefs.simulation.runtime;
 
-import com.google.protobuf.ByteString;
-import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
-import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
-import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.InMemoryStore;
 import io.spatefs.store.MetadataStore;
-import io.spatefs.store.MetadataStore.CommitResult;
-import io.spatefs.store.ShardLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,20 +23,11 @@ import java.util.function.Supplier;
  * and land after their caller has crashed. Reads may come from a replica that lags.
  */
 public final class SimulatedStore {
-  private static final int MAX_SHARD_COUNT = 3;
-
   private final Scheduler scheduler;
-  private final ShardLayout layout;
   private final InMemoryStore leader = new InMemoryStore();
   private final InMemoryStore follower = new InMemoryStore();
   private final Queue<Function<InMemoryStore, ?>> unreplicatedWrites = new ArrayDeque<>();
   private final List<Outage> outages = new ArrayList<>();
-
-  /** For each child change key, the greatest value so far by the virtual time of its commit. */
-  private final Map<ByteString, NavigableMap<Long, Long>> childChanges = new HashMap<>();
-
-  private final long[] idleNanosByShard = new long[MAX_SHARD_COUNT];
-  private long rowNanos;
   private long writeCount;
   private long readCount;
   private LinkFaults faults;
@@ -57,8 +36,7 @@ public final class SimulatedStore {
   private record Outage(
       IntPredicate partitions, Predicate<SimulatedProcess> callers, long endNanos) {}
 
-  public SimulatedStore(Scheduler scheduler, LinkFaults faults, int partitionCount) {
-    layout = new ShardLayout(partitionCount, Math.min(partitionCount, MAX_SHARD_COUNT));
+  public SimulatedStore(Scheduler scheduler, LinkFaults faults) {
     this.scheduler = scheduler;
     this.faults = faults;
   }
@@ -72,23 +50,8 @@ public final class SimulatedStore {
     return readCount;
   }
 
-  /** Returns the last child change of a directory that was committed before {@code nanos}, or 0. */
-  public long getChildChangeMicros(long directoryId, long nanos) {
-    Map.Entry<Long, Long> change =
-        childChanges
-            .getOrDefault(
-                RecordKeys.encodeChildChangeKey(directoryId), Collections.emptyNavigableMap())
-            .lowerEntry(nanos);
-    return change == null ? 0 : change.getValue();
-  }
-
   public void setFaults(LinkFaults faults) {
     this.faults = faults;
-  }
-
-  /** Makes each shard apply its commits one at a time, in {@code nanos} per row. */
-  public void setRowNanos(long nanos) {
-    rowNanos = nanos;
   }
 
   /** {@code listener} receives the caller of each claim or commit, as that leaves the process. */
@@ -117,27 +80,6 @@ public final class SimulatedStore {
         faults.stallProbability() > 0 ? Scheduler.SECOND : faults.latencyNanos(),
         () -> replicateUntil(() -> writeCount - unreplicatedWrites.size() >= writeIndex));
     return write.apply(leader);
-  }
-
-  private CommitResult applyCommit(InMemoryStore replica, Commit commit) {
-    CommitResult result = replica.applyCommit(commit);
-    if (replica == leader && result == CommitResult.DURABLE) {
-      commit.getMutationsList().forEach(this::recordChildChange);
-    }
-    return result;
-  }
-
-  private void recordChildChange(Mutation mutation) {
-    if (mutation.getTable() == Table.NAMESPACE
-        && mutation.getKey().byteAt(0) == RecordKeys.CHILD_CHANGE_TAG
-        && !mutation.getValue().isEmpty()) {
-      NavigableMap<Long, Long> changes =
-          childChanges.computeIfAbsent(mutation.getKey(), _ -> new TreeMap<>());
-      long previousMicros = changes.isEmpty() ? 0 : changes.lastEntry().getValue();
-      changes.put(
-          scheduler.getNanos(),
-          Math.max(previousMicros, mutation.getValue().asReadOnlyByteBuffer().getLong()));
-    }
   }
 
   private void replicateUntil(BooleanSupplier condition) {
@@ -192,31 +134,7 @@ public final class SimulatedStore {
 
     @Override
     public void commit(Commit commit, Consumer<CommitResult> callback) {
-      Runnable submission =
-          () ->
-              sendWrite(
-                  commit.getPartition(), commit, store -> applyCommit(store, commit), callback);
-      if (rowNanos == 0) {
-        submission.run();
-        return;
-      }
-      int shard = layout.getShard(commit.getPartition());
-      idleNanosByShard[shard] =
-          Math.max(idleNanosByShard[shard], scheduler.getNanos())
-              + rowNanos * (1 + commit.getMutationsCount());
-      scheduler.schedule(
-          idleNanosByShard[shard] - scheduler.getNanos(), () -> process.addInput(submission));
-    }
-
-    @Override
-    public List<Integer> listShardStarts() {
-      return layout.listFirstPartitions();
-    }
-
-    @Override
-    public void fenceOwners(int shardStart, Owners owners, Consumer<Owners> callback) {
-      IntPredicate shard = partition -> layout.getShard(partition) == layout.getShard(shardStart);
-      sendWrite(shardStart, owners, store -> store.applyFence(shard, owners), callback);
+      sendWrite(commit.getPartition(), commit, store -> store.applyCommit(commit), callback);
     }
 
     private <T> void sendWrite(

@@ -51,12 +51,6 @@ final class ControlPlane implements FunctionPlatform {
   LeaseHolder.Load load = new LeaseHolder.Load(_ -> 0, _ -> 0);
   int capacity = 100;
 
-  /** Each start is delayed by this much for every instance, itself included. */
-  int startIntervalMillis;
-
-  /** Whether a new instance reports that it is preparing. */
-  boolean startPreparing;
-
   /** The instances of a machine whose invoker does not answer. */
   List<Long> unreachableIds = List.of();
 
@@ -167,11 +161,9 @@ final class ControlPlane implements FunctionPlatform {
     Network attached = network.attachProcess(process);
     var lease = new CoordinatorLease(process, attached, settings, instanceId, process.toString());
     LeaseHolder holder = new LeaseHolder(instanceId, process, attached, lease, () -> load);
-    holder.preparing = startPreparing;
     holders.add(holder);
     process.addCrashListener(() -> holders.remove(holder));
-    process.schedule(
-        Duration.ofMillis((long) holders.size() * startIntervalMillis),
+    process.execute(
         () -> {
           lease.start(holder);
           lease.activate();

@@ -12,13 +12,11 @@ import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FleetTest {
@@ -72,33 +70,6 @@ class FleetTest {
 
     plane.assertWithinMillis(2_000, () -> plane.holders.size() == 8);
     plane.assertWithinMillis(10_000, () -> Set.copyOf(plane.listOwnerIds()).size() == 5);
-  }
-
-  @Test
-  void partitionsAreAssignedAfterATotalLossOnceEveryCoreIsUsable() {
-    plane.capacity = 8;
-    plane.startIntervalMillis = 1_000;
-    List<Long> lostIds = plane.listOwnerIds();
-
-    lostIds.forEach(plane::stopInstance);
-    plane.runForMillis(3_000);
-
-    assertThat(plane.listOwnerIds()).doesNotContain(0L).doesNotContainAnyElementsOf(lostIds);
-  }
-
-  @Test
-  void lostFleetReturnsWithOneJoiningInstanceForEveryFourCores() {
-    plane = new ControlPlane(1, ControlPlane.createSettings(40));
-    plane.capacity = 60;
-    plane.startPreparing = true;
-
-    List.copyOf(plane.holders).forEach(holder -> holder.process.crash());
-
-    for (int instanceCount : new int[] {15, 30, 40}) {
-      plane.runForMillis(2_000);
-      assertThat(plane.holders).hasSize(instanceCount);
-      plane.holders.forEach(holder -> holder.preparing = false);
-    }
   }
 
   @Test
@@ -192,16 +163,6 @@ class FleetTest {
             count -> assertThat(count).isZero(), count -> assertThat(count).isBetween(30, 50));
   }
 
-  @ParameterizedTest
-  @CsvSource({"0,5", "1,9", "4,9"})
-  void relayedOperationCountsTwiceHoweverOftenItIsRelayed(int relayCount, int expectedCount) {
-    plane = new ControlPlane(1, SETTINGS.with(Setting.MAX_INSTANCES, "20"));
-    plane.load = new LeaseHolder.Load(_ -> 290, _ -> 0, relayCount);
-    plane.runForMillis(90_000);
-
-    assertThat(Set.copyOf(plane.listOwnerIds())).hasSize(expectedCount);
-  }
-
   @Test
   void noisyLoadMovesNothingInASteadyFleet() {
     plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
@@ -262,51 +223,6 @@ class FleetTest {
     plane.runForMillis(1_500);
 
     assertThat(plane.listProbationIds()).hasSize(2).contains(collapsed.id);
-  }
-
-  /** In a closed loop, the workers accumulate at whichever instance is the bottleneck. */
-  @Test
-  void queueThatOutlastsEachEjectionEndsTheCascade() {
-    plane = new ControlPlane(1, ControlPlane.createSettings(10));
-    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
-    plane.runForMillis(3_000);
-    Set<Long> ejectedIds = new HashSet<>();
-
-    for (int step = 0; step < 200; step++) {
-      long bottleneckId = plane.listOwnerIds().getFirst();
-      plane.holders.forEach(
-          holder -> holder.admissionDelayMillis = holder.id == bottleneckId ? 30 : 0);
-      plane.runForMillis(50);
-      ejectedIds.addAll(plane.listProbationIds());
-    }
-
-    assertThat(ejectedIds).hasSize(2);
-  }
-
-  @Test
-  void longestQueueOfAFleetAtCapacityIsNoOutlier() {
-    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
-    plane.holders.forEach(holder -> holder.admissionDelayMillis = 20);
-    plane.runForMillis(5_000);
-    List<Long> ownerIds = plane.listOwnerIds();
-
-    plane.holders.getLast().admissionDelayMillis = 500;
-    plane.runForMillis(4_000);
-
-    assertThat(plane.listOwnerIds()).isEqualTo(ownerIds);
-  }
-
-  @Test
-  void ownerOfAHotPartitionIsEjectedWhenItLacksCpuTime() {
-    plane.load = new LeaseHolder.Load(_ -> 10, partition -> partition == 9 ? 30_000 : 0);
-    plane.runForMillis(5_000);
-    long ownerId = plane.listOwnerIds().get(9);
-
-    plane.holders.stream()
-        .filter(holder -> holder.id == ownerId)
-        .forEach(holder -> holder.process.throttle(0.2, 60 * SECOND));
-
-    plane.assertWithinMillis(1_500, () -> plane.listOwnerIds().get(9) != ownerId);
   }
 
   @Test

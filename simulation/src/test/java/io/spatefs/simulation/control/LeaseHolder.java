@@ -22,12 +22,7 @@ import java.util.function.Supplier;
  */
 final class LeaseHolder implements Lease.Listener {
   /** Operations per second, by partition. */
-  record Load(
-      IntToDoubleFunction readRates, IntToDoubleFunction writeRates, int relaysPerOperation) {
-    Load(IntToDoubleFunction readRates, IntToDoubleFunction writeRates) {
-      this(readRates, writeRates, 0);
-    }
-  }
+  record Load(IntToDoubleFunction readRates, IntToDoubleFunction writeRates) {}
 
   private record Obligation(LeaseId generation, BooleanSupplier fulfilled, String description) {}
 
@@ -156,10 +151,7 @@ final class LeaseHolder implements Lease.Listener {
         report.setOwnedPartitionCount(report.getOwnedPartitionCount() + (owned ? 1 : 0));
       }
     }
-    return report
-        .setPreparing(preparing)
-        .setReadCount(operationCount)
-        .setRelayedCount(load.get().relaysPerOperation * operationCount);
+    return report.setPreparing(preparing).setReadCount(operationCount);
   }
 
   @Override

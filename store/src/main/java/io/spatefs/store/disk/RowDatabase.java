@@ -162,8 +162,10 @@ public final class RowDatabase implements AutoCloseable {
             if (filter.skipRow(value)) {
               continue;
             }
-            if (!filter.addRow(
-                result, RowKeys.decodeKey(rows.key()), UnsafeByteOperations.unsafeWrap(value))) {
+            result
+                .addKeys(RowKeys.decodeKey(rows.key()))
+                .addValues(UnsafeByteOperations.unsafeWrap(value));
+            if (result.getKeysCount() == read.getLimit()) {
               break;
             }
           }

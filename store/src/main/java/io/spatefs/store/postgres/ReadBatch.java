@@ -12,7 +12,6 @@ import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.store.KeyFilter;
 import io.spatefs.store.PartitionRules;
-import io.spatefs.store.ScanFilter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,8 +19,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Reads as one statement, which returns each read's rows with the state that they belong to. */
 final class ReadBatch {
@@ -95,46 +92,27 @@ final class ReadBatch {
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(READ_SQL))) {
       ArrayColumns.bindColumns(statement, queries);
       try (ResultSet result = statement.executeQuery()) {
-        ScanFilter filter = new ScanFilter(Read.getDefaultInstance());
         while (result.next()) {
           int index = result.getInt("number") - 1;
-          Read read = calls.get(index).operation.getRead();
           if (index == snapshots.size()) {
-            filter = new ScanFilter(read);
-            snapshots.add(new Snapshot(decodeState(result), ReadResult.newBuilder()));
+            snapshots.add(
+                new Snapshot(
+                    Messages.parse(
+                        PartitionState.parser(),
+                        UnsafeByteOperations.unsafeWrap(result.getBytes("state"))),
+                    ReadResult.newBuilder()));
           }
           byte[] key = result.getBytes("key");
-          ReadResult.Builder rows = snapshots.get(index).rows;
-          if (key != null && !rows.getTruncated()) {
-            ByteString value = UnsafeByteOperations.unsafeWrap(result.getBytes("value"));
-            if (read.getLimit() == 0) {
-              rows.addValues(value);
-            } else {
-              filter.addRow(rows, UnsafeByteOperations.unsafeWrap(key), value);
+          if (key != null) {
+            ReadResult.Builder rows = snapshots.get(index).rows;
+            rows.addValues(UnsafeByteOperations.unsafeWrap(result.getBytes("value")));
+            if (calls.get(index).operation.getRead().getLimit() != 0) {
+              rows.addKeys(UnsafeByteOperations.unsafeWrap(key));
             }
           }
         }
       }
     }
     return snapshots;
-  }
-
-  static Map<Integer, PartitionState> readAllStates(Connection connection, ShardSchema schema)
-      throws SQLException {
-    Map<Integer, PartitionState> states = new TreeMap<>();
-    try (PreparedStatement statement =
-            connection.prepareStatement(
-                schema.qualifySql("SELECT partition, state FROM $shard.partitions"));
-        ResultSet result = statement.executeQuery()) {
-      while (result.next()) {
-        states.put(result.getInt("partition"), decodeState(result));
-      }
-    }
-    return states;
-  }
-
-  private static PartitionState decodeState(ResultSet row) throws SQLException {
-    return Messages.parse(
-        PartitionState.parser(), UnsafeByteOperations.unsafeWrap(row.getBytes("state")));
   }
 }

@@ -6,7 +6,6 @@ import static io.spatefs.store.postgres.ArrayColumns.INTEGER;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.Mutation;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
@@ -65,16 +64,7 @@ final class WriteBatch {
   static void executeWrites(Connection connection, ShardSchema schema, List<Call> calls)
       throws SQLException {
     Map<Integer, Call> callsByPartition = new TreeMap<>();
-    for (Call call : calls) {
-      if (call.operation.hasFence()) {
-        executeFence(connection, schema, call);
-      } else {
-        callsByPartition.putIfAbsent(call.operation.getPartition(), call);
-      }
-    }
-    if (callsByPartition.isEmpty()) {
-      return;
-    }
+    calls.forEach(call -> callsByPartition.putIfAbsent(call.operation.getPartition(), call));
     List<Call> selected = List.copyOf(callsByPartition.values());
     List<ReadBatch.Snapshot> snapshots = ReadBatch.readSnapshots(connection, schema, selected);
     WriteBatch batch = new WriteBatch();
@@ -84,52 +74,24 @@ final class WriteBatch {
       StoreResult.Builder result = batch.addOperation(call.operation, snapshots.get(index).state());
       completions.put(call.operation.getPartition(), () -> call.result = result);
     }
-    batch
-        .executeStatement(connection, schema)
-        .forEach(partition -> Objects.requireNonNull(completions.get(partition)).run());
-  }
-
-  /** Leaves {@code call} without a result if one of the states has changed since it was read. */
-  private static void executeFence(Connection connection, ShardSchema schema, Call call)
-      throws SQLException {
-    Map<Integer, PartitionState> states = ReadBatch.readAllStates(connection, schema);
-    Map<Integer, PartitionState> newStates = new TreeMap<>();
-    int firstPartition = call.operation.getPartition();
-    newStates.put(firstPartition, Objects.requireNonNull(states.get(firstPartition)));
-    Owners unfenced = PartitionRules.applyFence(states, call.operation.getFence(), newStates::put);
-    WriteBatch batch = new WriteBatch();
-    newStates.forEach(
-        (partition, state) ->
-            batch.stateChanges.addRow(
-                partition,
-                Objects.requireNonNull(states.get(partition)).toByteString(),
-                state.toByteString()));
-    if (batch.executeStatement(connection, schema).size() == newStates.size()) {
-      call.result = StoreResult.newBuilder().setUnfenced(unfenced);
-    }
-  }
-
-  /** Returns the partitions whose writes are durable. */
-  private List<Integer> executeStatement(Connection connection, ShardSchema schema)
-      throws SQLException {
-    List<Integer> swappedPartitions = new ArrayList<>();
+    List<Runnable> swappedCompletions = new ArrayList<>();
     String loadTime = "";
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(WRITE_SQL))) {
-      ArrayColumns.bindColumns(statement, stateChanges, puts, deletions);
+      ArrayColumns.bindColumns(statement, batch.stateChanges, batch.puts, batch.deletions);
       try (ResultSet swapped = statement.executeQuery()) {
         // A cancelled wait for the standby is reported as success, with only a warning.
         if (statement.getWarnings() != null) {
           throw statement.getWarnings();
         }
         while (swapped.next()) {
-          swappedPartitions.add(swapped.getInt(1));
+          swappedCompletions.add(Objects.requireNonNull(completions.get(swapped.getInt(1))));
           loadTime = swapped.getString(2);
         }
       }
     }
-    return schema.server().getDurabilityCheck().confirmCommit(connection, schema, loadTime)
-        ? swappedPartitions
-        : List.of();
+    if (schema.server().getDurabilityCheck().confirmCommit(connection, schema, loadTime)) {
+      swappedCompletions.forEach(Runnable::run);
+    }
   }
 
   private StoreResult.Builder addOperation(StoreOperation operation, PartitionState state) {

@@ -16,7 +16,7 @@ import java.util.Set;
  * loop and connections, so that busy replication causes no election.
  */
 public final class HeartbeatSender {
-  /** With the default election timeout, these cover 0.7 s. */
+  /** With the default election timeout, these cover about a second. */
   private static final int SAMPLE_COUNT = 12;
 
   private record Announcement(RaftMessage heartbeat, Set<StoreMember> peers, long timeNanos) {}

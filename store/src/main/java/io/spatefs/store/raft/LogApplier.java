@@ -83,20 +83,13 @@ final class LogApplier {
     notifyWaiters(Long.MAX_VALUE);
   }
 
-  /** Unless a proposal waits for them, the entries are applied by the next {@link #startWork}. */
+  /** The entries are applied by the next {@link #startWork}. */
   void advanceCommitIndex(long index) {
     long previousIndex = commitIndex;
     if (index > previousIndex) {
       commitIndex = index;
-      boolean awaited = false;
-      for (Proposal proposal :
-          List.copyOf(proposals.subMap(previousIndex + 1, index + 1).values())) {
-        proposal.onCommitted();
-        awaited |= proposal.isAwaitingApply();
-      }
-      if (awaited) {
-        startWork();
-      }
+      List.copyOf(proposals.subMap(previousIndex + 1, index + 1).values())
+          .forEach(Proposal::onCommitted);
     }
   }
 

@@ -168,7 +168,7 @@ public final class RaftNode {
     } else if (!leader.handleTick()) {
       resign();
     }
-    // Most entries are applied only here, so that many share one wake-up of the applying thread.
+    // A follower applies only here, so that many entries share one wake-up of the applying thread.
     applier.startWork();
     log.startWrites();
     log.releaseEntries(

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class SegmentLogStorage implements LogStorage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLogStorage.class);
   private static final int MAX_SPARE_FILES = 8;
-  private static final int SCRATCH_BYTES = 256 << 10;
 
   /**
    * Precedes the {@link RaftEntry} of a record: a magic number, a version and three spare bytes.
@@ -40,7 +39,6 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   private final Deque<Path> spareFiles = new ArrayDeque<>();
   private final List<RaftEntry> boundaryEntries = new ArrayList<>();
-  private final ByteBuffer scratch = ByteBuffer.allocateDirect(SCRATCH_BYTES);
 
   SegmentLogStorage(Path directory, int segmentBytes) throws IOException {
     this.directory = directory;
@@ -129,12 +127,11 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
     if (getLastSegment().getUsedBytes() >= segmentBytes) {
       addSegment(firstIndex);
     }
-    getLastSegment()
-        .appendRecords(entries.stream().map(SegmentLogStorage::encodeEntry).toList(), scratch);
+    getLastSegment().appendRecords(entries.stream().map(SegmentLogStorage::encodeEntry).toList());
   }
 
-  private static ByteString encodeEntry(RaftEntry entry) {
-    return ENTRY_HEADER.concat(entry.toByteString());
+  private static byte[] encodeEntry(RaftEntry entry) {
+    return ENTRY_HEADER.concat(entry.toByteString()).toByteArray();
   }
 
   @Override

@@ -3,10 +3,12 @@ package io.spatefs.store.replica;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreLogEntry;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreOperation.CutStep;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.store.PartitionRules;
 import io.spatefs.store.raft.Proposal;
 import io.spatefs.store.raft.RaftNode;
 import java.time.Duration;
@@ -16,15 +18,23 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Merges a leader's concurrent writes into log entries. Confined to the listener's loop. */
+/**
+ * Merges a leader's concurrent writes into log entries. Confined to the listener's loop.
+ *
+ * <p>An entry costs three fsyncs and four packets whatever its size, so a busy shard proposes one
+ * per batch interval. The wait shrinks with the number of concurrent writers, and a lone writer has
+ * none.
+ */
 final class ProposalBatcher {
   private static final int MAX_ENTRY_BYTES = 512 << 10;
   private static final int MAX_INFLIGHT_ENTRIES = 8;
   private static final int MAX_INFLIGHT_BYTES = 3 << 20;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final Duration MAX_HOLD = Duration.ofMillis(500);
+  private static final long DELAY_NANOS_PER_WRITER = Duration.ofMillis(1).toNanos();
 
   /** {@code callback} receives null if the outcome is unknown. */
   private record Write(StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
@@ -35,14 +45,11 @@ final class ProposalBatcher {
 
   private final EventLoop loop;
   private final RaftNode raft;
-  private final ProposalPacer pacer;
-  private final CommitPredictor predictor;
+  private final long intervalNanos;
+  private final IntFunction<PartitionState> appliedStates;
 
   /** The partition of each claim that is proposed and not applied. */
   private final Multiset<Integer> claimedPartitions = HashMultiset.create();
-
-  /** The fences that are proposed and not applied. */
-  private int fenceCount;
 
   private final Deque<Write> queuedWrites = new ArrayDeque<>();
   private final List<Write> heldWrites = new ArrayList<>();
@@ -54,14 +61,15 @@ final class ProposalBatcher {
 
   private long inflightBytes;
   private long lastProposalNanos;
-
+  private int lastWriteCount = 1;
   private boolean flushScheduled;
 
-  ProposalBatcher(EventLoop loop, RaftNode raft, ProposalPacer pacer, CommitPredictor predictor) {
+  ProposalBatcher(
+      EventLoop loop, RaftNode raft, Duration interval, IntFunction<PartitionState> appliedStates) {
     this.loop = loop;
     this.raft = raft;
-    this.pacer = pacer;
-    this.predictor = predictor;
+    this.intervalNanos = interval.toNanos();
+    this.appliedStates = appliedStates;
     this.lastProposalNanos = loop.getMonotonicNanos();
   }
 
@@ -70,8 +78,7 @@ final class ProposalBatcher {
       callback.accept(null);
       return;
     }
-    pacer.recordSubmission();
-    Write write = new Write(operation, callback.andThen(_ -> pacer.recordCompletion()));
+    Write write = new Write(operation, callback);
     queuedBytes += operation.getSerializedSize();
     if (holdTimer != null && !operation.hasCutStep()) {
       heldWrites.add(write);
@@ -114,12 +121,21 @@ final class ProposalBatcher {
       return;
     }
     flushScheduled = true;
-    long delayNanos = pacer.computeNextProposalNanos(lastProposalNanos) - loop.getMonotonicNanos();
+    long delayNanos = computeNextProposalNanos() - loop.getMonotonicNanos();
     if (delayNanos > 0 && queuedBytes < MAX_ENTRY_BYTES) {
       loop.schedule(Duration.ofNanos(delayNanos), this::flushWrites);
     } else {
       loop.execute(this::flushWrites);
     }
+  }
+
+  private long computeNextProposalNanos() {
+    long periodNanos = Math.max(1, intervalNanos);
+    long delayNanos = (lastWriteCount - 1 + inflightCount) * DELAY_NANOS_PER_WRITER;
+    // Busy shards propose at the same instants, so that their messages share packets and wake-ups.
+    return delayNanos < periodNanos
+        ? lastProposalNanos + delayNanos
+        : (Math.floorDiv(lastProposalNanos, periodNanos) + 1) * periodNanos;
   }
 
   private void flushWrites() {
@@ -138,7 +154,7 @@ final class ProposalBatcher {
         && !writes.getLast().isCutStep(CutStep.HOLD));
     queuedBytes -= entryBytes;
     lastProposalNanos = loop.getMonotonicNanos();
-
+    lastWriteCount = writes.size();
     Batch batch = new Batch(writes);
     raft.proposeEntry(batch.entry.toByteString(), batch);
     scheduleFlush();
@@ -146,13 +162,14 @@ final class ProposalBatcher {
 
   /**
    * Returns whether a write whose entry has just committed is certain to be durable. Only a claim
-   * or a fence among the unapplied entries could fence a commit that the applied state accepts.
+   * among the unapplied entries could fence a commit that the applied state accepts.
    */
   private boolean isDurableOnceCommitted(StoreOperation operation) {
     return operation.hasCommit()
-        && fenceCount == 0
         && (claimedPartitions.isEmpty() || !claimedPartitions.contains(operation.getPartition()))
-        && predictor.predictAcceptance(operation.getCommit());
+        && PartitionRules.checkCommit(
+                appliedStates.apply(operation.getPartition()), operation.getCommit())
+            != PartitionRules.CommitAction.FENCE;
   }
 
   /** The writes of one log entry. Commits are answered without waiting for the applying thread. */
@@ -167,7 +184,6 @@ final class ProposalBatcher {
       StoreLogEntry.Builder builder = StoreLogEntry.newBuilder();
       for (Write write : writes) {
         builder.addOperations(write.operation);
-        fenceCount += write.operation.hasFence() ? 1 : 0;
         if (write.operation.hasClaim()) {
           claimedPartitions.add(write.operation.getPartition());
         }
@@ -201,11 +217,6 @@ final class ProposalBatcher {
     }
 
     @Override
-    public boolean isAwaitingApply() {
-      return answered.nextClearBit(0) < writes.size() || inflightBytes >= MAX_INFLIGHT_BYTES / 2;
-    }
-
-    @Override
     public void onApplied() {
       answerRemainingWrites(true);
     }
@@ -221,7 +232,6 @@ final class ProposalBatcher {
       scheduleFlush();
       for (int i = answered.nextClearBit(0); i < writes.size(); i = answered.nextClearBit(i + 1)) {
         Write write = writes.get(i);
-        fenceCount -= write.operation.hasFence() ? 1 : 0;
         if (write.operation.hasClaim()) {
           claimedPartitions.remove(write.operation.getPartition());
         }

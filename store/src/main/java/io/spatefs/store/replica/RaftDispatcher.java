@@ -43,7 +43,6 @@ public final class RaftDispatcher {
             heartbeat.putLedTerms(shard, node.getLeadership().term());
           }
         });
-    context.latencies().setOwnLedShardCount(heartbeat.getLedTermsCount());
     peers.remove(context.getMember());
     heartbeats.renewHeartbeat(
         RaftMessage.newBuilder()

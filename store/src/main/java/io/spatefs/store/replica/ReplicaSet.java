@@ -2,7 +2,6 @@ package io.spatefs.store.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.protocol.wire.ReplicaStatus;
-import io.spatefs.protocol.wire.ShardRoute;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.raft.NodeContext;
@@ -15,7 +14,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,19 +34,11 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private final NodeContext context;
-  private final ProposalPacer pacer;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
-  private volatile Consumer<ShardRoute> routeListener = _ -> {};
 
   public ReplicaSet(NodeContext context) {
     this.context = context;
-    pacer = new ProposalPacer(context.tuning().batchInterval());
-  }
-
-  /** Applies to the replicas that are opened afterwards. */
-  void setRouteListener(Consumer<ShardRoute> listener) {
-    routeListener = listener;
   }
 
   @Nullable ShardReplica findReplica(int shard) {
@@ -123,9 +113,7 @@ public final class ReplicaSet implements AutoCloseable {
       return;
     }
     try {
-      replicas.put(
-          shard,
-          new ShardReplica(context, shard, pacer, () -> yieldToNewLeaders(shard), routeListener));
+      replicas.put(shard, new ShardReplica(context, shard, () -> yieldToNewLeaders(shard)));
       failures.remove(shard);
     } catch (IOException | RuntimeException e) {
       recordFailure(shard, "cannot open the replica: " + e);

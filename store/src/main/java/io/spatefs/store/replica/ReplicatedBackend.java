@@ -65,11 +65,6 @@ public final class ReplicatedBackend implements StoreBackend {
   }
 
   @Override
-  public void setRouteListener(Consumer<ShardRoute> listener) {
-    replicas.setRouteListener(listener);
-  }
-
-  @Override
   public void handleAdminRequest(
       StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder) {
     context

@@ -47,32 +47,19 @@ public final class ShardReplica implements AutoCloseable {
   private final LeaderPlacement placement;
 
   private final ProposalBatcher batcher;
-  private final Consumer<ShardRoute> routeListener;
   private volatile @Nullable Invitation invitation;
   private boolean serving;
-  private long announcedTerm;
   private long loggedSlowTerm;
   private long earliestTransferNanos = System.nanoTime();
 
   /** The applied index at the previous maintenance. A member that has reached it is up to date. */
-  private volatile long previousAppliedIndex;
-
-  /** A leader that was still replaying its log is no measure of the other members. */
-  private volatile boolean previouslyLeading;
+  private volatile long previousAppliedIndex = Long.MAX_VALUE;
 
   /**
    * Opens the replica in its shard directory, which is created if necessary. {@code applyThrottle}
-   * runs before each log entry is applied, and may block. {@code routeListener} is called on the
-   * loop when this replica starts to accept writes.
+   * runs before each log entry is applied, and may block.
    */
-  ShardReplica(
-      NodeContext context,
-      int shard,
-      ProposalPacer pacer,
-      Runnable applyThrottle,
-      Consumer<ShardRoute> routeListener)
-      throws IOException {
-    this.routeListener = routeListener;
+  public ShardReplica(NodeContext context, int shard, Runnable applyThrottle) throws IOException {
     this.context = context;
     this.shard = shard;
     this.stateMachine = new ShardStateMachine(context, shard, applyThrottle);
@@ -93,13 +80,9 @@ public final class ShardReplica implements AutoCloseable {
         new ProposalBatcher(
             context.loop(),
             node,
-            pacer,
-            new CommitPredictor(
-                context.getLayout().getFirstPartition(shard),
-                context.getLayout().getFirstPartition(shard + 1),
-                partition -> stateMachine.getState().getMutableState(partition)));
-    placement =
-        new LeaderPlacement(context.loop(), shard, context.getMember(), context.latencies());
+            context.tuning().batchInterval(),
+            partition -> stateMachine.getState().getState(partition));
+    placement = new LeaderPlacement(context.loop(), context.getMember(), context.latencies());
     node.setLeadershipListener(this::onLeadershipChanged);
     try {
       stateMachine.ensureOpen();
@@ -120,20 +103,9 @@ public final class ShardReplica implements AutoCloseable {
           leadership.term());
     }
     if (acceptsWrites()) {
-      announceRoute(leadership.term());
       batcher.scheduleFlush();
     } else {
       batcher.redirectWrites();
-    }
-  }
-
-  private void announceRoute(long term) {
-    if (announcedTerm != term && node.isRecovered()) {
-      announcedTerm = term;
-      ShardRoute.Builder route = context.getLayout().createRoute(shard);
-      node.listVoters().forEach(voter -> route.addReplicas(voter.getAddress()));
-      updateRoute(route);
-      routeListener.accept(route.build());
     }
   }
 
@@ -285,35 +257,30 @@ public final class ShardReplica implements AutoCloseable {
     }
     boolean leading = node.getLeadership().serving();
     ReplicaStatus status = raft.getStatus().build();
-    if (status.getVotersCount() > 0 && !status.getVoters(0).equals(context.getMember())) {
+    if (status.getRole() == ReplicaStatus.Role.LEADER
+        && !status.getVoters(0).equals(context.getMember())) {
       returnLeadership(status, view);
     }
-    previousAppliedIndex = status.getAppliedIndex();
-    previouslyLeading = leading;
+    // A leader that is still replaying its log is no measure of the other members.
+    previousAppliedIndex = leading ? status.getAppliedIndex() : Long.MAX_VALUE;
   }
 
-  /**
-   * A node that has just missed writes may be cold or flapping, so it first has to keep up.
-   * Followers track that too, because they may become the leader meanwhile.
-   */
+  /** A node that has just missed writes may be cold or flapping, so it first has to keep up. */
   private void returnLeadership(ReplicaStatus status, ShardView view) {
     StoreMember preferredLeader = status.getVoters(0);
-    ReplicaStatus preferred = view.getReplica(preferredLeader);
-    if (preferred.getAppliedIndex() < previousAppliedIndex) {
-      if (status.getAppliedIndex() - previousAppliedIndex > 1) {
-        earliestTransferNanos = System.nanoTime() + TRANSFER_DELAY_NANOS;
+    if (isUpToDate(preferredLeader, view)) {
+      if (System.nanoTime() - earliestTransferNanos >= 0) {
+        context
+            .loop()
+            .execute(
+                () -> {
+                  if (placement.mayReturnLeadership(preferredLeader)) {
+                    node.transferLeadership(preferredLeader);
+                  }
+                });
       }
-    } else if (previouslyLeading
-        && preferred.getRole() == ReplicaStatus.Role.FOLLOWER
-        && System.nanoTime() - earliestTransferNanos >= 0) {
-      context
-          .loop()
-          .execute(
-              () -> {
-                if (placement.mayReturnLeadership(preferredLeader)) {
-                  node.transferLeadership(preferredLeader);
-                }
-              });
+    } else if (status.getAppliedIndex() - previousAppliedIndex > 1) {
+      earliestTransferNanos = System.nanoTime() + TRANSFER_DELAY_NANOS;
     }
   }
 
@@ -325,6 +292,12 @@ public final class ShardReplica implements AutoCloseable {
             .anyMatch(member -> member.getLastLogIndex() < stateMachine.getSnapshotIndex());
     return stateMachine.getBytesSinceSnapshot()
         >= context.tuning().snapshotLogBytes() * (logNeeded ? MAX_POSTPONED_SNAPSHOTS : 1);
+  }
+
+  private boolean isUpToDate(StoreMember member, ShardView view) {
+    ReplicaStatus status = view.getReplica(member);
+    return status.getRole() == ReplicaStatus.Role.FOLLOWER
+        && status.getAppliedIndex() >= previousAppliedIndex;
   }
 
   /**

@@ -1,9 +1,6 @@
 package io.spatefs.store.replica;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Maps;
 import io.spatefs.protocol.wire.Commit;
-import io.spatefs.protocol.wire.Owners;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -13,7 +10,6 @@ import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.protocol.wire.StoreSnapshot;
 import io.spatefs.store.PartitionRules;
 import io.spatefs.store.PartitionRules.CommitAction;
-import io.spatefs.store.PathRead;
 import io.spatefs.store.disk.RowDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,8 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
@@ -42,7 +40,7 @@ final class ShardState implements AutoCloseable {
   private final RowDatabase database;
   private final int firstPartition;
 
-  private final List<MutablePartitionState> states;
+  private final AtomicReferenceArray<PartitionState> states;
   private final Map<Long, Cut> cuts = new ConcurrentHashMap<>();
 
   /** Readers hold it shared, so that native objects are not freed under them. */
@@ -57,7 +55,8 @@ final class ShardState implements AutoCloseable {
   ShardState(RowDatabase database, int firstPartition, StoreSnapshot snapshot, long snapshotIndex) {
     this.database = database;
     this.firstPartition = firstPartition;
-    this.states = snapshot.getStatesList().stream().map(MutablePartitionState::new).toList();
+    this.states =
+        new AtomicReferenceArray<>(snapshot.getStatesList().toArray(PartitionState[]::new));
     this.readableIndex = snapshot.getReadableIndex();
     this.readable = snapshotIndex >= readableIndex;
   }
@@ -77,7 +76,6 @@ final class ShardState implements AutoCloseable {
                 result.setDurable(applyIngest(operation.getIngest()) != CommitAction.FENCE);
             case CLAIM ->
                 result.setState(applyClaim(operation.getPartition(), operation.getClaim()));
-            case FENCE -> result.setUnfenced(applyFence(operation.getFence()));
             case CUT_STEP ->
                 applyCutStep(operation)
                     ? result.setCutIndex(index)
@@ -90,11 +88,11 @@ final class ShardState implements AutoCloseable {
   }
 
   private CommitAction applyCommit(Commit commit) throws RocksDBException {
-    MutablePartitionState state = getMutableState(commit.getPartition());
-    CommitAction action = state.checkCommit(commit, 0);
+    PartitionState state = getState(commit.getPartition());
+    CommitAction action = PartitionRules.checkCommit(state, commit);
     if (action == CommitAction.APPLY) {
       database.applyCommit(commit);
-      state.applyCommit(commit);
+      states.set(commit.getPartition() - firstPartition, PartitionRules.applyCommit(state, commit));
       writeCount++;
     }
     return action;
@@ -113,16 +111,8 @@ final class ShardState implements AutoCloseable {
     PartitionState state =
         PartitionRules.applyClaim(
             getState(partition), claim.getExpectedEpoch(), claim.getClaimant());
-    getMutableState(partition).setState(state);
+    states.set(partition - firstPartition, state);
     return state;
-  }
-
-  private Owners applyFence(Owners owners) {
-    return PartitionRules.applyFence(
-        Maps.asMap(
-            ContiguousSet.closedOpen(0, states.size()), index -> states.get(index).getState()),
-        owners,
-        (index, state) -> states.get(index).setState(state));
   }
 
   /** Returns whether the step succeeded on this replica. Cuts are not part of a snapshot. */
@@ -166,10 +156,6 @@ final class ShardState implements AutoCloseable {
   }
 
   PartitionState getState(int partition) {
-    return getMutableState(partition).getState();
-  }
-
-  MutablePartitionState getMutableState(int partition) {
     return states.get(partition - firstPartition);
   }
 
@@ -191,7 +177,7 @@ final class ShardState implements AutoCloseable {
         == PartitionRules.ReadAction.RETRY) {
       return null;
     }
-    ReadResult rows = PathRead.readRows(read, get -> database.readRows(get, null));
+    ReadResult rows = database.readRows(read, null);
     // Checked afterwards, because a later epoch may have written during the read.
     boolean fenced =
         PartitionRules.checkRead(getState(read.getPartition()), read)
@@ -218,7 +204,7 @@ final class ShardState implements AutoCloseable {
 
   /** Must be called on the thread that applies the log. */
   List<PartitionState> copyStates() {
-    return states.stream().map(MutablePartitionState::getState).toList();
+    return IntStream.range(0, states.length()).mapToObj(states::get).toList();
   }
 
   /** Saves the rows while the log is being applied. Returns the last index they may include. */

@@ -5,7 +5,6 @@ import io.spatefs.protocol.wire.Mutation;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionRules;
-import io.spatefs.store.PathRead;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects malformed operations, which would stop every replica if they reached the log. */
@@ -24,12 +23,10 @@ final class OperationValidator {
     StoreOperation.Ingest ingest = operation.getIngest();
     boolean valid =
         switch (operation.getKindCase()) {
-          case LOCATE, READ_STATE, CLAIM, FENCE -> true;
+          case LOCATE, READ_STATE, CLAIM -> true;
           case READ ->
               operation.getRead().getPartition() == partition
-                  && operation.getRead().getTable() != Table.UNRECOGNIZED
-                  && operation.getRead().getPathNamesCount()
-                      <= (operation.getRead().getLimit() == 0 ? PathRead.MAX_NAME_COUNT : 0);
+                  && operation.getRead().getTable() != Table.UNRECOGNIZED;
           case COMMIT -> isValidCommit(operation.getCommit(), partition);
           case INGEST ->
               isValidCommit(ingest.getCommit(), partition)

@@ -1,0 +1,233 @@
+package io.spatefs.client.content;
+
+import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.SpateException;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.Pin;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells the collector that a client's open files are in use: it pins their versions, and renews the
+ * pins and the writers in the background. Thread-safe.
+ */
+final class Leases {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leases.class);
+  private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(250);
+
+  /** A burst of opens ends after one such interval without any. */
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(150);
+
+  private static final int RENEWALS_PER_TIMEOUT = 4;
+  private static final int MAX_PENDING_TASKS = 256;
+  private static final int CLOSE_TIMEOUT_SECONDS = 2;
+
+  private static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "spate-content-lease");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final RequestExecutor executor;
+  private final Duration interval;
+  private final Semaphore taskPermits = new Semaphore(MAX_PENDING_TASKS);
+  private final Set<WriterRegistration> writers = ConcurrentHashMap.newKeySet();
+  private final List<PinGroup> groups = new CopyOnWriteArrayList<>();
+  private final Map<Object, PinGroup> groupsByFile = new ConcurrentHashMap<>();
+  private final AtomicBoolean renewalScheduled = new AtomicBoolean();
+  private final AtomicBoolean idleCheckScheduled = new AtomicBoolean();
+
+  private interface Request {
+    void send() throws SpateException;
+  }
+
+  Leases(RequestExecutor executor, Settings settings) {
+    this.executor = executor;
+    interval = getInterval(settings);
+  }
+
+  static Duration getInterval(Settings settings) {
+    Duration timeout =
+        Collections.min(
+            List.of(
+                settings.getDuration(Setting.CONTENT_RETENTION),
+                settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT)));
+    Duration interval =
+        Collections.min(List.of(MAX_INTERVAL, timeout.dividedBy(RENEWALS_PER_TIMEOUT)));
+    return Collections.max(List.of(MIN_INTERVAL, interval));
+  }
+
+  /** Pins {@code snapshot} for {@code file}. A stored pin covers all later versions too. */
+  void pinFile(Object file, FileSnapshot snapshot) {
+    Pin pin =
+        Pin.newBuilder()
+            .setFileId(snapshot.attributes().getId())
+            .setVersion(snapshot.getVersion())
+            .build();
+    groupsByFile.computeIfAbsent(file, key -> assignGroup(file, pin)).putPin(file, pin);
+    scheduleRenewal();
+  }
+
+  /** Returns when the collector respects the pin of {@code file}, even if this process freezes. */
+  void awaitPin(Object file) throws SpateException {
+    try {
+      Objects.requireNonNull(groupsByFile.get(file)).awaitStored(file);
+    } finally {
+      scheduleIdleCheck();
+    }
+  }
+
+  void unpinFile(Object file) {
+    PinGroup group = groupsByFile.remove(file);
+    if (group != null) {
+      group.removePin(file);
+      scheduleIdleCheck();
+    }
+  }
+
+  void addWriter(WriterRegistration writer) {
+    writers.add(writer);
+  }
+
+  /** Stops renewing {@code writer}, which expires unless it has ended. */
+  void removeWriter(WriterRegistration writer) {
+    writers.remove(writer);
+  }
+
+  /** Ends a registration in the background: it publishes nothing, so no caller has to wait. */
+  void releaseWriter(WriterRegistration writer) {
+    writers.remove(writer);
+    sendInBackground(writer::unregister);
+  }
+
+  /** Waits briefly for the requests of closed files. What they do not end will expire. */
+  void awaitRequests() {
+    groups.forEach(group -> sendInBackground(group::endBurst));
+    try {
+      if (taskPermits.tryAcquire(MAX_PENDING_TASKS, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        taskPermits.release(MAX_PENDING_TASKS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized PinGroup assignGroup(Object file, Pin pin) {
+    for (int index = 0; ; index++) {
+      if (index == groups.size()) {
+        groups.add(new PinGroup(executor));
+      }
+      if (groups.get(index).putPin(file, pin)) {
+        return groups.get(index);
+      }
+    }
+  }
+
+  private void scheduleIdleCheck() {
+    scheduleTask(idleCheckScheduled, IDLE_CHECK_INTERVAL, this::endIdleBursts);
+  }
+
+  private void scheduleRenewal() {
+    scheduleTask(renewalScheduled, interval, this::renewLeases);
+  }
+
+  /** Runs {@code task} after {@code delay}, unless a run that has not begun is scheduled. */
+  private static void scheduleTask(AtomicBoolean scheduled, Duration delay, Runnable task) {
+    if (scheduled.getAndSet(true)) {
+      return;
+    }
+    CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS, THREADS)
+        .execute(
+            () -> {
+              // During an outage, at most one more run waits here.
+              synchronized (scheduled) {
+                scheduled.set(false);
+                try {
+                  task.run();
+                } catch (IllegalStateException e) {
+                  LOGGER.debug("the client was closed before its files", e);
+                }
+              }
+            });
+  }
+
+  private void endIdleBursts() {
+    for (PinGroup group : groups) {
+      sendAndLog(
+          () -> {
+            if (!group.endBurstIfIdle()) {
+              scheduleIdleCheck();
+            }
+          });
+    }
+  }
+
+  private void renewLeases() {
+    boolean needed = false;
+    for (PinGroup group : groups) {
+      try {
+        needed |= group.storePins();
+      } catch (SpateException e) {
+        LOGGER.debug("a pin set was not renewed", e);
+        needed = true;
+      }
+    }
+    for (WriterRegistration writer : writers) {
+      if (writer.isIdleFor(interval)) {
+        sendAndLog(() -> renewWriter(writer));
+      }
+    }
+    if (needed) {
+      scheduleRenewal();
+    }
+  }
+
+  private void renewWriter(WriterRegistration writer) throws SpateException {
+    try {
+      writer.renewLease();
+    } catch (OperationFailedException e) {
+      // The writer's next commit gets the same error.
+      writers.remove(writer);
+    }
+  }
+
+  private void sendInBackground(Request request) {
+    taskPermits.acquireUninterruptibly();
+    THREADS.execute(
+        () -> {
+          try {
+            sendAndLog(request);
+          } catch (IllegalStateException e) {
+            LOGGER.debug("the client was closed before a lease was ended", e);
+          } finally {
+            taskPermits.release();
+          }
+        });
+  }
+
+  private static void sendAndLog(Request request) {
+    try {
+      request.send();
+    } catch (SpateException e) {
+      LOGGER.debug("a lease was not renewed or ended", e);
+    }
+  }
+}
