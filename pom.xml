@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>testing</module>
     <module>protocol</module>
     <module>virtual-time</module>
     <module>synthetic</module>
@@ -195,6 +196,12 @@
         <groupId>io.spatefs</groupId>
         <artifactId>spate-demo</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.spatefs</groupId>
+        <artifactId>spate-testing</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
     </dependencies>
   </dependencyManagement>

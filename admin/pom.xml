@@ -43,5 +43,9 @@
       <artifactId>spate-synthetic</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -25,5 +25,9 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-platform</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -80,6 +80,10 @@
       <artifactId>spate-synthetic</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <scm>

@@ -22,5 +22,9 @@
       <artifactId>spate-virtual-time</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -21,5 +21,9 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

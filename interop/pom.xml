@@ -56,6 +56,10 @@
       <version>3.12.2</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -37,5 +37,9 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-virtual-time</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

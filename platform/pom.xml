@@ -27,5 +27,9 @@
       <artifactId>spate-client</artifactId>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -45,6 +45,10 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-testing</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,0 +1,38 @@
+package io.spatefs.testing;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.InvocationInterceptor.Invocation;
+import org.opentest4j.TestAbortedException;
+
+class ExpectedFailureExtensionTest {
+  interface AnnotatedTests {
+    @ExpectedFailure("wrong size")
+    void failAlways();
+
+    @ExpectedFailure(value = "wrong size", racy = true)
+    void failSometimes();
+  }
+
+  @Test
+  void skipsFailingTest() {
+    assertThatThrownBy(() -> runTest("failAlways", () -> fail("size is 0")))
+        .isInstanceOf(TestAbortedException.class)
+        .hasRootCauseMessage("size is 0");
+  }
+
+  @Test
+  void failsPassingTestUnlessItIsRacy() {
+    assertThatThrownBy(() -> runTest("failAlways", () -> null)).isInstanceOf(AssertionError.class);
+    assertThatCode(() -> runTest("failSometimes", () -> null)).doesNotThrowAnyException();
+  }
+
+  private static void runTest(String methodName, Invocation<Void> invocation) throws Exception {
+    ExpectedFailureExtension.runTest(
+        invocation,
+        AnnotatedTests.class.getMethod(methodName).getAnnotation(ExpectedFailure.class));
+  }
+}
