@@ -136,6 +136,8 @@ final class Create extends UnlinkingOperation {
   @Override
   ClientReply.Builder runAtInode(Transaction transaction, EntryLocation location) {
     Arguments.require(file.getReplace() && !hasTemporaryName(), "the request replaces no link");
+    // The client sets redirected_to_inode, so runAtName may never have run.
+    requireCreatable(location.directory(), null);
     EntryRow.Builder entry = createAttributes(transaction, location.directory(), 0);
     SubtreeGuard.prepareCreation(transaction, path, location.directory(), entry);
     ContentReply.Builder content = addContent(entry, location, transaction.getTimeMicros());
