@@ -116,14 +116,14 @@ class FragmentScenarioTest {
   }
 
   @Test
-  void reportsATimeThatIsNeverBehindAndThenSettles() {
+  void reportsTheTimeOfTheLastChange() {
     splitDirectory();
     long creationMicros =
         runSuccessfully(scenario.first, createFile(directory.resolve("new0"))).getCtimeMicros();
     long earlyMicros = readMtimeMicros();
     scenario.scheduler.runFor(Scheduler.SECOND);
-    assertThat(earlyMicros).isBetween(creationMicros, creationMicros + 250_000);
-    assertThat(readMtimeMicros()).isEqualTo(creationMicros + 250_000);
+    assertThat(earlyMicros).isEqualTo(creationMicros);
+    assertThat(readMtimeMicros()).isEqualTo(creationMicros);
   }
 
   @Test

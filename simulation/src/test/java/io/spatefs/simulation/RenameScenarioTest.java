@@ -46,7 +46,7 @@ class RenameScenarioTest {
   }
 
   @Test
-  void directoryTimeAdvancesOnceAndIsReadWhileAnEntryIsInDoubt() {
+  void directoryTimeAdvancesOnceAndIncludesAnEntryInDoubt() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
     SpatePath source = SpatePath.parse("/source");
     SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
@@ -63,11 +63,15 @@ class RenameScenarioTest {
         scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasResolve());
     assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
 
-    long startNanos = scenario.scheduler.getNanos();
     long inDoubtMicros = timeReader.getAsLong();
 
-    assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(20 * Scheduler.MILLISECOND);
-    assertThat(inDoubtMicros).isGreaterThan(initialMicros);
+    assertThat(inDoubtMicros)
+        .isGreaterThan(initialMicros)
+        .isEqualTo(
+            scenario
+                .second
+                .runOperation(Requests.getChildChangeTime(SpatePath.ROOT))
+                .getChildChangeMicros());
     resolution.deliverMessage();
     assertThat(scenario.getStatStatus(directory.resolve("f"))).isEqualTo(Status.OK);
     assertThat(timeReader.getAsLong()).isEqualTo(inDoubtMicros);

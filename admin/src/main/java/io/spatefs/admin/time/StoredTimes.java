@@ -58,6 +58,10 @@ final class StoredTimes {
               Intents.mapRows(
                   record.getIntent(),
                   (rowKey, row) -> mapRow(rowKey, row, timestampMapper, delayStartMapper)));
+        } else if (record.hasDecision()) {
+          record
+              .getDecisionBuilder()
+              .setTimeMicros(timestampMapper.applyAsLong(record.getDecision().getTimeMicros()));
         } else if (record.hasReclamation()) {
           record
               .getReclamationBuilder()

@@ -14,6 +14,10 @@ public record Page(long directoryId, List<CachedEntry> entries, Name end) {
     return !end.equals(Name.MAX);
   }
 
+  public long computeByteCount() {
+    return entries.stream().mapToLong(CachedEntry::getByteCount).sum();
+  }
+
   public ListingPage encode() {
     return encode(UnaryOperator.identity());
   }

@@ -18,6 +18,9 @@ public final class Lock {
   LockHolder holder;
   Mode mode = Mode.WRITE;
 
+  /** Orders the locks of a partition that are in doubt. 0 for the others. */
+  long inDoubtSequence;
+
   /** The entry had copies when it was locked, so readers were served last and writers go next. */
   boolean writersFirst;
 

@@ -21,12 +21,15 @@ public final class LockTable {
 
   private final Map<EntryKey, WriterQueue> writerQueues = new LinkedHashMap<>();
   private final PartitionCache cache;
+  private long lastInDoubtSequence;
 
   private static final class DirectoryLocks {
     final NavigableMap<Name, Lock> locks = new TreeMap<>();
     final WaitList listers = new WaitList();
     final WaitList laterIntents = new WaitList();
-    int inDoubtCount;
+
+    /** The locks in doubt, by {@link Lock#inDoubtSequence}. */
+    final NavigableMap<Long, Lock> inDoubt = new TreeMap<>();
   }
 
   public LockTable(PartitionCache cache) {
@@ -41,7 +44,7 @@ public final class LockTable {
   /** Returns a lock in {@code [start, end)} with at least {@code minMode}, if there is one. */
   public @Nullable Lock findInRange(long directoryId, Name start, Name end, Lock.Mode minMode) {
     DirectoryLocks directory = directories.get(directoryId);
-    if (directory == null || (minMode == Lock.Mode.IN_DOUBT && directory.inDoubtCount == 0)) {
+    if (directory == null || (minMode == Lock.Mode.IN_DOUBT && directory.inDoubt.isEmpty())) {
       return null;
     }
     for (Lock lock : directory.locks.subMap(start, end).values()) {
@@ -50,6 +53,19 @@ public final class LockTable {
       }
     }
     return null;
+  }
+
+  /** Returns the sequence of the last lock that was put in doubt. */
+  public long getLastInDoubtSequence() {
+    return lastInDoubtSequence;
+  }
+
+  /** Returns the newest lock in doubt whose sequence is at most {@code maxSequence}, if any. */
+  public @Nullable Lock findInDoubt(long directoryId, long maxSequence) {
+    DirectoryLocks directory = directories.get(directoryId);
+    Map.Entry<Long, Lock> found =
+        directory == null ? null : directory.inDoubt.floorEntry(maxSequence);
+    return found == null ? null : found.getValue();
   }
 
   /**
@@ -64,7 +80,10 @@ public final class LockTable {
     if (mode.compareTo(lock.mode) > 0) {
       lock.mode = mode;
       cache.requireLookup(key);
-      directory.inDoubtCount += mode == Lock.Mode.IN_DOUBT ? 1 : 0;
+      if (mode == Lock.Mode.IN_DOUBT) {
+        lock.inDoubtSequence = ++lastInDoubtSequence;
+        directory.inDoubt.put(lock.inDoubtSequence, lock);
+      }
     }
   }
 
@@ -85,7 +104,7 @@ public final class LockTable {
     } else {
       lock.readers.wakeAll();
     }
-    if (lock.mode == Lock.Mode.IN_DOUBT && --directory.inDoubtCount == 0) {
+    if (directory.inDoubt.remove(lock.inDoubtSequence, lock) && directory.inDoubt.isEmpty()) {
       directory.listers.wakeAll();
       directory.laterIntents.wakeAll();
     }

@@ -30,6 +30,7 @@ import java.util.List;
  */
 public final class CommitLog {
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BACKLOG_BATCH_COUNT = 16;
 
   private final EventLoop loop;
   private final MetadataStore store;
@@ -96,6 +97,11 @@ public final class CommitLog {
   /** Returns the commit of the latest write. */
   public long getLastSequence() {
     return durableSequence + batches.size();
+  }
+
+  /** Returns whether so much waits for the store that new work must be refused. */
+  public boolean isFull() {
+    return batches.size() >= MAX_BACKLOG_BATCH_COUNT;
   }
 
   /** Returns a read that includes all durable commits. */

@@ -3,6 +3,7 @@ package io.spatefs.namenode.commit;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.spatefs.namenode.cache.EntryKey;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.protocol.wire.ClusterIdentity;
@@ -21,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Writes to one partition that take effect together or not at all. Adding one has no effect yet.
  */
 public final class WriteSet {
+  /** With an outcome and the earlier operations of its batch, this fits the store's limit. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  /** The key prefix and the encoding of a mutation. */
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
   private final List<EntryWrite> entries = new ArrayList<>();
   private final List<EntryRow> changedDirectories = new ArrayList<>();
   private final List<Mutation> rows = new ArrayList<>();
@@ -114,6 +121,23 @@ public final class WriteSet {
             .allMatch(List::isEmpty)
         && garbageStartIndex == 0
         && clusterIdentity == null;
+  }
+
+  /** Returns about how many bytes the writes add to a commit. */
+  public long computeByteCount() {
+    long byteCount = 0;
+    for (EntryWrite write : entries) {
+      byteCount += (long) ROW_OVERHEAD_BYTES + write.name.bytes().length + write.value.size();
+    }
+    return byteCount + sumByteCounts(rows) + sumByteCounts(garbage) + sumByteCounts(records);
+  }
+
+  private static long sumByteCounts(List<? extends MessageLite> messages) {
+    long byteCount = 0;
+    for (MessageLite message : messages) {
+      byteCount += (long) ROW_OVERHEAD_BYTES + message.getSerializedSize();
+    }
+    return byteCount;
   }
 
   public List<EntryWrite> getEntries() {

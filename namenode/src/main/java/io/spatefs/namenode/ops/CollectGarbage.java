@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
 final class CollectGarbage extends ClientOperation {
   private static final int PAGE_SIZE = 100;
 
+  /** A page is stored as an outcome, and again if its records are deferred. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   CollectGarbage(ClientRequest request, Principal principal) {
     super(request, principal);
     Permissions.require(principal.superuser());
@@ -90,6 +93,7 @@ final class CollectGarbage extends ClientOperation {
   private void readPage(Transaction transaction, long startIndex, ContentReply.Builder reply) {
 
     long maxMicros = request.getCollectGarbage().getMaxTimestampMicros();
+    long byteCount = 0;
     for (ByteString value :
         transaction
             .readRows(
@@ -99,9 +103,10 @@ final class CollectGarbage extends ClientOperation {
                     .setLimit(PAGE_SIZE))
             .getValuesList()) {
       Garbage garbage = Messages.parse(Garbage.parser(), value);
-      if (garbage.getTimestampMicros() > maxMicros) {
+      if (garbage.getTimestampMicros() > maxMicros || byteCount >= PAGE_BYTES) {
         return;
       }
+      byteCount += value.size();
       reply.addGarbage(garbage).setGarbageEndIndex(startIndex + reply.getGarbageCount());
     }
   }

@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
  * partition. That saves a reclamation record and two commits per directory.
  */
 final class InlineReclamation {
+  /** A removal writes its row about twice, as a departure and as garbage. */
+  private static final int MAX_REMOVED_BYTES = 512 << 10;
+
   private final Transaction transaction;
   private final int limit;
   private int removedCount;
+  private long removedBytes;
 
   /** Removes at most {@code limit} descendants in all. */
   InlineReclamation(Transaction transaction, int limit) {
@@ -29,6 +33,12 @@ final class InlineReclamation {
     return removedCount;
   }
 
+  /** Counts a row that the caller removes. Returns whether the commit has room for more. */
+  boolean addRemovedBytes(int byteCount) {
+    removedBytes += byteCount;
+    return removedBytes < MAX_REMOVED_BYTES;
+  }
+
   /** Like {@link Disposal#disposeEntry(Transaction, EntryRow)}, which gets what has to remain. */
   void disposeEntry(EntryRow unlinked) {
     Page children = findLocalChildren(unlinked);
@@ -38,6 +48,7 @@ final class InlineReclamation {
     }
     WriteSet writes = transaction.getWrites();
     removedCount += children.entries().size();
+    removedBytes += children.computeByteCount();
     for (CachedEntry child : children.entries()) {
       writes.removeUnreachableEntry(unlinked, child.getName());
       disposeEntry(child.getAttributes());
@@ -56,6 +67,7 @@ final class InlineReclamation {
     Page children = transaction.findReclaimableChildren(entry, limit - removedCount);
     // A link's inode may be elsewhere, or have copies to invalidate.
     return children == null
+            || removedBytes + children.computeByteCount() > MAX_REMOVED_BYTES
             || children.entries().stream().anyMatch(child -> HardLinks.isLink(child.getEncoded()))
         ? null
         : children;

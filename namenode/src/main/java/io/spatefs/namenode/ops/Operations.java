@@ -1,10 +1,13 @@
 package io.spatefs.namenode.ops;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
@@ -18,11 +21,19 @@ import io.spatefs.protocol.wire.Status;
 
 /** Creates the operation that a request asks for. */
 public final class Operations {
+  private static final Parser<ClientRequest> KNOWN_FIELDS_PARSER =
+      DiscardUnknownFieldsParser.wrap(ClientRequest.parser());
+
   private Operations() {}
 
   /** Throws {@link OperationException} if {@code request} is malformed. */
   public static Operation<ClientReply.Builder> createOperation(
-      ClientRequest request, Principal principal) {
+      ClientRequest received, Principal principal) {
+    // Unknown fields would be stored with the known ones, past every limit on a row's size.
+    ClientRequest request =
+        ClientRequests.isMutation(received)
+            ? Messages.parse(KNOWN_FIELDS_PARSER, received.toByteString())
+            : received;
     Operation<ClientReply.Builder> operation =
         NamePartitionTracker.wrapOperation(createUnguardedOperation(request, principal), request);
     if (!request.hasCommitContent() && !ClientRequests.getWriter(request).getToken().isEmpty()) {

@@ -29,22 +29,29 @@ public record ReclaimDirectory(EntryRow directory, int limit)
     InlineReclamation subtrees = new InlineReclamation(transaction, limit - page.entries().size());
     List<EntryRow> links = new ArrayList<>();
     ListingPage.Builder remoteLinks = ListingPage.newBuilder();
-    for (CachedEntry cached : page.entries()) {
+    transaction.forEachInParallel(
+        page.entries().stream().filter(cached -> isLocalLink(transaction, cached)).toList(),
+        link -> Inodes.readFile(transaction, link.getEncoded()));
+    int entryCount = 0;
+    boolean hasRoom = true;
+    while (hasRoom && entryCount < page.entries().size()) {
+      CachedEntry cached = page.entries().get(entryCount++);
       EntryRow entry = cached.getAttributes();
-      if (HardLinks.isLink(entry)) {
-        if (entry.getInodePartition() != transaction.getPartitionIndex()) {
-          remoteLinks.addNames(cached.getName().encode()).addAttributes(cached.getEncoded());
-          continue;
-        }
+      if (isLocalLink(transaction, cached)) {
         links.add(entry);
+      } else if (HardLinks.isLink(entry)) {
+        remoteLinks.addNames(cached.getName().encode()).addAttributes(cached.getEncoded());
+        continue;
       }
       writes.removeUnreachableEntry(directory, cached.getName());
       subtrees.disposeEntry(entry);
+      hasRoom = subtrees.addRemovedBytes(Inodes.readFile(transaction, entry).getSerializedSize());
     }
     if (!links.isEmpty()) {
       Inodes.unlinkUnreachable(transaction, links);
     }
-    boolean hasMore = page.hasMore() || remoteLinks.getNamesCount() > 0;
+    boolean hasMore =
+        page.hasMore() || entryCount < page.entries().size() || remoteLinks.getNamesCount() > 0;
     if (!hasMore) {
       writes.dropDirectory(directory.getId());
       if (directory.getFragment()) {
@@ -53,7 +60,12 @@ public record ReclaimDirectory(EntryRow directory, int limit)
     }
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
-        .setEntryCount(page.entries().size() + subtrees.getRemovedCount())
+        .setEntryCount(entryCount + subtrees.getRemovedCount())
         .setPage(remoteLinks.setHasMore(hasMore));
+  }
+
+  private static boolean isLocalLink(Transaction transaction, CachedEntry entry) {
+    return HardLinks.isLink(entry.getEncoded())
+        && entry.getAttributes().getInodePartition() == transaction.getPartitionIndex();
   }
 }

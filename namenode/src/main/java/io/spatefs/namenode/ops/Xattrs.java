@@ -35,12 +35,7 @@ final class Xattrs {
       throw new OperationException(existed ? Status.ALREADY_EXISTS : Status.XATTR_NOT_FOUND);
     }
     if (xattr.hasValue()) {
-      // A copy without unknown fields, which would bypass the size limit.
-      xattrs.add(
-          ExtendedAttribute.newBuilder()
-              .setName(xattr.getName())
-              .setValue(xattr.getValue())
-              .build());
+      xattrs.add(xattr);
     }
     try {
       ExtendedAttributes.setAll(updated, xattrs);

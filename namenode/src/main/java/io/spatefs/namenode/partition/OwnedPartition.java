@@ -153,7 +153,7 @@ public final class OwnedPartition {
    * the log. Returns the commit that stores them.
    *
    * @param recoverable whether they are an intent's. Durable records then imply them, so that
-   *     readers need not wait, and the intent has already set the child change times
+   *     readers need not wait, and the intent sets the child change times
    */
   public long apply(WriteSet writes, long nowMicros, boolean recoverable) {
     checkState(isServing(), "partition %s is not being served", index);
@@ -164,7 +164,9 @@ public final class OwnedPartition {
       }
     }
     if (!recoverable) {
-      applyChildChanges(writes, nowMicros);
+      for (EntryRow directory : writes.getChangedDirectories()) {
+        writeChildChangeMicros(openDirectory(directory), nowMicros);
+      }
     }
     for (long id : writes.getDroppedDirectoryIds()) {
       log.awaitDurable(log.appendChildChangeRemoval(id), _ -> cache.dropReclaimed(id));
@@ -184,12 +186,9 @@ public final class OwnedPartition {
     return log.getLastSequence();
   }
 
-  /** Sets the child change times of the directories that {@code writes} changes. */
-  public void applyChildChanges(WriteSet writes, long nowMicros) {
-    for (EntryRow directory : writes.getChangedDirectories()) {
-      log.appendChildChange(directory.getId(), nowMicros);
-      openDirectory(directory).writeChildChangeMicros(nowMicros, log.getLastSequence());
-    }
+  public void writeChildChangeMicros(CachedDirectory directory, long micros) {
+    log.appendChildChange(directory.getId(), micros);
+    directory.writeChildChangeMicros(micros, log.getLastSequence());
   }
 
   private CachedDirectory applyEntry(WriteSet.EntryWrite write, boolean recoverable) {

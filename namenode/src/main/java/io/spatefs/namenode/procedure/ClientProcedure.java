@@ -52,7 +52,10 @@ class ClientProcedure implements Procedure<ClientReply.Builder> {
 
   @Override
   public ClientReply.Builder run(OwnerTransaction transaction) {
-    return operation.run(transaction);
+    ClientReply.Builder reply = operation.run(transaction);
+    // The commit checks this too, but its error would not be stored as the outcome (E2).
+    transaction.requireCommittableSize();
+    return reply;
   }
 
   @Override

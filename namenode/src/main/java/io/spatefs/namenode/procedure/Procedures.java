@@ -125,6 +125,9 @@ public final class Procedures {
     StoredIntent intent =
         participant.findIntent(transaction.getPartition(), request.getTransactionId());
     if (intent != null) {
+      if (request.getResolve().hasCommittedIntentId()) {
+        intent.listRecoveredDirectories().forEach(transaction::loadChildChangeMicros);
+      }
       intent.resolve(request.getResolve());
     }
     if (request.getResolve().hasCommittedIntentId()) {

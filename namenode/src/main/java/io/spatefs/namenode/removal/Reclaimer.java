@@ -52,7 +52,12 @@ public final class Reclaimer {
    */
   private int callLimit = MIN_CALL_LIMIT;
 
-  private record Item(OwnedPartition partition, PendingRecord record) {}
+  /** {@code linkLimit} is how many links one round removes. */
+  private record Item(OwnedPartition partition, PendingRecord record, int linkLimit) {
+    Item halveLinkLimit() {
+      return new Item(partition, record, Math.ceilDiv(linkLimit, 2));
+    }
+  }
 
   public Reclaimer(PeerClient peers, EventLoop loop) {
     this.peers = peers;
@@ -68,7 +73,7 @@ public final class Reclaimer {
             sequence,
             durable -> {
               if (durable) {
-                backlog.add(new Item(partition, record));
+                backlog.add(new Item(partition, record, PAGE_LIMIT));
                 sendCalls();
               }
             });
@@ -124,7 +129,7 @@ public final class Reclaimer {
   /** Has the owners of the inodes of {@code links} remove them from {@code directory} (H3). */
   private void reclaimLinks(Item item, EntryRow directory, ListingPage links) {
     Map<Integer, Step.Builder> removals = new TreeMap<>();
-    for (int index = 0; index < links.getNamesCount(); index++) {
+    for (int index = 0; index < Math.min(links.getNamesCount(), item.linkLimit); index++) {
       int partition =
           Messages.parse(EntryRow.parser(), links.getAttributes(index)).getInodePartition();
       removals
@@ -138,7 +143,9 @@ public final class Reclaimer {
           statuses.add(reply.getStatus());
           if (statuses.size() == removals.size()) {
             boolean failed = statuses.stream().anyMatch(status -> status != Status.OK);
-            loop.schedule(failed ? RETRY_DELAY : Duration.ZERO, () -> endCall(item, false));
+            // The inodes were too large for one commit.
+            Item next = statuses.contains(Status.INVALID_ARGUMENT) ? item.halveLinkLimit() : item;
+            loop.schedule(failed ? RETRY_DELAY : Duration.ZERO, () -> endCall(next, false));
           }
         };
     removals.forEach(
@@ -153,6 +160,7 @@ public final class Reclaimer {
       backlog.add(item);
     } else if (item.partition.isServing()) {
       item.partition.getLog().appendRecordRemoval(item.record);
+      item.partition.getLog().endOperation();
     }
     callCount--;
     sendCalls();

@@ -316,14 +316,13 @@ public final class Resolver {
     return encoded;
   }
 
-  /** Returns when a child of the owned {@code directory} last changed, or 0 if none has. */
+  /** Returns the time of the last applied child change of the owned {@code directory}, or 0. */
   public long readChildChangeMicros(Reader reader, EntryRow directory) {
     CachedDirectory cached = open(reader, directory);
     long micros = cached.getChildChangeMicros();
     if (micros == CachedDirectory.UNKNOWN_TIME) {
       throw loader.load(reader, directory, cached, CacheLoader.CHILD_CHANGE_TIME);
     }
-    // An entry in doubt has already advanced the time, so its outcome does not matter.
     reader.getReadSet().requireDurable(cached.getRequiredSequence());
     return micros;
   }

@@ -2,6 +2,7 @@ package io.spatefs.namenode.twophase;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.coherence.Lock;
 import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.commit.WriteSet;
@@ -10,11 +11,13 @@ import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Resolution;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.TransactionId;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,10 @@ public final class StoredIntent implements LockHolder {
   private final long priority;
   private final long sequence;
   private final Consumer<StoredIntent> onEnd;
+
+  /** Pinned, so that the cache has any child change time that is written after the prepare. */
+  private final List<CachedDirectory> changedDirectories;
+
   private EventLoop.Timer silenceTimer;
   private State state = State.PREPARING;
   private boolean querying;
@@ -72,6 +79,9 @@ public final class StoredIntent implements LockHolder {
     this.sequence = sequence;
     this.onEnd = onEnd;
     this.silenceTimer = environment.loop().schedule(PeerClient.TIMEOUT, this::queryOutcome);
+    this.changedDirectories =
+        writes.getChangedDirectories().stream().map(partition::openDirectory).toList();
+    changedDirectories.forEach(CachedDirectory::pin);
     assignLocks(Lock.Mode.WRITE);
   }
 
@@ -95,17 +105,21 @@ public final class StoredIntent implements LockHolder {
     return null;
   }
 
-  /**
-   * Must be called before the coordinator learns the id. The directories' times advance now, and
-   * stay if the intent aborts. A reader of the new time that then lists or looks up the entries
-   * waits for the outcome.
-   */
+  /** Returns the directories whose child change times must be cached before a commit. */
+  public List<EntryRow> listRecoveredDirectories() {
+    return sequence != 0
+        ? List.of()
+        : writes.getChangedDirectories().stream()
+            .map(directory -> directory.toBuilder().setChildPartition(partition.getIndex()).build())
+            .toList();
+  }
+
+  /** Must be called before the coordinator learns the id. */
   public void markInDoubt() {
     checkState(sequence <= partition.getLog().getDurableSequence(), "the intent is not durable");
     transitionTo(State.IN_DOUBT);
     silenceTimer = environment.loop().schedule(SILENCE_TIMEOUT, this::queryOutcome);
     assignLocks(Lock.Mode.IN_DOUBT);
-    partition.applyChildChanges(writes, environment.clock().issueMicros());
   }
 
   /** Applies the writes if {@code resolution} commits this intent, and otherwise drops them. */
@@ -122,10 +136,19 @@ public final class StoredIntent implements LockHolder {
     transitionTo(committed ? State.COMMITTED : State.ABORTED);
     partition.getLog().appendRecordRemoval(record);
     if (committed) {
-      partition.apply(writes, environment.clock().issueMicros(), /* recoverable= */ true);
+      environment.clock().observePeer(resolution.getTimeMicros());
+      long nowMicros = environment.clock().issueMicros();
+      partition.apply(writes, nowMicros, /* recoverable= */ true);
+      long decisionMicros =
+          resolution.getTimeMicros() != 0 ? resolution.getTimeMicros() : nowMicros;
+      for (CachedDirectory directory : changedDirectories) {
+        partition.writeChildChangeMicros(
+            directory, Math.max(decisionMicros, directory.getChildChangeMicros()));
+      }
     }
+    partition.getLog().endOperation();
     writes.getEntries().forEach(write -> partition.getLocks().release(write.getKey(), this));
-    onEnd.accept(this);
+    endIntent();
   }
 
   @Override
@@ -159,11 +182,19 @@ public final class StoredIntent implements LockHolder {
         TransactionCoordinator.createRequest(id.getSourcePartition(), id).setQueryOutcome(true),
         reply -> {
           if (reply.getStatus() == Status.OK) {
-            resolve(reply.getResolution());
+            // As a request, because a commit may have to read the store first.
+            peers.call(
+                TransactionCoordinator.createRequest(partition.getIndex(), id)
+                    .setResolve(reply.getResolution()),
+                _ -> scheduleQuery());
           } else {
-            environment.loop().schedule(RETRY_DELAY, this::sendQuery);
+            scheduleQuery();
           }
         });
+  }
+
+  private void scheduleQuery() {
+    environment.loop().schedule(RETRY_DELAY, this::sendQuery);
   }
 
   /** Returns whether the intent still needs an outcome. Ends it if its partition has stopped. */
@@ -173,10 +204,15 @@ public final class StoredIntent implements LockHolder {
     }
     if (!partition.isServing()) {
       transitionTo(State.ABANDONED);
-      onEnd.accept(this);
+      endIntent();
       return false;
     }
     return true;
+  }
+
+  private void endIntent() {
+    changedDirectories.forEach(CachedDirectory::unpin);
+    onEnd.accept(this);
   }
 
   private void assignLocks(Lock.Mode mode) {

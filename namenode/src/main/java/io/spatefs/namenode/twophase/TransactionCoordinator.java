@@ -66,7 +66,7 @@ public final class TransactionCoordinator {
   }
 
   /** Returns the record that commits {@code preparation}. It must be applied in the same run. */
-  public PendingRecord commit(Preparation preparation) {
+  public PendingRecord commit(Preparation preparation, long timeMicros) {
     preparation.transitionTo(Preparation.State.COMMITTED);
     undecided.remove(preparation.getId());
     return PendingRecord.newBuilder()
@@ -74,7 +74,8 @@ public final class TransactionCoordinator {
             Decision.newBuilder()
                 .setTransactionId(preparation.getId())
                 .setDestinationPartition(preparation.getPartition())
-                .setIntentId(preparation.getReply().getIntentId()))
+                .setIntentId(preparation.getReply().getIntentId())
+                .setTimeMicros(timeMicros))
         .build();
   }
 
@@ -115,9 +116,7 @@ public final class TransactionCoordinator {
   public Resolution resolveQuery(OwnedPartition partition, TransactionId id) {
     StoredDecision decision = decisions.get(id);
     if (decision != null && decision.partition == partition) {
-      return Resolution.newBuilder()
-          .setCommittedIntentId(decision.record.getDecision().getIntentId())
-          .build();
+      return createResolution(decision.record.getDecision());
     }
     LockHolder holder = undecided.get(id);
     if (holder != null) {
@@ -131,7 +130,7 @@ public final class TransactionCoordinator {
     Decision decision = stored.record.getDecision();
     peers.call(
         createRequest(decision.getDestinationPartition(), decision.getTransactionId())
-            .setResolve(Resolution.newBuilder().setCommittedIntentId(decision.getIntentId())),
+            .setResolve(createResolution(decision)),
         reply -> {
           if (stored.partition.isServing() && reply.getStatus() != Status.OK) {
             loop.schedule(RETRY_DELAY, () -> sendDecision(stored));
@@ -140,6 +139,7 @@ public final class TransactionCoordinator {
           decisions.remove(decision.getTransactionId(), stored);
           if (stored.partition.isServing()) {
             stored.partition.getLog().appendRecordRemoval(stored.record);
+            stored.partition.getLog().endOperation();
           }
         });
   }
@@ -150,6 +150,13 @@ public final class TransactionCoordinator {
         createRequest(aborted.getPartition(), aborted.getId())
             .setResolve(Resolution.newBuilder().setAborted(true)),
         _ -> {});
+  }
+
+  private static Resolution createResolution(Decision decision) {
+    return Resolution.newBuilder()
+        .setCommittedIntentId(decision.getIntentId())
+        .setTimeMicros(decision.getTimeMicros())
+        .build();
   }
 
   private static boolean mayHaveIntent(Status status) {

@@ -56,7 +56,9 @@ public final class TransactionParticipant {
       // The intent lacks creation times, and the next owner may apply it.
       partition.markWritten(write.directory());
     }
-    return track(partition, record, writes, priority, partition.getLog().appendRecord(record));
+    long sequence = partition.getLog().appendRecord(record);
+    partition.getLog().endOperation();
+    return track(partition, record, writes, priority, sequence);
   }
 
   /** Asks for the outcome of an intent that an earlier owner stored. */

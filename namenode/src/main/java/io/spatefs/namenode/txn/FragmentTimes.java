@@ -12,13 +12,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/**
- * Reads the child change time of split directories (F4). It is {@link #LEAD_MICROS} after the last
- * change, or the present if that is earlier, so a fragment with a recent change need not ask the
- * others.
- */
+/** Reads the child change time of split directories from all their fragments (F4). */
 public final class FragmentTimes {
-  private static final long LEAD_MICROS = 250_000;
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final EventLoop loop;
@@ -46,19 +42,10 @@ public final class FragmentTimes {
   }
 
   long readChildChangeMicros(OwnerTransaction transaction, EntryRow directory) {
-    long nowMicros = transaction.getTimeMicros();
+
     Query query = transaction.getTimeQuery();
     if (query != null && query.directoryId == directory.getId() && query.missingReplyCount == 0) {
-      // An mtime that was set explicitly after the last change must not be overtaken.
-      return query.lastChangeMicros <= directory.getMtimeSetMicros()
-          ? query.lastChangeMicros
-          : Math.clamp(nowMicros, query.lastChangeMicros, query.lastChangeMicros + LEAD_MICROS);
-    }
-    long localMicros =
-        transaction.readChildChangeMicros(
-            Fragments.getFragment(directory, transaction.getPartitionIndex()));
-    if (localMicros > directory.getMtimeSetMicros() && nowMicros <= localMicros + LEAD_MICROS) {
-      return Math.max(nowMicros, localMicros);
+      return query.lastChangeMicros;
     }
     query = nextQueries.get(directory.getId());
     if (query == null) {

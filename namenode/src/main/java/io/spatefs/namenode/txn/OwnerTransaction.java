@@ -65,6 +65,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable SubtreePermission subtreePermission;
   private @Nullable FragmentListing fragmentListing;
   private FragmentTimes.@Nullable Query timeQuery;
+  private @Nullable IntentBarrier intentBarrier;
   private @Nullable Runnable commitAction;
   private @Nullable Waiter waiter;
   private long[] ids = LongArrays.EMPTY_ARRAY;
@@ -74,6 +75,9 @@ public final class OwnerTransaction implements Transaction, Reader {
   private boolean loadRecorded;
   private boolean additionRecorded;
   private boolean progressed;
+
+  /** Intents after {@code sequence} are concurrent with the read of {@code directory}'s time. */
+  private record IntentBarrier(EntryRow directory, long sequence) {}
 
   /** {@code resume} schedules the next run of {@code procedure}. */
   public OwnerTransaction(TransactionServices services, Procedure<?> procedure, Runnable resume) {
@@ -99,6 +103,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     locks = null;
     results = null;
     fragmentListing = null;
+    intentBarrier = null;
     ids = LongArrays.EMPTY_ARRAY;
   }
 
@@ -126,10 +131,10 @@ public final class OwnerTransaction implements Transaction, Reader {
     if (writes != null || distributed) {
       WriteSet decided = getWrites();
       prepareWrites();
-      if (steps != null) {
-        steps.commit(decided);
-      }
       long nowMicros = distributed ? services.environment().clock().issueMicros() : getTimeMicros();
+      if (steps != null) {
+        steps.commit(decided, nowMicros);
+      }
       reads.requireDurable(getPartition().apply(decided, nowMicros, /* recoverable= */ false));
     }
     if (commitAction != null) {
@@ -139,9 +144,25 @@ public final class OwnerTransaction implements Transaction, Reader {
 
   /** Returns only if the buffered writes may be applied in this run (C1). */
   public void prepareWrites() {
+    requireCommittableSize();
+    if (getPartition().getLog().isFull()) {
+      throw new OperationException(
+          Status.OVERLOADED, "too many writes of the partition wait for the store");
+    }
     if (writes != null && !writes.getEntries().isEmpty()) {
       awaitRangeLocks(writes);
       getLocks().prepareWrites(writes, null);
+    }
+  }
+
+  /** Throws if the store would reject the buffered writes, which would halt this instance. */
+  public void requireCommittableSize() {
+    long byteCount = writes == null ? 0 : writes.computeByteCount();
+    if (byteCount > WriteSet.MAX_BYTES) {
+      throw new OperationException(
+          Status.INVALID_ARGUMENT,
+          "the operation would write %d bytes of metadata; the limit is %d"
+              .formatted(byteCount, WriteSet.MAX_BYTES));
     }
   }
 
@@ -451,6 +472,25 @@ public final class OwnerTransaction implements Transaction, Reader {
     if (Fragments.isSplit(directory)) {
       return services.fragmentTimes().readChildChangeMicros(this, directory);
     }
+    long micros = loadChildChangeMicros(directory);
+    if (intentBarrier == null) {
+      intentBarrier =
+          new IntentBarrier(directory, getPartition().getLocks().getLastInDoubtSequence());
+    }
+    if (intentBarrier.directory.equals(directory)) {
+      Lock lock = getPartition().getLocks().findInDoubt(directory.getId(), intentBarrier.sequence);
+      if (lock != null) {
+        throw suspendOn(lock);
+      }
+    } else {
+      // The reply shows a newer entry of the directory, which a later intent may precede.
+      services.resolver().requireListable(this, directory, Name.MIN);
+    }
+    return micros;
+  }
+
+  /** Like {@link #readChildChangeMicros} for one fragment, but ignores the intents in doubt. */
+  public long loadChildChangeMicros(EntryRow directory) {
     return services.resolver().readChildChangeMicros(this, directory);
   }
 

@@ -74,9 +74,10 @@ final class PreparedSteps {
   }
 
   /** Adds a decision to {@code writes} for each step of this run, and aborts the others. */
-  void commit(WriteSet writes) {
+  void commit(WriteSet writes, long timeMicros) {
     abortFrom(usedCount);
-    prepared.forEach(step -> writes.addPendingRecord(coordinator.commit(step.preparation)));
+    prepared.forEach(
+        step -> writes.addPendingRecord(coordinator.commit(step.preparation, timeMicros)));
     prepared.clear();
     usedCount = 0;
   }

@@ -1,5 +1,7 @@
 package io.spatefs.simulation.runtime;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionState;
@@ -7,6 +9,7 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.store.InMemoryStore;
 import io.spatefs.store.MetadataStore;
+import io.spatefs.store.PartitionRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +137,11 @@ public final class SimulatedStore {
 
     @Override
     public void commit(Commit commit, Consumer<CommitResult> callback) {
+      checkArgument(
+          commit.getSerializedSize() <= PartitionRules.MAX_OPERATION_BYTES,
+          "the commit has %s bytes; the limit is %s",
+          commit.getSerializedSize(),
+          PartitionRules.MAX_OPERATION_BYTES);
       sendWrite(commit.getPartition(), commit, store -> store.applyCommit(commit), callback);
     }
 
