@@ -10,6 +10,7 @@ import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
@@ -206,6 +207,11 @@ final class TestStore implements AutoCloseable {
 
   private static void collectEntries(
       NamespaceRows rows, String path, EntryRow directory, Map<String, EntryRow> entries) {
+    if (Fragments.isSplit(directory)) {
+      Fragments.listFragments(directory)
+          .forEach(fragment -> collectEntries(rows, path, fragment, entries));
+      return;
+    }
     rows.scanRows(
         directory.getChildPartition(),
         new KeyRange(
