@@ -38,7 +38,7 @@ class FormatVersion1Test {
     try (var _ = TestStore.lockFixturePorts();
         TestStore store = new TestStore(directory, ADDRESSES)) {
       assertNamespace(store);
-      assertThat(directory.resolve("store-0/FORMAT")).hasContent("spate-store 3");
+      assertThat(directory.resolve("store-0/FORMAT")).hasContent("spate-store 4");
     }
   }
 

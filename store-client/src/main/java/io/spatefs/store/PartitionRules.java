@@ -1,8 +1,10 @@
 package io.spatefs.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -14,6 +16,9 @@ public final class PartitionRules {
   public static final int MAX_OPERATION_BYTES = 12 << 20;
 
   public static final ReadResult FENCED_READ = ReadResult.newBuilder().setFenced(true).build();
+
+  /** Far less than a restore skips, so a restore of an earlier backup reuses no id either. */
+  private static final long SALVAGE_SKIPPED_ID_COUNT = 1L << 30;
 
   /** What a store does with a commit. */
   public enum CommitAction {
@@ -60,6 +65,23 @@ public final class PartitionRules {
         .setSequence(commit.getSequence())
         .setHeader(commit.getHeader())
         .build();
+  }
+
+  /** Skips the ids that lost commits may have used. Rows in other shards may still have them. */
+  public static PartitionState applySalvage(PartitionState state) {
+    try {
+      PartitionHeader header = PartitionHeader.parseFrom(state.getHeader());
+      return state.toBuilder()
+          .setHeader(
+              header.toBuilder()
+                  .setIdCount(header.getIdCount() + SALVAGE_SKIPPED_ID_COUNT)
+                  .build()
+                  .toByteString())
+          .build();
+    } catch (InvalidProtocolBufferException _) {
+      // The store accepts any header, and no namenode allocates an id from a malformed one.
+      return state;
+    }
   }
 
   public static ReadAction checkRead(PartitionState state, Read read) {

@@ -38,8 +38,7 @@ public final class ReplicaMover {
   /** Moves every replica of {@code source}, which may be dead, to {@code target}. */
   public void replaceNode(String source, String target) {
     List<MoveReplica> moves = new ArrayList<>();
-    for (ShardView shard :
-        admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT).shards()) {
+    for (ShardView shard : waitForPlacement(source).shards()) {
       if (shard.getVoterAddresses().contains(source)) {
         if (shard.getVoterAddresses().contains(target)) {
           throw new StoreException(
@@ -48,10 +47,49 @@ public final class ReplicaMover {
         moves.add(createMove(shard.shard(), source, target));
       }
     }
-    if (moves.isEmpty()) {
+    executeMoves(moves);
+    requireNoReplica(source);
+  }
+
+  /** Accepts a {@code source} that had replicas earlier, so that a command can be repeated. */
+  private StoreStatus waitForPlacement(String source) {
+    StoreStatus status = admin.waitUntil(ReplicaMover::isPlacementStable, AVAILABILITY_TIMEOUT);
+    boolean known =
+        status.nodes().values().stream()
+            .flatMap(node -> node.getIdentity().getPeerStartsList().stream())
+            .anyMatch(start -> start.getMember().getAddress().equals(source));
+    if (!known && !hasReplica(status, source)) {
       throw new StoreException("no shard has a replica on " + source);
     }
-    executeMoves(moves);
+    return status;
+  }
+
+  private static boolean isPlacementStable(StoreStatus status) {
+    return status.isAvailable()
+        && status.shards().stream().allMatch(ShardView::isConfigurationStable);
+  }
+
+  private static boolean hasReplica(StoreStatus status, String address) {
+    return status.shards().stream().anyMatch(shard -> shard.getVoterAddresses().contains(address));
+  }
+
+  /** Another command may have used {@code source} as a target. Its current moves end first. */
+  private void requireNoReplica(String source) {
+    StoreStatus status =
+        admin.waitUntil(
+            polled ->
+                isPlacementStable(polled)
+                    && (hasReplica(polled, source)
+                        || polled.shards().stream()
+                            .flatMap(shard -> shard.getMembers().stream())
+                            .noneMatch(member -> member.getAddress().equals(source))),
+            AVAILABILITY_TIMEOUT);
+    if (hasReplica(status, source)) {
+      throw new StoreException(
+          "another command has moved a replica to "
+              + source
+              + "; repeat this one after it has ended");
+    }
   }
 
   /** Moves an even share of the replicas, and of the preferred leaders, to {@code target}. */
@@ -102,7 +140,7 @@ public final class ReplicaMover {
 
   /** Spreads the replicas of {@code source}, which may be dead, over the store's other nodes. */
   public void removeNode(String source) {
-    StoreStatus status = admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT);
+    StoreStatus status = waitForPlacement(source);
     executeMoves(
         planRemoval(
             status.shards().stream().map(ShardView::getVoterAddresses).toList(),
@@ -113,15 +151,14 @@ public final class ReplicaMover {
     awaitMoves(
         planLeaderChanges(
             shards.stream().map(ShardView::getVoterAddresses).toList(), status.nodes().keySet()));
+    requireNoReplica(source);
   }
 
   /** Chooses among the {@code liveAddresses} that already have a replica in {@code placement}. */
   static List<MoveReplica> planRemoval(
       List<List<String>> placement, String source, Set<String> liveAddresses) {
     Multiset<String> replicaCounts = TreeMultiset.create(Iterables.concat(placement));
-    if (!replicaCounts.contains(source)) {
-      throw new StoreException("no shard has a replica on " + source);
-    }
+
     List<MoveReplica> moves = new ArrayList<>();
     for (int shard = 0; shard < placement.size(); shard++) {
       List<String> voters = placement.get(shard);

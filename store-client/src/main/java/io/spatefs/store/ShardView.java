@@ -64,11 +64,29 @@ public record ShardView(
     return findSuccessor(voter).isPresent();
   }
 
-  /** Returns whether {@code member} has the only replica, and all other voters have new disks. */
+  /** Returns whether {@code replica} has no log, and was not created together with the cluster. */
+  public static boolean isEmptyReplica(ReplicaStatus replica) {
+    return replica.getVotersCount() == 0;
+  }
+
+  /** Returns whether the node of {@code voter} answers with another disk or an empty replica. */
+  public boolean hasLostReplica(StoreMember voter) {
+    return hasOtherDisk(voter)
+        || (replicas.containsKey(voter) && isEmptyReplica(getReplica(voter)));
+  }
+
+  public long getMaxTerm() {
+    return replicas.values().stream().mapToLong(ReplicaStatus::getTerm).max().orElse(0);
+  }
+
+  /** Returns whether all other voters of {@code member} are lost, and no later voter answers. */
   public boolean isLastCopy(StoreMember member) {
     List<StoreMember> voters = listCommittedVoters(member);
     return voters.contains(member)
-        && voters.stream().allMatch(voter -> voter.equals(member) || hasOtherDisk(voter));
+        && voters.stream().allMatch(voter -> voter.equals(member) || hasLostReplica(voter))
+        && replicas.keySet().stream()
+            .filter(other -> listCommittedVoters(other).contains(other))
+            .allMatch(other -> LOG_ORDER.compare(getReplica(other), getReplica(member)) <= 0);
   }
 
   /** Returns the voters that {@code member} knows, ignoring a change that is in progress. */
@@ -97,9 +115,20 @@ public record ShardView(
             .isPresent();
   }
 
-  /** Returns whether the shard accepts writes and every voter has recovered. */
+  /** Returns the recovered voters whose disk hangs, or that the leader cannot replicate to. */
+  public List<StoreMember> listStalledVoters() {
+    List<StoreMember> reported =
+        findLeader().map(leader -> getReplica(leader).getStalledVotersList()).orElse(List.of());
+    return getNewestReplica().getVotersList().stream()
+        .filter(voter -> getReplica(voter).getRole() != ReplicaStatus.Role.RECOVERING)
+        .filter(voter -> getReplica(voter).getDiskStalled() || reported.contains(voter))
+        .toList();
+  }
+
+  /** Returns whether the shard accepts writes and every voter has recovered and keeps up. */
   public boolean isHealthy() {
     return isConfigurationStable()
+        && listStalledVoters().isEmpty()
         && getNewestReplica().getVotersList().stream()
             .allMatch(voter -> getReplica(voter).getRole() != ReplicaStatus.Role.RECOVERING);
   }

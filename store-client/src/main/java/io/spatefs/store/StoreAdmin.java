@@ -26,6 +26,9 @@ public final class StoreAdmin implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
 
+  /** The first commit needs a second copy of the whole shard. */
+  private static final Duration SALVAGE_TIMEOUT = Duration.ofHours(1);
+
   private final List<String> addresses;
   private final int partitionCount;
   private final NettyRuntime runtime;
@@ -98,7 +101,21 @@ public final class StoreAdmin implements AutoCloseable {
               + " has the last copy of no shard; first start an empty node at the address of each lost disk");
     }
     sendRequiredRequest(address, StoreAdminRequest.newBuilder().setSalvage(true).build());
+    waitForShards(
+        shards,
+        shard -> shard.getReplica(member).getSalvaging() || shard.findLeader().isPresent(),
+        OPERATION_TIMEOUT);
+    waitForShards(shards, ShardView::isConfigurationStable, SALVAGE_TIMEOUT);
     return shards;
+  }
+
+  private void waitForShards(
+      List<Integer> shards, Predicate<ShardView> condition, Duration timeout) {
+    waitUntil(
+        status ->
+            !status.shards().isEmpty()
+                && shards.stream().map(status.shards()::get).allMatch(condition),
+        timeout);
   }
 
   StoreNodeStatus sendRequiredRequest(String address, StoreAdminRequest request) {

@@ -90,10 +90,22 @@ public record StoreStatus(
     shards.stream()
         .filter(shard -> shard.findLeader().isEmpty())
         .forEach(shard -> problems.add(describeMissingLeader(shard)));
+    for (ShardView shard : shards) {
+      for (StoreMember voter : shard.listStalledVoters()) {
+        problems.add(
+            "shard %d on %s is stalled: %s"
+                .formatted(
+                    shard.shard(),
+                    voter.getAddress(),
+                    shard.getReplica(voter).getDiskStalled()
+                        ? "a read or a write of its disk does not finish"
+                        : "it does not sync the leader's log"));
+      }
+    }
     return problems;
   }
 
-  private static String describeMissingLeader(ShardView shard) {
+  private String describeMissingLeader(ShardView shard) {
     return "shard "
         + shard.shard()
         + " has no leader"
@@ -102,7 +114,10 @@ public record StoreStatus(
             .map(
                 member ->
                     "; two of its disks are lost: restore a backup, or run: spate store salvage "
-                        + member.getAddress())
+                        + member.getAddress()
+                        + (unreachableAddresses.isEmpty()
+                            ? ""
+                            : ", unless the shard has moved to a node that does not answer"))
             .findAny()
             .orElse("");
   }

@@ -3,6 +3,8 @@ package io.spatefs.store;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -29,8 +31,16 @@ public final class StoreCommand {
               description = "Data directory. An empty one is formatted.")
           Path dataDirectory)
       throws InterruptedException {
-    StoreNode node = StoreNode.start(config.loadSettings(), address, dataDirectory);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    // A stop during the start must be clean too, because opening a replica consumes its StopMarker.
+    var started = new CompletableFuture<Optional<StoreNode>>();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> started.join().ifPresent(StoreNode::close)));
+    try {
+      started.complete(Optional.of(StoreNode.start(config.loadSettings(), address, dataDirectory)));
+    } finally {
+      started.complete(Optional.empty());
+    }
+
     LoggerFactory.getLogger(StoreCommand.class).info("Store node listening on {}", address);
     Thread.currentThread().join();
   }
@@ -136,7 +146,7 @@ public final class StoreCommand {
       @Parameters(paramLabel = "NODE", description = "HOST:PORT of the remaining node.")
           String address) {
     try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
-      System.out.println("salvaging shards " + admin.salvageShards(address));
+      System.out.println("salvaged shards " + admin.salvageShards(address));
     }
   }
 }

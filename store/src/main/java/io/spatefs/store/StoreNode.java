@@ -8,6 +8,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
+import io.spatefs.store.disk.DiskMonitor;
 import io.spatefs.store.disk.RocksOptions;
 import io.spatefs.store.postgres.PostgresStoreNode;
 import io.spatefs.store.raft.HeartbeatSender;
@@ -49,6 +50,7 @@ public final class StoreNode implements AutoCloseable {
   /** Closes in the reverse order of registration. */
   private final Closer resources = Closer.create();
 
+  private final DiskMonitor diskMonitor = new DiskMonitor();
   private @Nullable EventLoop replicationLoop;
 
   private StoreNode() {}
@@ -113,6 +115,7 @@ public final class StoreNode implements AutoCloseable {
         new NodeContext(
             tuning,
             directory,
+            diskMonitor,
             rocksOptions,
             listenerRuntime,
             new RaftTransport(listenerRuntime, listenerRuntime),
@@ -172,6 +175,11 @@ public final class StoreNode implements AutoCloseable {
 
   private static ThreadFactory createThreadFactory(String namePrefix) {
     return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+
+  @VisibleForTesting
+  DiskMonitor getDiskMonitor() {
+    return diskMonitor;
   }
 
   @VisibleForTesting

@@ -20,13 +20,17 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A store node's locked data directory: its format version, identity and shard directories. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT = "spate-store 3";
+  private static final String FORMAT = "spate-store 4";
 
-  /** Subsets of {@link #FORMAT}, so an upgrade rewrites only the format file. */
-  private static final Set<String> EARLIER_FORMATS = Set.of("spate-store 1", "spate-store 2");
+  /** Subsets of {@link #FORMAT}, so an upgrade rewrites no log entry and no row. */
+  private static final Set<String> EARLIER_FORMATS =
+      Set.of("spate-store 1", "spate-store 2", "spate-store 3");
+
+  private static final int MAX_EARLIER_START_COUNT = 32;
 
   private static final String FORMAT_FILE = "FORMAT";
   private static final Set<String> IGNORED_NAMES =
@@ -52,9 +56,10 @@ public final class DataDirectory implements AutoCloseable {
     DataDirectory directory = new DataDirectory(root);
     try {
       directory.acquireLock();
-      directory.loadIdentity(layout, address);
+      directory.loadIdentity(layout, address, format.equals(FORMAT));
       // Only now is it certain that no earlier version uses the directory, and that this one can.
       if (!format.equals(FORMAT)) {
+        directory.saveIdentity(directory.identity);
         writeFormat(root);
       }
       return directory;
@@ -104,8 +109,9 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void loadIdentity(ShardLayout layout, String address) throws IOException {
-    if (!Files.exists(getIdentityFile())) {
+  private void loadIdentity(ShardLayout layout, String address, boolean hasChecksum)
+      throws IOException {
+    if (!Files.exists(getIdentityFile().file())) {
       if (IntStream.range(0, layout.shardCount())
           .mapToObj(this::getShardDirectory)
           .anyMatch(Files::exists)) {
@@ -119,7 +125,7 @@ public final class DataDirectory implements AutoCloseable {
               .setMember(StoreMember.newBuilder().setAddress(address).setDiskId(diskId))
               .build());
     }
-    identity = StoreIdentity.parseFrom(Files.readAllBytes(getIdentityFile()));
+    identity = getIdentityFile().readIdentity(hasChecksum);
     checkUnchanged(
         Setting.PARTITION_COUNT.getKey(), identity.getPartitionCount(), layout.partitionCount());
     checkUnchanged(Setting.SHARD_COUNT.getKey(), identity.getShardCount(), layout.shardCount());
@@ -135,12 +141,12 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void saveIdentity(StoreIdentity newIdentity) throws IOException {
-    DurableFiles.replaceFile(getIdentityFile(), newIdentity.toByteArray());
+    getIdentityFile().writeIdentity(newIdentity);
     identity = newIdentity;
   }
 
-  private Path getIdentityFile() {
-    return root.resolve("identity");
+  private IdentityFile getIdentityFile() {
+    return new IdentityFile(root.resolve("identity"));
   }
 
   public StoreIdentity getIdentity() {
@@ -155,17 +161,27 @@ public final class DataDirectory implements AutoCloseable {
   /** Durably records {@code start} as the latest one at its address. */
   public synchronized void recordPeerStart(NodeStart start) throws IOException {
     StoreIdentity.Builder updated = identity.toBuilder().clearPeerStarts();
-    NodeStart.Builder latest = start.toBuilder().clearPreviousStartId();
+    NodeStart.Builder latest = start.toBuilder().clearPreviousStartId().clearEarlierStartIds();
     for (NodeStart recorded : identity.getPeerStartsList()) {
       if (!recorded.getMember().getAddress().equals(start.getMember().getAddress())) {
         updated.addPeerStarts(recorded);
       } else if (recorded.getStartId() == start.getStartId()) {
         return;
       } else if (recorded.getMember().equals(start.getMember())) {
-        latest.setPreviousStartId(recorded.getStartId());
+        latest
+            .setPreviousStartId(recorded.getStartId())
+            .addAllEarlierStartIds(
+                streamEarlierStartIds(recorded).limit(MAX_EARLIER_START_COUNT).toList());
       }
     }
     saveIdentity(updated.addPeerStarts(latest).build());
+  }
+
+  /** Returns the ids of the starts that a peer has recorded before {@code start}, latest first. */
+  public static Stream<Long> streamEarlierStartIds(NodeStart start) {
+    return Stream.concat(
+            Stream.of(start.getPreviousStartId()), start.getEarlierStartIdsList().stream())
+        .filter(id -> id != 0);
   }
 
   /** Records {@code cluster}, and creates the replicas that it assigns to this disk. */

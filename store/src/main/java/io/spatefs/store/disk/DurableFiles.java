@@ -1,5 +1,6 @@
 package io.spatefs.store.disk;
 
+import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -21,15 +22,27 @@ public final class DurableFiles {
     }
   }
 
+  /** Also syncs the entries of an existing directory, whose last sync may have failed. */
   public static void createDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
+    syncPath(directory);
     syncParent(directory);
   }
 
   public static void replaceFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = Files.write(getTemporaryPath(file), content);
-    syncPath(temporaryFile);
-    renamePath(temporaryFile, file);
+    replaceFile(file, ByteSource.wrap(content));
+  }
+
+  /** Writes every byte anew, unlike a file copy, which may share the blocks of its source. */
+  public static void replaceFile(Path file, ByteSource content) throws IOException {
+    Path temporaryFile = getTemporaryPath(file);
+    try {
+      content.copyTo(MoreFiles.asByteSink(temporaryFile));
+      syncPath(temporaryFile);
+      renamePath(temporaryFile, file);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   public static void renamePath(Path source, Path target) throws IOException {

@@ -68,6 +68,8 @@ public final class RocksOptions implements AutoCloseable {
     namespaceOptions =
         new ColumnFamilyOptions()
             .setTableFormatConfig(tableFormat)
+            // Until RowDatabase has checked the live files.
+            .setDisableAutoCompactions(true)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4)
             // The first read after a range deletion sorts all those of the memtable again.

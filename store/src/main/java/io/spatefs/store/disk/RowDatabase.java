@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -83,6 +85,13 @@ public final class RowDatabase implements AutoCloseable {
                 options.getTableOptions(Table.OUTCOMES)));
     database =
         RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, tables);
+    try {
+      requireLiveTableFiles(checkpointFiles);
+      database.enableAutoCompaction(tables);
+    } catch (IOException | RocksDBException e) {
+      close();
+      throw e;
+    }
     firstPartition = layout.getFirstPartition(shard);
     int bufferBytes =
         Math.min(MAX_BUFFER_BYTES, TOTAL_BUFFER_BYTES / tables.size() / layout.partitionCount());
@@ -98,6 +107,19 @@ public final class RowDatabase implements AutoCloseable {
                 table,
                 partition,
                 storage.slice(buffers.size() * bufferBytes, bufferBytes)));
+      }
+    }
+  }
+
+  /** RocksDB takes a truncated MANIFEST for a crash, and drops the table files of its lost end. */
+  private void requireLiveTableFiles(List<Path> checkpointFiles) throws IOException {
+    Set<Path> liveNames =
+        database.getLiveFilesMetaData().stream()
+            .map(file -> Path.of(file.fileName()).getFileName())
+            .collect(Collectors.toSet());
+    for (Path file : checkpointFiles) {
+      if (file.toString().endsWith(".sst") && !liveNames.contains(file.getFileName())) {
+        throw new IOException("its MANIFEST file is corrupt: it omits " + file.getFileName());
       }
     }
   }

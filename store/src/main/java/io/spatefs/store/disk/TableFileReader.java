@@ -14,9 +14,26 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 
-/** Decodes what {@link TableFileWriter} wrote, for a store that cannot ingest table files. */
+/** Verifies table files, and decodes them for a store that cannot ingest them. */
 public final class TableFileReader {
   private TableFileReader() {}
+
+  /** Throws if a block of {@code file} does not match its checksum. */
+  public static void verifyFile(Path file) throws IOException {
+    try {
+      verifyChecksums(file);
+    } catch (RocksDBException e) {
+      throw new IOException("cannot verify " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static void verifyChecksums(Path file) throws RocksDBException {
+    try (Options options = new Options();
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    }
+  }
 
   /** Returns an ordinary commit that has the effect of {@code ingest}. */
   public static Commit expandIngest(StoreOperation.Ingest ingest) {

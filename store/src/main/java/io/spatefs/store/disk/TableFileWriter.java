@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 
 /** Builds one compressed RocksDB table file, which replicas ingest without rewriting it. */
@@ -45,9 +44,8 @@ public final class TableFileWriter implements AutoCloseable {
         Files.write(
             scratchDirectory.resolve("verify-" + Thread.currentThread().threadId()),
             content.toByteArray());
-    try (SstFileReader reader = new SstFileReader(FILE_OPTIONS)) {
-      reader.open(file.toString());
-      reader.verifyChecksum();
+    try {
+      TableFileReader.verifyChecksums(file);
       return null;
     } catch (RocksDBException e) {
       return "invalid table file: " + e.getMessage();

@@ -120,6 +120,7 @@ final class Election {
   /** A voter whose removal is not committed may have the only log that can win. */
   private boolean mayCampaign(RaftMessage.Builder request) {
     return gate.allowsRequest(request)
+        && !context.hasMissedSalvage(request.getTerm())
         && (log.getConfiguration().contains(context.self())
             || log.getConfiguration(context.applier().getCommitIndex()).contains(context.self()));
   }

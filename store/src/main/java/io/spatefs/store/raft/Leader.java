@@ -1,5 +1,6 @@
 package io.spatefs.store.raft;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a replica as its shard's leader: replication, commitment and changes of voters. */
@@ -199,6 +201,25 @@ final class Leader {
       transferTicksLeft = electionTicks;
       advanceTransfer();
     }
+  }
+
+  void handOverLeadership(Predicate<StoreMember> isUnhealthy) {
+    List<StoreMember> candidates =
+        log.getConfiguration().listMembers().stream()
+            .filter(replicators::containsKey)
+            .filter(isUnhealthy.negate())
+            .filter(member -> hasRespondedWithin(member, context.timing().getElectionTicks()))
+            .sorted(Comparator.comparingLong(this::getMatchIndex).reversed())
+            .toList();
+    if (log.getConfiguration().hasQuorum(candidates::contains)) {
+      candidates.forEach(this::transferLeadership);
+    }
+  }
+
+  List<StoreMember> listStalledVoters() {
+    return Maps.filterValues(replicators, Replicator::isStalled).keySet().stream()
+        .filter(log.getConfiguration()::contains)
+        .toList();
   }
 
   private void advanceTransfer() {

@@ -125,13 +125,18 @@ final class LogApplier {
   private void startApply() {
     long firstIndex = appliedIndex + 1;
     Callable<List<RaftEntry>> reader = log.prepareRead(firstIndex, commitIndex);
+    long appliedTerm = log.getTerm(appliedIndex);
     Map<Long, Proposal> committed = new HashMap<>(proposals.headMap(commitIndex, true));
     applying = true;
     workers.callTask(
         Workers.Kind.APPLY,
         () -> {
           List<RaftEntry> entries = reader.call();
+          long salvageCount = SalvageTerms.getSalvageCount(appliedTerm);
           for (RaftEntry entry : entries) {
+            for (; salvageCount < SalvageTerms.getSalvageCount(entry.getTerm()); salvageCount++) {
+              stateMachine.applySalvage();
+            }
             if (entry.getType() == RaftEntry.Type.DATA) {
               stateMachine.applyEntry(
                   entry.getIndex(), entry.getData(), committed.get(entry.getIndex()));

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -104,6 +105,27 @@ final class LogSegment implements AutoCloseable {
         addOffset(payload.remaining());
         payloadVisitor.visitPayload(payload);
       }
+    }
+  }
+
+  /** Returns whether a valid record with {@code payloadPrefix} follows the first invalid one. */
+  synchronized boolean hasRecordAfterEnd(ByteBuffer payloadPrefix) throws IOException {
+    try (Arena arena = Arena.ofConfined();
+        FileChannel input = FileChannel.open(file)) {
+      ByteBuffer tail =
+          input
+              .map(FileChannel.MapMode.READ_ONLY, getUsedBytes(), fileBytes - getUsedBytes(), arena)
+              .asByteBuffer();
+      int prefixBytes = payloadPrefix.remaining();
+      byte firstByte = payloadPrefix.get(0);
+      for (int offset = HEADER_BYTES; offset <= tail.limit() - prefixBytes; offset++) {
+        if (tail.get(offset) == firstByte
+            && tail.slice(offset, prefixBytes).equals(payloadPrefix)
+            && decodeRecord(tail.position(offset - HEADER_BYTES)) != null) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

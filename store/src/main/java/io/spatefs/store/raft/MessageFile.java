@@ -1,5 +1,6 @@
 package io.spatefs.store.raft;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.spatefs.store.disk.DurableFiles;
@@ -10,7 +11,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A file with a type name and a Protobuf message, each after its 32-bit length. */
+/**
+ * A file with a type name and a Protobuf message, each after its 32-bit length. From format 4 on,
+ * the CRC-32C of the message follows.
+ */
 final class MessageFile {
   private MessageFile() {}
 
@@ -20,14 +24,23 @@ final class MessageFile {
       input.skipNBytes(input.readInt());
       int expectedBytes = input.readInt();
       byte[] content = input.readAllBytes();
-      if (content.length != expectedBytes) {
+      if (content.length == expectedBytes + Integer.BYTES && expectedBytes >= 0) {
+        if (ByteBuffer.wrap(content).getInt(expectedBytes)
+            != computeChecksum(content, expectedBytes)) {
+          throw new IOException("wrong checksum");
+        }
+      } else if (content.length != expectedBytes) {
         throw new IOException(
             "expected %d bytes, found %d".formatted(expectedBytes, content.length));
       }
-      return parser.parseFrom(content);
+      return parser.parseFrom(content, 0, expectedBytes);
     } catch (IOException e) {
       throw new IOException("cannot read " + file + ": " + e, e);
     }
+  }
+
+  private static int computeChecksum(byte[] content, int length) {
+    return Hashing.crc32c().hashBytes(content, 0, length).asInt();
   }
 
   static void writeMessage(Path file, Message message) throws IOException {
@@ -35,11 +48,12 @@ final class MessageFile {
     byte[] content = message.toByteArray();
     DurableFiles.replaceFile(
         file,
-        ByteBuffer.allocate(2 * Integer.BYTES + name.length + content.length)
+        ByteBuffer.allocate(3 * Integer.BYTES + name.length + content.length)
             .putInt(name.length)
             .put(name)
             .putInt(content.length)
             .put(content)
+            .putInt(computeChecksum(content, content.length))
             .array());
   }
 }

@@ -6,6 +6,7 @@ import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreTuning;
 import io.spatefs.store.disk.DataDirectory;
+import io.spatefs.store.disk.DiskMonitor;
 import io.spatefs.store.disk.RocksOptions;
 import io.spatefs.store.server.ReadPool;
 import java.util.concurrent.Executor;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 public record NodeContext(
     StoreTuning tuning,
     DataDirectory directory,
+    DiskMonitor diskMonitor,
     RocksOptions rocksOptions,
     NettyRuntime loop,
     RaftTransport transport,

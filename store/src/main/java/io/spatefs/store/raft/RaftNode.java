@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class RaftNode {
   private final ReplicaContext context;
   private final Election election;
   private @Nullable Leader leader;
+  private boolean salvaging;
   private volatile Leadership leadership = new Leadership(0, "", false, false);
   private Runnable leadershipListener = () -> {};
 
@@ -109,6 +111,7 @@ public final class RaftNode {
     public void onElected() {
       Leader elected = new Leader(context);
       leader = elected;
+      salvaging = false;
       publishLeadership(self.getAddress(), false);
       elected.start(
           () -> {
@@ -157,7 +160,7 @@ public final class RaftNode {
 
   /** Must be called every {@link Timing#TICK}. */
   public void handleTick() {
-    if (workers.isStopped()) {
+    if (workers.isStopped() || context.hasMissedSalvage(gate.getFloorTerm())) {
       return;
     }
     if (leader == null) {
@@ -210,7 +213,9 @@ public final class RaftNode {
   }
 
   void handleRequest(RaftMessage request, Consumer<RaftMessage> responder) {
-    if (workers.isStopped() || !request.getReceiver().equals(self)) {
+    if (workers.isStopped()
+        || !request.getReceiver().equals(self)
+        || context.hasMissedSalvage(request.getTerm())) {
       responder.accept(createRefusal(request));
     } else if (!gate.allowsRequest(request)) {
       // The peer that reported the floor's term may have lost it, so the leader must learn it here.
@@ -303,7 +308,7 @@ public final class RaftNode {
   }
 
   void handleResponse(RaftMessage response) {
-    if (workers.isStopped()) {
+    if (workers.isStopped() || context.hasMissedSalvage(response.getTerm())) {
       return;
     }
     election.observeTerm(response.getTerm());
@@ -352,10 +357,18 @@ public final class RaftNode {
     }
   }
 
+  /** Transfers the leadership, if any, provided that the other voters can commit on their own. */
+  public void handOverLeadership(Predicate<StoreMember> isUnhealthy) {
+    if (leader != null) {
+      leader.handOverLeadership(isUnhealthy);
+    }
+  }
+
   /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
-  public void forceVoters(List<StoreMember> voters) {
+  public void forceVoters(List<StoreMember> voters, long maxPeerTerm) {
     gate.forceRecovery();
-    election.observeTerm(context.getTerm() + 1);
+    salvaging = true;
+    election.observeTerm(SalvageTerms.computeSalvageTerm(Math.max(context.getTerm(), maxPeerTerm)));
     log.overrideVoters(voters);
   }
 
@@ -377,6 +390,8 @@ public final class RaftNode {
             .setConfigurationIndex(configuration.index())
             .addAllVoters(configuration.voters())
             .addAllOldVoters(configuration.oldVoters())
+            .setSalvaging(salvaging)
+            .addAllStalledVoters(leader == null ? List.of() : leader.listStalledVoters())
             .setRefusedPreVoteCount(election.getRefusedPreVoteCount());
     if (!gate.isRecovered()) {
       return status.setRole(ReplicaStatus.Role.RECOVERING).setDetail(gate.getWaitReason());

@@ -2,9 +2,11 @@ package io.spatefs.store.raft;
 
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.disk.TableFileReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +43,7 @@ public final class RaftRuntime implements AutoCloseable {
   private final RaftNode node;
   private volatile CompletableFuture<RaftMessage> pendingSnapshotRead = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile long closedLogIndex;
 
   /** Loads the shard's last snapshot into {@code stateMachine}. Blocks. */
   public RaftRuntime(
@@ -55,16 +59,21 @@ public final class RaftRuntime implements AutoCloseable {
     gate = new RecoveryGate(context.getMember());
     lostVoterTracker = new LostVoterTracker(context.getMember());
     stopMarker = new StopMarker(directory);
-    long stoppedStartId = stopMarker.consumeMarker();
-    if (stoppedStartId != 0) {
-      gate.expectStart(
-          context.directory().getStart().toBuilder().setPreviousStartId(stoppedStartId).build());
-    }
+    Optional<ReplicaStop> lastStop = stopMarker.consumeMarker();
     Stream.of(Workers.Kind.values()).forEach(kind -> executors.put(kind, createExecutor(kind)));
     VoteFile vote = new VoteFile(directory.resolve("vote"));
     DurableFiles.createDirectory(vote.directory());
-    snapshots = new SnapshotDirectory(directory.resolve("snapshot"), this::readPeerSnapshot);
+    snapshots =
+        new SnapshotDirectory(
+            directory.resolve("snapshot"),
+            new SnapshotVerifier(TableFileReader::verifyFile),
+            this::readPeerSnapshot);
     logStorage = new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES);
+    // Damage to the last append looks like a torn write, and shortens the log.
+    long lastLogIndex = logStorage.getLastLogIndex();
+    gate.expectStart(
+        context.directory().getStart().getStartId(),
+        lastStop.filter(stop -> stop.getLastLogIndex() <= lastLogIndex).orElse(null));
     try {
       node =
           new RaftNode(
@@ -99,7 +108,17 @@ public final class RaftRuntime implements AutoCloseable {
   private final class NodeHost implements RaftNode.Host {
     @Override
     public Executor getExecutor(Workers.Kind kind) {
-      return Objects.requireNonNull(executors.get(kind));
+      Executor executor = Objects.requireNonNull(executors.get(kind));
+      // The duration of a snapshot has no bound, and the state machine monitors each entry itself.
+      return kind == Workers.Kind.SNAPSHOT || kind == Workers.Kind.APPLY
+          ? executor
+          : task ->
+              executor.execute(
+                  () -> {
+                    try (var _ = context.diskMonitor().startOperation()) {
+                      task.run();
+                    }
+                  });
     }
 
     @Override
@@ -191,8 +210,9 @@ public final class RaftRuntime implements AutoCloseable {
 
   /** Leaves a {@link StopMarker}. The replica must be closed for the rest of the node's start. */
   public void recordCleanStop() throws IOException {
-    if (gate.isRecovered()) {
-      stopMarker.writeMarker(context.directory().getStart().getStartId());
+    Optional<ReplicaStop.Builder> stop = gate.createStop();
+    if (stop.isPresent()) {
+      stopMarker.writeMarker(stop.get().setLastLogIndex(closedLogIndex).build());
     }
   }
 
@@ -202,6 +222,7 @@ public final class RaftRuntime implements AutoCloseable {
     pendingSnapshotRead.complete(RaftMessage.getDefaultInstance());
     context.loop().runAndWait(node::stop);
     executors.values().forEach(ExecutorService::close);
+    closedLogIndex = logStorage.getLastLogIndex();
     logStorage.close();
   }
 }

@@ -1,12 +1,13 @@
 package io.spatefs.store.raft;
 
-import io.spatefs.protocol.wire.NodeStart;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.RaftMessageOrBuilder;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.store.ShardView;
+import io.spatefs.store.disk.DataDirectory;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A voter whose disk is gone need not answer if another covers it (see {@link
  * LostVoterTracker}), or if this disk is proven current: it stopped cleanly in the last start that
- * a peer has recorded.
+ * a peer has recorded, not counting starts in which it had no floor.
+ *
+ * <p>An empty replica may have lost any promise, so it counts as a disk that is gone.
  */
 public final class RecoveryGate {
   private static final LogId EMPTY_LOG = new LogId(0, 0);
@@ -47,7 +51,9 @@ public final class RecoveryGate {
 
   private final StoreMember self;
   private volatile @Nullable Floor floor;
-  private @Nullable NodeStart expectedStart;
+  private long startId;
+  private @Nullable ReplicaStop lastStop;
+  private boolean provenCurrent;
   private volatile boolean recovered;
   private volatile String waitReason = "waiting to hear from the other replicas";
 
@@ -65,6 +71,13 @@ public final class RecoveryGate {
     voters.remove(self);
     Map<StoreMember, ReplicaStatus> heard = new HashMap<>(shard.replicas());
     heard.keySet().retainAll(voters);
+    heard
+        .values()
+        .removeIf(
+            status ->
+                (ShardView.isEmptyReplica(status) && !newest.getSalvaging())
+                    || SalvageTerms.hasMissedSalvage(
+                        status.getTerm(), status.getLastLogIndex(), newest.getTerm()));
     // A peer that takes this disk for lost may answer for it, until it has seen it again.
     heard.values().removeIf(status -> status.getLostVoter().equals(self));
     Set<StoreMember> accountedFor = new HashSet<>(heard.keySet());
@@ -72,31 +85,57 @@ public final class RecoveryGate {
         .filter(ReplicaStatus::getCoversLostVoter)
         .forEach(status -> accountedFor.add(status.getLostVoter()));
     if (isDiskCurrent(shard, heard.keySet())) {
-      voters.stream().filter(shard::hasOtherDisk).forEach(accountedFor::add);
+      provenCurrent = true;
+      voters.stream().filter(shard::hasLostReplica).forEach(accountedFor::add);
     }
     if (hasMajority(newest.getVotersList(), accountedFor)
         && hasMajority(newest.getOldVotersList(), accountedFor)) {
       lowerFloor(Floor.fromStatuses(heard.values()));
     } else if (floor == null) {
       voters.removeAll(accountedFor);
+      String advice =
+          shard.hasLostReplica(self)
+              ? ""
+              : "; if they are lost and this disk is not an old copy, run: spate store vouch "
+                  + self.getAddress();
       waitReason =
-          "waiting to hear from the replicas on %s; if they are lost and this disk is not an old copy, run: spate store vouch %s"
-              .formatted(voters.stream().map(StoreMember::getAddress).toList(), self.getAddress());
+          "waiting to hear from the replicas on "
+              + voters.stream().map(StoreMember::getAddress).toList()
+              + advice;
     }
   }
 
   /** No start takes part in Raft before the voters that it hears from have recorded it. */
   private boolean isDiskCurrent(ShardView shard, Set<StoreMember> heard) {
-    return expectedStart != null
+    ReplicaStop stop = lastStop;
+    return stop != null
         && shard.nodes().values().stream()
             .map(StoreNodeStatus::getIdentity)
             .filter(peer -> heard.contains(peer.getMember()))
-            .anyMatch(peer -> peer.getPeerStartsList().contains(expectedStart));
+            .flatMap(peer -> peer.getPeerStartsList().stream())
+            .filter(start -> start.getMember().equals(self) && start.getStartId() == startId)
+            .flatMap(
+                start ->
+                    DataDirectory.streamEarlierStartIds(start)
+                        .dropWhile(stop.getIdleStartIdsList()::contains)
+                        .limit(1))
+            .anyMatch(id -> id == stop.getStartId());
   }
 
-  /** {@code start} is this one, and its previous start id is that of the disk's clean stop. */
-  synchronized void expectStart(NodeStart start) {
-    expectedStart = start;
+  /** {@code stop} is the marker that the start {@code currentStartId} has found. */
+  synchronized void expectStart(long currentStartId, @Nullable ReplicaStop stop) {
+    startId = currentStartId;
+    lastStop = stop;
+  }
+
+  /** Returns what a stopped replica can assert about its disk, if anything. */
+  synchronized Optional<ReplicaStop.Builder> createStop() {
+    if (recovered || provenCurrent) {
+      return Optional.of(ReplicaStop.newBuilder().setStartId(startId));
+    }
+    return floor == null && lastStop != null
+        ? Optional.of(lastStop.toBuilder().addIdleStartIds(startId))
+        : Optional.empty();
   }
 
   private static boolean hasMajority(List<StoreMember> voters, Set<StoreMember> heard) {

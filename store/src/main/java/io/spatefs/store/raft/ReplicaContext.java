@@ -16,6 +16,11 @@ record ReplicaContext(
     return log.getVote().getTerm();
   }
 
+  /** Such a replica must never adopt {@code otherTerm}. */
+  boolean hasMissedSalvage(long otherTerm) {
+    return SalvageTerms.hasMissedSalvage(getTerm(), log.getLastIndex(), otherTerm);
+  }
+
   RaftMessage.Builder createMessage() {
     return RaftMessage.newBuilder().setTerm(getTerm());
   }

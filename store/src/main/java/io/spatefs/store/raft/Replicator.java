@@ -2,6 +2,7 @@ package io.spatefs.store.raft;
 
 import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
+import io.spatefs.store.disk.DiskMonitor;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,6 +19,8 @@ final class Replicator {
   /** A slow follower gets fewer, larger messages. */
   private static final int MAX_INFLIGHT_MESSAGES = 16;
 
+  private static final long STALL_TICKS = DiskMonitor.STALL_TIMEOUT.dividedBy(Timing.TICK);
+
   private record SentBatch(long lastIndex, int byteCount) {}
 
   private final RaftLog log;
@@ -33,6 +36,7 @@ final class Replicator {
   private boolean closed;
   private int ticksSinceRequest;
   private int ticksSinceResponse;
+  private long ticksSinceProgress;
 
   Replicator(
       RaftLog log, Workers workers, Timing timing, Consumer<RaftMessage.Append.Builder> sender) {
@@ -57,10 +61,16 @@ final class Replicator {
     return ticksSinceResponse < tickCount;
   }
 
+  /** Returns whether the follower does not answer, or lacks entries and syncs none. */
+  boolean isStalled() {
+    return !hasRespondedWithin(timing.getLeaseTicks()) || ticksSinceProgress > STALL_TICKS;
+  }
+
   /** {@code commitIndexChanged} tells whether the follower may have entries to apply. */
   void handleTick(boolean commitIndexChanged) {
     ticksSinceResponse = Math.min(ticksSinceResponse + 1, timing.getLeaseTicks());
     boolean upToDate = matchIndex == log.getLastIndex();
+    ticksSinceProgress = upToDate ? 0 : ticksSinceProgress + 1;
     if (++ticksSinceRequest >= (upToDate ? timing.getElectionTicks() / 2 : Timing.RETRY_TICKS)
         || (upToDate && commitIndexChanged)) {
       sendAppend(List.of());
@@ -132,6 +142,7 @@ final class Replicator {
     boolean answersProbe = probing && result.getPreviousIndex() == sentIndex;
     if (result.getAccepted()) {
       probing &= !answersProbe;
+      ticksSinceProgress = result.getIndex() > matchIndex ? 0 : ticksSinceProgress;
       matchIndex = Math.max(matchIndex, result.getIndex());
       while (!inflightBatches.isEmpty() && inflightBatches.element().lastIndex <= matchIndex) {
         inflightBytes -= inflightBatches.remove().byteCount;

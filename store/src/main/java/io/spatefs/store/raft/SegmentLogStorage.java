@@ -11,10 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
    * Precedes the {@link RaftEntry} of a record: a magic number, a version and three spare bytes.
    */
   private static final ByteString ENTRY_HEADER = ByteString.fromHex("bbd201000000");
+
+  /**
+   * Of the first record of an append, from format 4 on. All earlier records were synced by then.
+   */
+  private static final ByteString FIRST_ENTRY_HEADER = ByteString.fromHex("bbd201000001");
 
   private final Path directory;
   private final int segmentBytes;
@@ -53,6 +60,7 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   private void loadSegments() throws IOException {
     DurableFiles.createDirectory(directory);
+    rewriteLastSegment();
     for (Path file : new TreeSet<>(MoreFiles.listFiles(directory))) {
       if (!file.toString().endsWith(LogSegment.SUFFIX)) {
         Files.delete(file);
@@ -69,8 +77,24 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
     if (segments.isEmpty()) {
       addSegment(1);
     }
-    // Removes a torn write, and syncs what a killed process left in the page cache.
-    getLastSegment().truncateAt(Long.MAX_VALUE);
+    LogSegment last = getLastSegment();
+    if (last.hasRecordAfterEnd(FIRST_ENTRY_HEADER.asReadOnlyByteBuffer())) {
+      throw new IOException(
+          "log entry " + last.getEndIndex() + " in " + last.getFile() + " is corrupt");
+    }
+    // Removes a torn append.
+    last.truncateAt(Long.MAX_VALUE);
+  }
+
+  /** After a failed sync Linux keeps the unwritten pages cached, and later syncs skip them. */
+  private void rewriteLastSegment() throws IOException {
+    Optional<Path> file =
+        MoreFiles.listFiles(directory).stream()
+            .filter(path -> path.toString().endsWith(LogSegment.SUFFIX))
+            .max(Comparator.naturalOrder());
+    if (file.isPresent()) {
+      DurableFiles.replaceFile(file.get(), MoreFiles.asByteSource(file.get()));
+    }
   }
 
   /** Decoding every entry would double the time that a node needs to open its replicas. */
@@ -104,7 +128,8 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   @Override
   public long getLastLogIndex() {
-    return getLastSegment().getEndIndex() - 1;
+    // A failed reset leaves no segment.
+    return segments.isEmpty() ? 0 : getLastSegment().getEndIndex() - 1;
   }
 
   long getUsedBytes() {
@@ -127,11 +152,15 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
     if (getLastSegment().getUsedBytes() >= segmentBytes) {
       addSegment(firstIndex);
     }
-    getLastSegment().appendRecords(entries.stream().map(SegmentLogStorage::encodeEntry).toList());
+    getLastSegment()
+        .appendRecords(
+            entries.stream()
+                .map(entry -> encodeEntry(entry, entry.getIndex() == firstIndex))
+                .toList());
   }
 
-  private static byte[] encodeEntry(RaftEntry entry) {
-    return ENTRY_HEADER.concat(entry.toByteString()).toByteArray();
+  private static byte[] encodeEntry(RaftEntry entry, boolean first) {
+    return (first ? FIRST_ENTRY_HEADER : ENTRY_HEADER).concat(entry.toByteString()).toByteArray();
   }
 
   @Override

@@ -9,8 +9,8 @@ import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A replica's latest snapshot, in a subdirectory that appears complete or not at all. */
@@ -23,11 +23,14 @@ final class SnapshotDirectory implements SnapshotStorage {
 
   private final Path root;
   private final SnapshotDownloader downloader;
+  private final SnapshotVerifier verifier;
   private volatile SnapshotManifest manifest = SnapshotManifest.getDefaultInstance();
 
-  SnapshotDirectory(Path root, SnapshotDownloader.Source source) throws IOException {
+  SnapshotDirectory(Path root, SnapshotVerifier verifier, SnapshotDownloader.Source source)
+      throws IOException {
     this.root = root;
-    downloader = new SnapshotDownloader(root.resolve(DOWNLOAD_DIRECTORY), source);
+    this.verifier = verifier;
+    downloader = new SnapshotDownloader(root.resolve(DOWNLOAD_DIRECTORY), verifier, source);
     DurableFiles.createDirectory(root);
     OptionalLong latestIndex =
         MoreFiles.listFiles(root).stream()
@@ -71,12 +74,13 @@ final class SnapshotDirectory implements SnapshotStorage {
     SnapshotManifest.Builder saved = SnapshotManifest.newBuilder().setPosition(position);
     for (Path file : MoreFiles.listFiles(staging)) {
       var entry = saved.addFilesBuilder().setName(file.getFileName().toString());
-      if (entry.getName().endsWith(".sst")) {
+      if (SnapshotVerifier.isTableFile(entry.getName())) {
         entry.getMetadataBuilder().setContentId(databaseId + ":" + Files.size(file));
       }
     }
-    MessageFile.writeMessage(staging.resolve(MANIFEST_FILE), saved.build());
-    publishSnapshot(staging, saved.build());
+    SnapshotManifest complete = SnapshotVerifier.addChecksums(staging, saved.build());
+    MessageFile.writeMessage(staging.resolve(MANIFEST_FILE), complete);
+    publishSnapshot(staging, complete);
   }
 
   @Override
@@ -97,11 +101,21 @@ final class SnapshotDirectory implements SnapshotStorage {
   @Override
   public void loadSnapshot(StateMachine stateMachine) throws IOException {
     long index = getPosition().getIndex();
+    Path directory = getDirectory(index);
+    for (SnapshotManifest.File file : manifest.getFilesList()) {
+      // Each block of a table file is verified when it is read.
+      if (!SnapshotVerifier.isTableFile(file.getName())) {
+        verifier.verifyFile(directory.resolve(file.getName()), file);
+      }
+    }
     stateMachine.loadSnapshot(
         index,
-        manifest.getFilesList().stream()
-            .map(file -> getDirectory(index).resolve(file.getName()))
-            .toList());
+        manifest.getFilesList().stream().map(file -> directory.resolve(file.getName())).toList());
+    SnapshotManifest upgraded = SnapshotVerifier.addChecksums(directory, manifest);
+    if (!upgraded.equals(manifest)) {
+      MessageFile.writeMessage(directory.resolve(MANIFEST_FILE), upgraded);
+      manifest = upgraded;
+    }
   }
 
   /** Answers a peer's download. The response has no body if that snapshot is gone. Thread-safe. */
@@ -109,21 +123,39 @@ final class SnapshotDirectory implements SnapshotStorage {
     SnapshotManifest latest = manifest;
     RaftMessage.Builder response = RaftMessage.newBuilder();
     if (read.getFileName().isEmpty()) {
-      response.setSnapshotManifest(latest);
-    } else if (latest.getFilesList().stream()
-        .anyMatch(file -> file.getName().equals(read.getFileName()))) {
-      Path file = getDirectory(read.getSnapshotIndex()).resolve(read.getFileName());
-      try (InputStream input = Files.newInputStream(file)) {
-        input.skipNBytes(read.getOffset());
-        byte[] data = input.readNBytes(CHUNK_BYTES);
-        response
-            .getSnapshotChunkBuilder()
-            .setData(UnsafeByteOperations.unsafeWrap(data))
-            .setLast(data.length < CHUNK_BYTES);
-      } catch (NoSuchFileException _) {
-        // A later snapshot has replaced the requested one.
+      return response.setSnapshotManifest(latest).build();
+    }
+    Optional<SnapshotManifest.File> entry =
+        latest.getFilesList().stream()
+            .filter(file -> file.getName().equals(read.getFileName()))
+            .findAny();
+    if (entry.isEmpty() || read.getSnapshotIndex() != latest.getPosition().getIndex()) {
+      return response.build();
+    }
+    Path file = getDirectory(read.getSnapshotIndex()).resolve(read.getFileName());
+    try {
+      if (read.getVerify()) {
+        verifier.verifyFile(file, entry.get());
+      } else {
+        response.setSnapshotChunk(readChunk(file, read.getOffset()));
+      }
+    } catch (IOException e) {
+      // Otherwise a later snapshot has just replaced the requested one.
+      if (read.getSnapshotIndex() == getPosition().getIndex()) {
+        throw e;
       }
     }
     return response.build();
+  }
+
+  private static RaftMessage.SnapshotChunk readChunk(Path file, long offset) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(offset);
+      byte[] data = input.readNBytes(CHUNK_BYTES);
+      return RaftMessage.SnapshotChunk.newBuilder()
+          .setData(UnsafeByteOperations.unsafeWrap(data))
+          .setLast(data.length < CHUNK_BYTES)
+          .build();
+    }
   }
 }

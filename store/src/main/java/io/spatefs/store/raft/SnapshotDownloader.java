@@ -13,19 +13,24 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies a peer's snapshot into {@code directory}. An interrupted download leaves its complete
  * table files there, and the next one keeps those that its snapshot has too.
  */
-record SnapshotDownloader(Path directory, Source source) {
+record SnapshotDownloader(Path directory, SnapshotVerifier verifier, Source source) {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownloader.class);
+
   /** Reads from a peer. Blocks. The response has no body after any failure. */
   interface Source {
     RaftMessage readSnapshot(StoreMember member, RaftMessage.SnapshotRead read);
   }
 
   /**
-   * Returns null if {@code member} stops answering, or has no snapshot from {@code minIndex} on.
+   * Returns null if {@code member} stops answering, sends a corrupt file, or has no snapshot from
+   * {@code minIndex} on.
    */
   @Nullable SnapshotManifest downloadFiles(StoreMember member, long minIndex) throws IOException {
     SnapshotManifest manifest =
@@ -38,7 +43,7 @@ record SnapshotDownloader(Path directory, Source source) {
     adoptManifest(manifest);
     for (SnapshotManifest.File file : manifest.getFilesList()) {
       if (!Files.exists(directory.resolve(file.getName()))
-          && !downloadFile(member, manifest.getPosition().getIndex(), file.getName())) {
+          && !downloadFile(member, manifest.getPosition().getIndex(), file)) {
         return null;
       }
     }
@@ -71,11 +76,13 @@ record SnapshotDownloader(Path directory, Source source) {
     Files.createFile(marker);
   }
 
-  private boolean downloadFile(StoreMember member, long snapshotIndex, String name)
+  private boolean downloadFile(StoreMember member, long snapshotIndex, SnapshotManifest.File file)
       throws IOException {
     Path partialFile = directory.resolve("partial");
     var read =
-        RaftMessage.SnapshotRead.newBuilder().setSnapshotIndex(snapshotIndex).setFileName(name);
+        RaftMessage.SnapshotRead.newBuilder()
+            .setSnapshotIndex(snapshotIndex)
+            .setFileName(file.getName());
     try (OutputStream output = Files.newOutputStream(partialFile)) {
       RaftMessage response;
       do {
@@ -88,7 +95,19 @@ record SnapshotDownloader(Path directory, Source source) {
       } while (!response.getSnapshotChunk().getLast());
     }
     DurableFiles.syncPath(partialFile);
-    DurableFiles.renamePath(partialFile, directory.resolve(name));
+    try {
+      verifier.verifyFile(partialFile, file);
+    } catch (IOException e) {
+      LOG.warn(
+          "The copy of {} from {} is corrupt: {}",
+          file.getName(),
+          member.getAddress(),
+          e.getMessage());
+      // The source fails only if its own file is corrupt, and the next leader sends another one.
+      source.readSnapshot(member, read.setVerify(true).build());
+      return false;
+    }
+    DurableFiles.renamePath(partialFile, directory.resolve(file.getName()));
     return true;
   }
 }

@@ -11,6 +11,9 @@ public interface StateMachine {
   /** {@code proposal} is the one that this replica made for the entry, if any. */
   void applyEntry(long index, ByteString data, @Nullable Proposal proposal) throws IOException;
 
+  /** The shard was salvaged after the last applied entry, so later commits may have been lost. */
+  default void applySalvage() {}
+
   /** Fixes the state after the last applied entry. The result runs while later ones are applied. */
   SnapshotWriter prepareSnapshot(long index);
 

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /**
@@ -25,28 +26,23 @@ record StopMarker(Path shardDirectory) {
     return shardDirectory.resolve("stopped");
   }
 
-  void writeMarker(long startId) throws IOException {
+  void writeMarker(ReplicaStop stop) throws IOException {
     DurableFiles.replaceFile(
-        getFile(),
-        ReplicaStop.newBuilder()
-            .setStartId(startId)
-            .setFingerprint(computeFingerprint())
-            .build()
-            .toByteArray());
+        getFile(), stop.toBuilder().setFingerprint(computeFingerprint()).build().toByteArray());
   }
 
-  /** Deletes the marker, and returns its start id or 0. Call it before the log is opened. */
-  long consumeMarker() throws IOException {
+  /** Deletes the marker, and returns it if it is valid. Call it before the log is opened. */
+  Optional<ReplicaStop> consumeMarker() throws IOException {
     if (!Files.exists(getFile())) {
-      return 0;
+      return Optional.empty();
     }
     byte[] content = Files.readAllBytes(getFile());
     Files.delete(getFile());
     try {
       ReplicaStop stop = ReplicaStop.parseFrom(content);
-      return stop.getFingerprint() == computeFingerprint() ? stop.getStartId() : 0;
+      return stop.getFingerprint() == computeFingerprint() ? Optional.of(stop) : Optional.empty();
     } catch (InvalidProtocolBufferException e) {
-      return 0;
+      return Optional.empty();
     }
   }
 

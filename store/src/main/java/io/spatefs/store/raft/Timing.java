@@ -21,7 +21,7 @@ public record Timing(Duration electionTimeout) {
     return (int) electionTimeout.dividedBy(TICK);
   }
 
-  int getLeaseTicks() {
+  public int getLeaseTicks() {
     return TIMEOUTS_PER_LEASE * getElectionTicks();
   }
 

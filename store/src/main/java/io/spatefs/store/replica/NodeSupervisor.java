@@ -50,6 +50,8 @@ public final class NodeSupervisor implements AutoCloseable {
   private final Map<Integer, MoveReplica> requestedMoves = new ConcurrentHashMap<>();
   private final Map<Integer, ShardRoute> polledRoutes = new ConcurrentHashMap<>();
   private final Map<Integer, String> loggedDetails = new HashMap<>();
+  private volatile CompletableFuture<Map<Integer, ShardReplica>> opened =
+      CompletableFuture.completedFuture(Map.of());
   private final AtomicBoolean salvageRequested = new AtomicBoolean();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread =
@@ -68,7 +70,7 @@ public final class NodeSupervisor implements AutoCloseable {
 
   /** Runs {@code listenerStarter} while the replicas open, because both take up to a second. */
   public void start(Runnable listenerStarter) {
-    CompletableFuture<Map<Integer, ShardReplica>> opened =
+    opened =
         context.directory().getIdentity().hasCluster()
             ? CompletableFuture.supplyAsync(
                 replicas::openStoredReplicas, context.blockingExecutor())
@@ -115,6 +117,7 @@ public final class NodeSupervisor implements AutoCloseable {
       announcedAddresses.add(request.getSenderAddress());
     }
     if (request.hasForceRecovery()) {
+      opened.join();
       replicas.forceRecovery();
     } else if (request.hasSalvage()) {
       salvageRequested.set(true);
@@ -248,7 +251,8 @@ public final class NodeSupervisor implements AutoCloseable {
       replica.forceVoters(
           view.listCommittedVoters(context.getMember()).stream()
               .map(voter -> view.findSuccessor(voter).orElse(voter))
-              .toList());
+              .toList(),
+          view.getMaxTerm());
     }
   }
 

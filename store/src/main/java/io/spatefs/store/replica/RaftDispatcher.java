@@ -18,6 +18,7 @@ public final class RaftDispatcher {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final HeartbeatSender heartbeats;
+  private final PeerHeartbeats peerHeartbeats;
 
   private final Map<Connection, String> senderAddresses = new HashMap<>();
 
@@ -25,19 +26,27 @@ public final class RaftDispatcher {
     this.context = context;
     this.replicas = replicas;
     this.heartbeats = heartbeats;
+    peerHeartbeats = new PeerHeartbeats(context.tuning().getTiming());
     context.transport().setResponseHandler(this::handleResponse);
     context.loop().scheduleRepeating(Timing.TICK, this::handleTick);
   }
 
   private void handleTick() {
+    context.diskMonitor().advanceTime(Timing.TICK);
+    peerHeartbeats.handleTick();
+    boolean diskStalled = context.diskMonitor().isStalled();
     var heartbeat =
         RaftMessage.Heartbeat.newBuilder()
+            .setDiskStalled(diskStalled)
             .setSenderLatencyMicros(context.latencies().getLatencyMicros(context.getMember()));
     Set<StoreMember> peers = new HashSet<>();
     replicas.forEachReplica(
         (shard, replica) -> {
           replica.handleTick();
           RaftNode node = replica.getRaft().getNode();
+          if (diskStalled || peerHeartbeats.isListenerUnreachable()) {
+            node.handOverLeadership(peerHeartbeats::hasStalledDisk);
+          }
           peers.addAll(node.listVoters());
           if (node.getLeadership().elected()) {
             heartbeat.putLedTerms(shard, node.getLeadership().term());
@@ -74,6 +83,7 @@ public final class RaftDispatcher {
   }
 
   private void handleHeartbeat(StoreMember sender, RaftMessage.Heartbeat heartbeat) {
+    peerHeartbeats.recordHeartbeat(sender, heartbeat);
     replicas.forEachReplica(
         (shard, replica) -> {
           if (heartbeat.containsLedTerms(shard)) {

@@ -5,11 +5,14 @@ import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.raft.NodeContext;
+import io.spatefs.store.raft.SalvageTerms;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +27,9 @@ public final class ReplicaSet implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
   private static final long REOPEN_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration YIELD_INTERVAL = Duration.ofMillis(10);
-  private static final long MIN_FREE_BYTES = 16 << 20;
+
+  /** Opening a replica copies its last log segment. */
+  private static final long MIN_FREE_BYTES = 32 << 20;
 
   private record Failure(String reason, long timeNanos, boolean corrupt) {
     /** A corrupt replica would open, and appear healthy until the same block is read again. */
@@ -36,6 +41,8 @@ public final class ReplicaSet implements AutoCloseable {
   private final NodeContext context;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
+
+  private final Set<Integer> vouchedShards = ConcurrentHashMap.newKeySet();
 
   public ReplicaSet(NodeContext context) {
     this.context = context;
@@ -58,9 +65,16 @@ public final class ReplicaSet implements AutoCloseable {
     return List.copyOf(statuses.values());
   }
 
+  /** An empty replica has lost whatever it had, so nobody can vouch for it. */
   void forceRecovery() {
     LOG.warn("An operator vouched for this disk");
-    replicas.values().forEach(replica -> replica.getRaft().forceRecovery());
+    replicas.forEach(
+        (shard, replica) -> {
+          if (!ShardView.isEmptyReplica(replica.getStatus())) {
+            vouchedShards.add(shard);
+            replica.getRaft().forceRecovery();
+          }
+        });
   }
 
   /** Opens every replica of the data directory, in parallel, and returns them by shard. */
@@ -87,23 +101,35 @@ public final class ReplicaSet implements AutoCloseable {
       }
       return;
     }
+    ReplicaStatus status = replica.getStatus();
     String failureReason = replica.getFailure();
     if (failureReason != null) {
       failures.put(shard, new Failure(failureReason, System.nanoTime(), replica.isCorrupt()));
       replicas.remove(shard);
       replica.close();
+    } else if (SalvageTerms.hasMissedSalvage(
+        status.getTerm(), status.getLastLogIndex(), view.getMaxTerm())) {
+      removeReplica(shard, replica);
+      Path directory = context.directory().getShardDirectory(shard);
+      Path target = Path.of(directory + ".before-salvage-" + System.currentTimeMillis());
+      LOG.warn("Shard {}: moving the replica, which has missed a salvage, to {}", shard, target);
+      DurableFiles.renamePath(directory, target);
     } else if (!member
         && view.isHealthy()
-        && view.getNewestReplica().getConfigurationIndex()
-            >= replica.getStatus().getConfigurationIndex()) {
+        && view.getNewestReplica().getConfigurationIndex() >= status.getConfigurationIndex()) {
       LOG.info(
           "Shard {}: deleting the replica, which has moved to {}", shard, view.getVoterAddresses());
-      replicas.remove(shard);
-      replica.close();
+      removeReplica(shard, replica);
       DurableFiles.deleteDirectory(context.directory().getShardDirectory(shard));
     } else {
       replica.runMaintenance(view);
     }
+  }
+
+  private void removeReplica(int shard, ShardReplica replica) {
+    vouchedShards.remove(shard);
+    replicas.remove(shard);
+    replica.close();
   }
 
   private void openReplica(int shard) {
@@ -113,7 +139,11 @@ public final class ReplicaSet implements AutoCloseable {
       return;
     }
     try {
-      replicas.put(shard, new ShardReplica(context, shard, () -> yieldToNewLeaders(shard)));
+      var replica = new ShardReplica(context, shard, () -> yieldToNewLeaders(shard));
+      if (vouchedShards.contains(shard)) {
+        replica.getRaft().forceRecovery();
+      }
+      replicas.put(shard, replica);
       failures.remove(shard);
     } catch (IOException | RuntimeException e) {
       recordFailure(shard, "cannot open the replica: " + e);

@@ -13,11 +13,16 @@ import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.server.StoreBackend;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The default backend: dispatches each request to the node's replica of its shard. */
 public final class ReplicatedBackend implements StoreBackend {
+  /** While the disk hangs, each request blocks a thread. Further ones get no answer. */
+  private static final int MAX_RUNNING_ADMIN_REQUESTS = 256;
+
+  private final Semaphore adminPermits = new Semaphore(MAX_RUNNING_ADMIN_REQUESTS);
   private final NodeContext context;
   private final ShardLayout layout;
   private final ReplicaSet replicas;
@@ -67,28 +72,35 @@ public final class ReplicatedBackend implements StoreBackend {
   @Override
   public void handleAdminRequest(
       StoreAdminRequest request, Consumer<StoreNodeStatus.Builder> responder) {
-    context
-        .blockingExecutor()
-        .execute(
-            () -> {
-              if (request.hasRelayTarget()) {
-                responder.accept(supervisor.relayRequest(request).toBuilder());
-                return;
-              }
-              supervisor.handleAdminRequest(request);
-              List<ReplicaStatus> statuses =
-                  recordSender(request) ? replicas.getStatuses() : List.of();
-              responder.accept(
-                  StoreNodeStatus.newBuilder()
-                      .setIdentity(context.directory().getIdentity())
-                      .addAllReplicas(statuses)
-                      .addAllPeerAddresses(supervisor.getPeerAddresses())
-                      .setDiskBytes(
-                          statuses.stream()
-                              .mapToLong(status -> status.getTableBytes() + status.getLogBytes())
-                              .sum())
-                      .setFreeDiskBytes(context.directory().getFreeBytes()));
-            });
+    if (adminPermits.tryAcquire()) {
+      context
+          .blockingExecutor()
+          .execute(
+              () -> {
+                try {
+                  responder.accept(executeAdminRequest(request));
+                } finally {
+                  adminPermits.release();
+                }
+              });
+    }
+  }
+
+  private StoreNodeStatus.Builder executeAdminRequest(StoreAdminRequest request) {
+    if (request.hasRelayTarget()) {
+      return supervisor.relayRequest(request).toBuilder();
+    }
+    supervisor.handleAdminRequest(request);
+    List<ReplicaStatus> statuses = recordSender(request) ? replicas.getStatuses() : List.of();
+    return StoreNodeStatus.newBuilder()
+        .setIdentity(context.directory().getIdentity())
+        .addAllReplicas(statuses)
+        .addAllPeerAddresses(supervisor.getPeerAddresses())
+        .setDiskBytes(
+            statuses.stream()
+                .mapToLong(status -> status.getTableBytes() + status.getLogBytes())
+                .sum())
+        .setFreeDiskBytes(context.directory().getFreeBytes());
   }
 
   /** Returns false after a write error, because a start that is not recorded must not recover. */

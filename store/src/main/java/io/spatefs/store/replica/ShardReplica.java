@@ -143,7 +143,9 @@ public final class ShardReplica implements AutoCloseable {
   /** Implements {@link StoreBackend#executeOperation} for the partitions of this shard. */
   public void executeOperation(
       StoreOperation operation, Consumer<StoreResult.@Nullable Builder> callback) {
-    if (getFailure() != null || !node.isRecovered()) {
+    if (getFailure() != null
+        || !node.isRecovered()
+        || (context.diskMonitor().isStalled() && !acceptsWrites())) {
       callback.accept(null);
     } else if (operation.hasReadState() && operation.getCutIndex() == 0) {
       node.runAfterApply(
@@ -225,7 +227,7 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   private StoreResult.@Nullable Builder executeRead(StoreOperation operation) {
-    try {
+    try (var _ = context.diskMonitor().startOperation()) {
       StoreResult.Builder result = stateMachine.getState().executeRead(operation);
       // The leader may have a cut that this follower has lost.
       return result != null && result.hasError() && !node.getLeadership().serving() ? null : result;
@@ -297,6 +299,7 @@ public final class ShardReplica implements AutoCloseable {
   private boolean isUpToDate(StoreMember member, ShardView view) {
     ReplicaStatus status = view.getReplica(member);
     return status.getRole() == ReplicaStatus.Role.FOLLOWER
+        && !status.getDiskStalled()
         && status.getAppliedIndex() >= previousAppliedIndex;
   }
 
@@ -326,12 +329,12 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   /** See {@link RaftNode#forceVoters}. */
-  void forceVoters(List<StoreMember> voters) {
+  void forceVoters(List<StoreMember> voters, long maxPeerTerm) {
     LOG.warn(
         "Shard {}: forcing the voters to {}",
         shard,
         voters.stream().map(StoreMember::getAddress).toList());
-    context.loop().runAndWait(() -> node.forceVoters(voters));
+    context.loop().runAndWait(() -> node.forceVoters(voters, maxPeerTerm));
   }
 
   /** Returns the storage error that stopped this replica, if any. */
@@ -358,7 +361,9 @@ public final class ShardReplica implements AutoCloseable {
   public ReplicaStatus getStatus() {
     try {
       ReplicaStatus.Builder status =
-          raft.getStatus().setTableBytes(stateMachine.getState().getTableBytes());
+          raft.getStatus()
+              .setDiskStalled(context.diskMonitor().isStalled())
+              .setTableBytes(stateMachine.getState().getTableBytes());
       Invitation latest = invitation;
       if (latest != null && System.nanoTime() - latest.timeNanos < INVITATION_LIFETIME_NANOS) {
         status.setJoiningMember(latest.member);

@@ -87,6 +87,12 @@ final class ShardState implements AutoCloseable {
     return results;
   }
 
+  void applySalvage() {
+    for (int index = 0; index < states.length(); index++) {
+      states.updateAndGet(index, PartitionRules::applySalvage);
+    }
+  }
+
   private CommitAction applyCommit(Commit commit) throws RocksDBException {
     PartitionState state = getState(commit.getPartition());
     CommitAction action = PartitionRules.checkCommit(state, commit);

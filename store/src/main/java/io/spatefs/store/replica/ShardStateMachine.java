@@ -92,7 +92,7 @@ final class ShardStateMachine implements StateMachine, AutoCloseable {
       throws IOException {
     applyThrottle.run();
     bytesSinceSnapshot.addAndGet(data.size());
-    try {
+    try (var _ = context.diskMonitor().startOperation()) {
       if (proposal instanceof ProposalBatcher.Batch batch) {
         batch.setResults(getState().applyEntry(index, batch.getEntry()));
       } else {
@@ -101,6 +101,11 @@ final class ShardStateMachine implements StateMachine, AutoCloseable {
     } catch (IOException | RocksDBException e) {
       throw new IOException("cannot apply log entry " + index + ": " + e.getMessage(), e);
     }
+  }
+
+  @Override
+  public void applySalvage() {
+    getState().applySalvage();
   }
 
   @Override

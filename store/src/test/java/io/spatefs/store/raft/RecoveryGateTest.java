@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.spatefs.protocol.wire.NodeStart;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.ReplicaStop;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.store.ShardView;
@@ -135,7 +136,7 @@ class RecoveryGateTest {
             .setPreviousStartId(1)
             .build();
     var replicas = Map.of(MEMBERS.get(1), createStatus(5, 10));
-    gate.expectStart(start);
+    gate.expectStart(3, ReplicaStop.newBuilder().setStartId(1).build());
     gate.observeShard(
         createViewWithEmptyDisk(replicas, start.toBuilder().setPreviousStartId(2).build()));
     ShardView view = createViewWithEmptyDisk(replicas, start);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -128,7 +129,11 @@ class SegmentLogStorageTest {
 
   @Test
   void recordsAfterATornWriteNeverReappear() throws IOException {
-    writeEntriesAndCorruptTheSecond(3);
+    try (SegmentLogStorage torn = openLog()) {
+      torn.appendEntries(List.of(createEntry(1, 1)));
+      torn.appendEntries(List.of(createEntry(2, 1), createEntry(3, 1)));
+    }
+    corruptSecondEntry();
     SegmentLogStorage log = openLog();
     assertThat(log.getLastLogIndex()).isOne();
     log.appendEntries(List.of(createEntry(2, 2)));
@@ -137,6 +142,29 @@ class SegmentLogStorageTest {
     log = openLog();
     assertThat(log.getLastLogIndex()).isEqualTo(2);
     log.close();
+  }
+
+  @Test
+  void corruptionBeforeTheLastAppendIsReported() throws IOException {
+    writeEntriesAndCorruptTheSecond(3);
+    assertThatThrownBy(this::openLog).hasMessageContainingAll("log entry 2", "corrupt", ".log");
+  }
+
+  /** After a failed sync the page cache has a record that its file loses at the next reboot. */
+  @Test
+  void openedLogDoesNotDependOnEarlierWrites(@TempDir Path otherDirectory) throws IOException {
+    try (SegmentLogStorage log = openLog()) {
+      log.appendEntries(List.of(createEntry(1, 1)));
+    }
+    Path unsyncedFile =
+        Files.createLink(otherDirectory.resolve("link"), MoreFiles.listFiles(directory).getFirst());
+    try (SegmentLogStorage log = openLog()) {
+      log.appendEntries(List.of(createEntry(2, 1)));
+    }
+    Files.write(unsyncedFile, new byte[20], StandardOpenOption.WRITE);
+    try (SegmentLogStorage log = openLog()) {
+      assertThat(log.getEntry(2)).isEqualTo(createEntry(2, 1));
+    }
   }
 
   @Test
@@ -151,6 +179,10 @@ class SegmentLogStorageTest {
       log.appendEntries(List.of(createEntry(index, 1)));
     }
     log.close();
+    corruptSecondEntry();
+  }
+
+  private void corruptSecondEntry() throws IOException {
     Path file = Collections.min(MoreFiles.listFiles(directory));
     Files.writeString(
         file,

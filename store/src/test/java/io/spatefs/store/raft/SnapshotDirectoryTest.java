@@ -21,6 +21,8 @@ class SnapshotDirectoryTest {
   private static final StoreMember PEER = StoreMember.getDefaultInstance();
   private static final List<String> NAMES = List.of("1.sst", "2.sst", "3.sst", "CURRENT");
 
+  private static final SnapshotVerifier VERIFIER = new SnapshotVerifier(_ -> {});
+
   @TempDir private Path directory;
   private final Set<String> requestedNames = new LinkedHashSet<>();
   private SnapshotDirectory source;
@@ -29,7 +31,7 @@ class SnapshotDirectoryTest {
   void openSource() throws IOException {
     source =
         new SnapshotDirectory(
-            directory.resolve("source"), (_, _) -> RaftMessage.getDefaultInstance());
+            directory.resolve("source"), VERIFIER, (_, _) -> RaftMessage.getDefaultInstance());
   }
 
   /** Each file has two chunks. */
@@ -55,6 +57,7 @@ class SnapshotDirectoryTest {
     requestedNames.clear();
     return new SnapshotDirectory(
             directory.resolve("target"),
+            VERIFIER,
             (_, read) -> {
               if (read.getFileName().endsWith(".sst")) {
                 requestedNames.add(read.getFileName());
