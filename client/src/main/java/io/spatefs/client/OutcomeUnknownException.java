@@ -10,15 +10,22 @@ public final class OutcomeUnknownException extends SpateException {
   private static final long serialVersionUID = 1;
 
   private final @Nullable ClientRequest request;
+  private final boolean expired;
 
   /** For a call of several requests, which cannot be resumed. */
   public OutcomeUnknownException(String message) {
-    this(message, null);
+    this(message, null, false);
   }
 
-  OutcomeUnknownException(String message, @Nullable ClientRequest request) {
+  OutcomeUnknownException(String message, @Nullable ClientRequest request, boolean expired) {
     super(Status.OUTCOME_UNKNOWN, message);
     this.request = request;
+    this.expired = expired;
+  }
+
+  /** Returns whether the request's id is outside the retry history, so that it can never run. */
+  public boolean isExpired() {
+    return expired;
   }
 
   /**

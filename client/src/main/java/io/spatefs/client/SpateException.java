@@ -29,7 +29,8 @@ public abstract sealed class SpateException extends IOException
             + formatConstant(status)
             + (reply.getMessage().isEmpty() ? "" : ": " + reply.getMessage());
     if (status == Status.OUTCOME_UNKNOWN) {
-      return new OutcomeUnknownException(message, request);
+      // Only a server's reply has a timestamp.
+      return new OutcomeUnknownException(message, request, reply.getTimestampMicros() != 0);
     }
     if (reply.hasSymlink()) {
       return new OperationFailedException(

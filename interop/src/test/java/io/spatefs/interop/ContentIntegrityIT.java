@@ -178,6 +178,23 @@ class ContentIntegrityIT extends ContentsFixture {
   }
 
   @Test
+  void collectorCopiesNoSourceForWriterWithoutReadPermission() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "private");
+    adoptFile(source, false);
+    setMode(0622);
+    try (OpenFile file = bob.contents.openForWrite(path)) {
+      for (int index = 0; index < 20; index++) {
+        file.append(UTF_8.encode("x"));
+        file.publish();
+      }
+    }
+    collectGarbage(Duration.ZERO);
+    try (OpenFile file = alice.contents.openForRead(path)) {
+      assertThat(alice.contents.findSource(file.getSnapshot())).isNotNull();
+    }
+  }
+
+  @Test
   void refusesAdoptionByOrdinaryUser() throws IOException {
     Path source = Files.writeString(sources.resolve("source"), "private");
     SpatePath target = SpatePath.parse(path);

@@ -362,7 +362,7 @@ class ContentsIT extends ContentsFixture {
           .getCommitContentBuilder()
           .setEdit(ContentEdit.newBuilder().setTruncatedSize(0))
           .setWriter(other.getSnapshot().reply().getContent().getWriters(0));
-      assertFailure(Status.NOT_FOUND, () -> bob.client.execute(commit));
+      assertFailure(Status.ID_MISMATCH, () -> bob.client.execute(commit));
     }
     assertThat(readText(path)).isEqualTo("kept");
   }

@@ -20,9 +20,12 @@ final class Compaction {
 
   private Compaction() {}
 
+  /** A copy of a source would be readable without the source's permission. */
   static boolean isMergeable(@Nullable Extent first, @Nullable Extent second) {
     return first != null
         && second != null
+        && !ExtentMap.isExternal(first)
+        && !ExtentMap.isExternal(second)
         && ExtentMap.getEnd(first) == second.getFileOffset()
         && Math.max(first.getLength(), second.getLength()) < MAX_SMALL_BYTES;
   }

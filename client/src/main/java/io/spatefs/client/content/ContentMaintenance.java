@@ -26,11 +26,18 @@ import org.slf4j.LoggerFactory;
 final class ContentMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContentMaintenance.class);
 
+  /** The clocks of two namenodes differ a little, which must not delay an expiry by a pass. */
+  private static final long CLOCK_TOLERANCE_MICROS = 500_000;
+
   private final SpateClient client;
   private final FileContents contents;
   private final long leaseTimeoutMicros;
+  private final ExpiryClock expiryClock;
   private final BitSet garbageFreePartitions = new BitSet();
   private Duration partitionDelay = Duration.ZERO;
+
+  /** Fixed at the start of a pass, because an outage can delay any of its requests. */
+  private long maxRenewalMicros;
 
   /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
   record Pins(Map<Long, Long> versionsByFileId, long completeMicros) {
@@ -44,6 +51,7 @@ final class ContentMaintenance {
     this.client = client;
     contents = new FileContents(client, blobStore);
     leaseTimeoutMicros = TimeUnit.MICROSECONDS.convert(leaseTimeout);
+    expiryClock = new ExpiryClock(leaseTimeoutMicros);
   }
 
   void setPartitionDelay(Duration delay) {
@@ -51,6 +59,7 @@ final class ContentMaintenance {
   }
 
   Pins startPass() throws SpateException {
+    maxRenewalMicros = expiryClock.recordPass(fetchServerMicros()) + CLOCK_TOLERANCE_MICROS;
     List<EntryLocator> dueEntries = new ArrayList<>();
     Pins pins = readRecords(leaseTimeoutMicros, dueEntries);
     if (dueEntries.isEmpty()) {
@@ -59,7 +68,7 @@ final class ContentMaintenance {
     for (EntryLocator entry : dueEntries) {
       try {
         maintainEntry(entry);
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         LOGGER.warn(
             "a file in directory {} was not maintained: {}", entry.getDirectoryId(), e.toString());
       }
@@ -79,16 +88,25 @@ final class ContentMaintenance {
     readRecords(Long.MAX_VALUE, new ArrayList<>());
   }
 
+  private long fetchServerMicros() throws SpateException {
+    return client
+        .withoutDirectoryTimes()
+        .execute(Requests.stat(SpatePath.ROOT))
+        .getTimestampMicros();
+  }
+
   private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries)
       throws SpateException {
     Map<Long, Long> versionsByFileId = new HashMap<>();
-    long completeMicros =
-        client.withoutDirectoryTimes().execute(Requests.stat(SpatePath.ROOT)).getTimestampMicros();
+    long completeMicros = fetchServerMicros();
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
       LockSupport.parkNanos(partitionDelay.toNanos());
       ClientRequest.Builder request = ContentCalls.createRequest(partition);
-      request.getListContentRecordsBuilder().setMinAgeMicros(timeoutMicros);
+      request
+          .getListContentRecordsBuilder()
+          .setMinAgeMicros(timeoutMicros)
+          .setMaxRenewalMicros(maxRenewalMicros);
       do {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
@@ -106,7 +124,10 @@ final class ContentMaintenance {
 
   private void maintainEntry(EntryLocator entry) throws IOException {
     ClientRequest.Builder request = ContentCalls.createRequest(entry);
-    request.getMaintainContentBuilder().setMinAgeMicros(leaseTimeoutMicros);
+    request
+        .getMaintainContentBuilder()
+        .setMinAgeMicros(leaseTimeoutMicros)
+        .setMaxRenewalMicros(maxRenewalMicros);
     FileContent remaining;
     do {
       remaining = client.execute(request).getContent().getContent();

@@ -28,6 +28,7 @@ public final class ContentStreams {
     for (int length; (length = source.readNBytes(buffer, 0, buffer.length)) > 0; ) {
       file.append(ByteBuffer.wrap(buffer, 0, length));
     }
+    file.commitIfEmpty();
   }
 
   /** Copies the bytes {@code [start, end)} of {@code file}, which must have that many. */

@@ -1,7 +1,9 @@
 package io.spatefs.client.content;
 
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
+import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
@@ -123,6 +125,25 @@ public final class FileContents implements AutoCloseable {
     return resumer == null ? client.execute(request) : resumer.execute(request);
   }
 
+  /**
+   * Like {@link #executeMutation}, for a step that follows a transfer of any duration and that
+   * takes effect at most once under any ids. It gets a new id if that of this view has expired.
+   */
+  ClientReply executeFinalStep(ClientRequest.Builder request) throws SpateException {
+    try {
+      return executeMutation(request.clone());
+    } catch (OutcomeUnknownException e) {
+      if (!isRepeatable() || !e.isExpired()) {
+        throw e;
+      }
+    }
+    try {
+      return client.execute(request);
+    } catch (OperationFailedException | RetryableException e) {
+      throw UnresolvedAttempts.createUnknownOutcome(e);
+    }
+  }
+
   public OpenFile openForRead(String path) throws IOException {
     FileSnapshot snapshot =
         FileSnapshot.decode(client.execute(Requests.openForRead(SpatePath.parse(path))));
@@ -182,7 +203,7 @@ public final class FileContents implements AutoCloseable {
   WriterRegistration registerWriter(ClientRequest.Builder request) throws SpateException {
     // Loaded now, so that the first write needs no request and succeeds during an outage.
     clusterCheck.loadIdentity();
-    WriterRegistration writer = new WriterRegistration(client, this::executeMutation, request);
+    WriterRegistration writer = new WriterRegistration(this, request);
     clusterCheck.observeRegistration(writer.getInitialReply().getContent());
     leases.addWriter(writer);
     return writer;

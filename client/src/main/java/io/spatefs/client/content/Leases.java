@@ -5,20 +5,25 @@ import io.spatefs.client.SpateException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Pin;
+import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +41,7 @@ final class Leases {
 
   private static final int RENEWALS_PER_TIMEOUT = 4;
   private static final int MAX_PENDING_TASKS = 256;
+  private static final int MAX_PARALLEL_RENEWALS = 64;
   private static final int CLOSE_TIMEOUT_SECONDS = 2;
 
   private static final ExecutorService THREADS =
@@ -162,7 +168,7 @@ final class Leases {
                 scheduled.set(false);
                 try {
                   task.run();
-                } catch (IllegalStateException e) {
+                } catch (IllegalStateException | CompletionException e) {
                   LOGGER.debug("the client was closed before its files", e);
                 }
               }
@@ -190,20 +196,36 @@ final class Leases {
         needed = true;
       }
     }
-    for (WriterRegistration writer : writers) {
-      if (writer.isIdleFor(interval)) {
-        sendAndLog(() -> renewWriter(writer));
-      }
-    }
-    if (needed) {
+    renewIdleWriters();
+    if (needed || !writers.isEmpty()) {
       scheduleRenewal();
     }
+  }
+
+  /** In parallel, because one commit after another would not reach all writers in time. */
+  private void renewIdleWriters() {
+    Queue<WriterRegistration> idleWriters = new ConcurrentLinkedQueue<>();
+    writers.stream().filter(writer -> writer.isIdleFor(interval)).forEach(idleWriters::add);
+    Runnable worker =
+        () ->
+            Stream.generate(idleWriters::poll)
+                .takeWhile(Objects::nonNull)
+                .forEach(writer -> sendAndLog(() -> renewWriter(writer)));
+    CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(worker, THREADS))
+                .limit(Math.min(idleWriters.size(), MAX_PARALLEL_RENEWALS))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
   }
 
   private void renewWriter(WriterRegistration writer) throws SpateException {
     try {
       writer.renewLease();
     } catch (OperationFailedException e) {
+      // Any other refusal, such as that of an expired token, may end.
+      if (e.getStatus() != Status.NOT_FOUND && e.getStatus() != Status.ID_MISMATCH) {
+        throw e;
+      }
       // The writer's next commit gets the same error.
       writers.remove(writer);
     }

@@ -50,7 +50,7 @@ public final class Upload {
         ContentStreams.appendAll(source, file);
         file.publish();
         // The writer is still registered, so there is no moment in which a crash leaks the file.
-        contents.executeMutation(rename);
+        contents.executeFinalStep(rename);
       } catch (IOException | RuntimeException e) {
         cleanUpAfter(e);
         throw e;
@@ -63,6 +63,7 @@ public final class Upload {
     try {
       contents.getClient().execute(Requests.delete(temporaryPath, false));
     } finally {
+      // If the path is obsolete, the end of the registration deletes the file.
       file.discardWrites();
     }
   }

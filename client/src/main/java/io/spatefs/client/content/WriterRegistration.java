@@ -6,9 +6,9 @@ import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.BlobKeys;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.ExtentMap;
-import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ActingUser;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * it is renewed in the background.
  *
  * <p>Only the registration and the edits use the executor of a repeatable view. Whether the other
- * requests are sent depends on timing, so they would shift its request ids.
+ * requests are sent depends on timing, so they would shift its request ids. For the same reason the
+ * edits of such a view follow renames by themselves.
  */
 final class WriterRegistration {
   private static final int MAX_RELEASED_KEY_COUNT = 64;
@@ -39,14 +40,17 @@ final class WriterRegistration {
   private final SpateClient client;
   private final RequestExecutor executor;
   private final ClientRequest.Builder commitTemplate;
+
+  /** The same object as {@code commitTemplate}, unless the view is repeatable. */
+  private final ClientRequest.Builder editTemplate;
+
+  private final boolean repeatable;
+  private final UnresolvedAttempts unresolvedAttempts = new UnresolvedAttempts();
   private final ClientReply initialReply;
   private final Deque<ByteString> releasedKeys = new ArrayDeque<>();
 
   /** Reserved and unused, so that creating the next blob needs no request. */
   private @Nullable ByteString spareKey;
-
-  /** The last request, if its outcome is unknown. It may have consumed a forwarding record. */
-  private @Nullable ClientRequest unresolvedRequest;
 
   /** The lock sessions under which the unpublished writes were made. */
   private final Set<Long> lockSessionIds = ConcurrentHashMap.newKeySet();
@@ -58,16 +62,14 @@ final class WriterRegistration {
   private volatile long renewalNanos = System.nanoTime();
 
   /** Runs {@code request}, a {@code CREATE} or an {@code OPEN_FOR_WRITE}, with a new writer. */
-  WriterRegistration(SpateClient client, RequestExecutor executor, ClientRequest.Builder request)
-      throws SpateException {
-    this.client = client;
-    this.executor = executor;
-    ByteString firstKey = ContentCalls.generateKey();
-    ClientRequests.getWriterBuilder(request)
-        .clear()
-        .setToken(ContentCalls.generateKey())
-        .addReservedKeys(firstKey);
-    initialReply = executor.execute(request);
+  WriterRegistration(FileContents contents, ClientRequest.Builder request) throws SpateException {
+    client = contents.getClient();
+    executor = contents::executeFinalStep;
+    repeatable = contents.isRepeatable();
+    ByteString token = ContentCalls.generateKey();
+    ByteString firstKey = BlobKeys.deriveKey(token, ContentCalls.generateKey());
+    ClientRequests.getWriterBuilder(request).clear().setToken(token).addReservedKeys(firstKey);
+    initialReply = contents.executeMutation(request);
     commitTemplate =
         ClientRequest.newBuilder()
             .setPath(Requests.getResolvedPath(request, initialReply).encode())
@@ -75,7 +77,8 @@ final class WriterRegistration {
     if (request.hasActingUser()) {
       actingUser = request.getActingUser();
     }
-    updateRegistration(initialReply.getContent(), firstKey);
+    updateRegistration(commitTemplate, initialReply.getContent(), firstKey);
+    editTemplate = repeatable ? commitTemplate.clone() : commitTemplate;
   }
 
   ClientReply getInitialReply() {
@@ -89,7 +92,9 @@ final class WriterRegistration {
         renewLease();
       }
     } catch (OperationFailedException e) {
-      if (e.getStatus() != Status.NOT_FOUND) {
+      // In a repeatable view, the first execution may have ended the registration.
+      if (e.getStatus() != Status.NOT_FOUND
+          && !(repeatable && e.getStatus() == Status.ID_MISMATCH)) {
         throw e;
       }
     }
@@ -110,23 +115,31 @@ final class WriterRegistration {
   synchronized FileSnapshot commitEdit(CommitContentRequest.Builder content, FileBlobs blobs)
       throws SpateException {
     content.setCommitNumber(commitCount + 1);
-    FileSnapshot result =
-        sendEdit(
-            request -> executor.execute(request.addAllLockSessionIds(lockSessionIds)),
-            content,
-            blobs);
-    commitCount++;
+    FileSnapshot result;
+    try {
+      result =
+          sendEdit(
+              request -> executor.execute(request.addAllLockSessionIds(lockSessionIds)),
+              editTemplate,
+              content,
+              blobs);
+    } catch (SpateException e) {
+      result = FileSnapshot.decode(unresolvedAttempts.resolveFailure(client, e));
+    }
+    skipCommitNumber();
     return result;
   }
 
   /** Keeps the next edit from passing for a repeat of a failed one, which may have been applied. */
   synchronized void skipCommitNumber() {
+    unresolvedAttempts.clearAttempts();
     commitCount++;
   }
 
   synchronized FileSnapshot commitCompaction(ContentEdit edit, FileBlobs blobs)
       throws SpateException {
-    return sendEdit(client::execute, CommitContentRequest.newBuilder().setEdit(edit), blobs);
+    return sendEdit(
+        client::execute, commitTemplate, CommitContentRequest.newBuilder().setEdit(edit), blobs);
   }
 
   void setActingUser(ActingUser user) {
@@ -146,19 +159,22 @@ final class WriterRegistration {
   }
 
   synchronized void renewLease() throws SpateException {
-    sendCommit(client::execute, CommitContentRequest.newBuilder());
+    sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder());
   }
 
   synchronized void unregister() throws SpateException {
-    sendCommit(client::execute, CommitContentRequest.newBuilder().setClose(true));
+    sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder().setClose(true));
   }
 
   private FileSnapshot sendEdit(
-      RequestExecutor sender, CommitContentRequest.Builder content, FileBlobs blobs)
+      RequestExecutor sender,
+      ClientRequest.Builder template,
+      CommitContentRequest.Builder content,
+      FileBlobs blobs)
       throws SpateException {
     List<Extent> extents = content.getEdit().getExtentsList();
     try {
-      FileSnapshot result = sendCommit(sender, content);
+      FileSnapshot result = sendCommit(sender, template, content);
       // Under a repeated request id, the first execution may have published its own blobs instead.
       if (ExtentMap.collectKeys(extents).contains(result.reply().getPublishedKey())) {
         blobs.markMaybePublished(extents);
@@ -170,78 +186,70 @@ final class WriterRegistration {
     }
   }
 
-  private FileSnapshot sendCommit(RequestExecutor sender, CommitContentRequest.Builder content)
+  private FileSnapshot sendCommit(
+      RequestExecutor sender, ClientRequest.Builder template, CommitContentRequest.Builder content)
       throws SpateException {
     if (content.getClose() && spareKey != null) {
       releasedKeys.add(spareKey);
       spareKey = null;
     }
     releasedKeys.stream().limit(MAX_RELEASED_KEY_COUNT).forEach(content::addReleasedKeys);
+    ByteString token = template.getCommitContent().getWriter().getToken();
     ByteString addedKey =
-        spareKey == null && !content.getClose() ? ContentCalls.generateKey() : null;
+        spareKey == null && !content.getClose()
+            ? BlobKeys.deriveKey(token, ContentCalls.generateKey())
+            : null;
     if (addedKey != null) {
       content.getWriterBuilder().addReservedKeys(addedKey);
     }
-    resolveLastRequest();
     if (actingUser != null) {
-      commitTemplate.setActingUser(actingUser);
+      template.setActingUser(actingUser);
     }
     ClientReply reply;
     try {
       do {
-        reply = sender.execute(commitTemplate.clone().mergeCommitContent(content.build()));
-      } while (followMove(reply.getContent()));
+        reply = sender.execute(template.clone().mergeCommitContent(content.build()));
+      } while (followMove(template, reply.getContent()));
     } catch (OutcomeUnknownException e) {
-      unresolvedRequest = e.getRequest().orElse(null);
+      if (addedKey != null) {
+        releasedKeys.add(addedKey);
+      }
       throw e;
     }
     if (reply.getContent().getResult() == ContentReply.Result.APPLIED) {
       releasedKeys.removeAll(content.getReleasedKeysList());
-      updateRegistration(reply.getContent(), addedKey);
+      updateRegistration(template, reply.getContent(), addedKey);
     }
     return FileSnapshot.decode(reply);
   }
 
-  private void resolveLastRequest() throws SpateException {
-    if (unresolvedRequest != null) {
-      try {
-        ContentReply reply = client.resume(unresolvedRequest).getContent();
-        if (!followMove(reply)) {
-          updateRegistration(reply, null);
-        }
-      } catch (OperationFailedException e) {
-        // The next request gets the same error, if it still holds.
-      } catch (OutcomeUnknownException e) {
-        // An outage leaves the outcome unknown, and so does a request older than the retry history.
-        client.stat(SpatePath.ROOT.toString());
-      }
-      unresolvedRequest = null;
-    }
-  }
-
-  private boolean followMove(ContentReply reply) {
+  private static boolean followMove(ClientRequest.Builder template, ContentReply reply) {
     if (reply.getResult() != ContentReply.Result.MOVED) {
       return false;
     }
-    commitTemplate.setLocator(reply.getLocator());
-    // A forwarding record of storage format 1 has no path.
+    ContentWriter.Builder writer =
+        template.setLocator(reply.getLocator()).getCommitContentBuilder().getWriterBuilder();
+    writer.setMoveCount(Math.max(writer.getMoveCount(), reply.getMoveCount()));
+    // A forwarding record of storage format 1 has no path, nor has one of many with a long path.
     if (!reply.getMovedPath().isEmpty()) {
-      commitTemplate.setPath(reply.getMovedPath());
+      template.setPath(reply.getMovedPath());
     }
     return true;
   }
 
   /** Under a repeated request id, the reply has the token and the key of the first execution. */
-  private void updateRegistration(ContentReply reply, @Nullable ByteString addedKey) {
+  private void updateRegistration(
+      ClientRequest.Builder template, ContentReply reply, @Nullable ByteString addedKey) {
     if (reply.hasPath()) {
-      commitTemplate.getCommitContentBuilder().setLastPath(reply.getPath());
+      template.getCommitContentBuilder().setLastPath(reply.getPath());
     }
     for (ContentWriter writer : reply.getContent().getWritersList()) {
-      commitTemplate
+      template
           .setLocator(reply.getLocator())
           .getCommitContentBuilder()
           .getWriterBuilder()
           .setToken(writer.getToken())
+          .setMoveCount(writer.getMoveCount())
           .setExpiryMicros(writer.getExpiryMicros());
       if (addedKey != null && writer.getReservedKeysList().contains(addedKey)) {
         spareKey = addedKey;

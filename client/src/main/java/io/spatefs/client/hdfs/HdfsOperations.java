@@ -150,7 +150,7 @@ public final class HdfsOperations {
         throw new IllegalArgumentException(
             "newLength is " + newLength + "; expected 0 to " + file.getSize());
       }
-      file.truncate(newLength);
+      file.limitSize(newLength);
     }
   }
 

@@ -28,9 +28,10 @@ class PendingEditTest {
 
   @Test
   void leavesGapWhenExtendedAfterTruncation() {
-    edit.addWrite(createExtent(10, 5), true, 10);
-    edit.addTruncation(12, 10);
-    edit.addTruncation(20, 10);
+    edit.addWrite(createExtent(10, 5), false, 10);
+    edit.addTruncation(12);
+    edit.addTruncation(20);
+    edit.addExtension(20);
     assertThat(edit.getSize(30)).isEqualTo(20);
     assertThat(edit.getRetainedSize(30)).isEqualTo(12);
     assertThat(edit.getExtents()).containsExactly(createExtent(10, 2));

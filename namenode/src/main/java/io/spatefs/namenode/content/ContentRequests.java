@@ -50,7 +50,8 @@ public final class ContentRequests {
     for (Extent extent : edit.getExtentsList()) {
       checkArgument(
           !extent.hasSource() && !extent.hasPage(), "content.edit cannot name a source or a page");
-      Extent.Builder stored = copyRange(extent, edit.getMinSize());
+      Extent.Builder stored =
+          copyRange(extent, ExtentMap.isHole(extent) ? ExtentMap.MAX_FILE_SIZE : edit.getMinSize());
       if (!ExtentMap.isHole(extent)) {
         BlobSeal seal = seals.computeIfAbsent(extent.getBlobKey(), _ -> copySeal(extent.getSeal()));
         copyBlobOffset(

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Publishes a writer's edit, and renews or ends its registration. The writer's token replaces path
@@ -36,6 +37,9 @@ import java.util.Set;
 final class CommitContent extends ClientOperation {
   /** Bounds the size of an entry, also for parts that have only holes and so reserve no key. */
   private static final int MAX_PART_COUNT = 4096;
+
+  private static final String EXPIRY_MESSAGE =
+      "this writer was silent for longer than content.lease.timeout, and has expired";
 
   private final CommitContentRequest content;
   private final ContentEdit edit;
@@ -72,12 +76,18 @@ final class CommitContent extends ClientOperation {
     }
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
-        .setContent(consumeForwardingRecord(transaction));
+        .setContent(readForwardingRecord(transaction, file));
   }
 
   private ClientReply.Builder publishEdit(Transaction transaction, EntryRow file, int writerIndex) {
     // Waiting first saves computing a change that the next run would compute again.
     transaction.lockEntry(location.directory(), location.name());
+    if (content.getClose()
+        && !content.hasEdit()
+        && Contents.deleteIfTemporary(
+            transaction, location, file, List.of(file.getContent().getWriters(writerIndex)))) {
+      return createReply(file.toByteString()).setContent(ContentReplies.createReply(file, false));
+    }
     ContentWriter.Builder writer = file.getContent().getWriters(writerIndex).toBuilder();
     Set<ByteString> reservedKeys = new LinkedHashSet<>(writer.getReservedKeysList());
     Set<ByteString> publishedKeys = ExtentMap.collectKeys(edit.getExtentsList());
@@ -175,24 +185,44 @@ final class CommitContent extends ClientOperation {
         || ExtentMap.isMostlyUnused(content.getUnusedBytes(), ExtentMap.countDataBytes(root));
   }
 
-  private ContentReply consumeForwardingRecord(Transaction transaction) {
+  /** Keeps the record, because the reply may be lost. {@code entry} lacks the writer. */
+  private ContentReply readForwardingRecord(Transaction transaction, EntryRow entry) {
     // The lock stops the file from returning and leaving again, which would replace the record.
     transaction.lockEntry(location.directory(), location.name());
-    ByteString key = Writers.encodeForwardingKey(content.getWriter(), request.getLocator());
-    for (ByteString value :
-        transaction
-            .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))
-            .getValuesList()) {
-      ContentReply forwarding = Messages.parse(ClientReply.parser(), value).getContent();
-      if (forwarding.getResult() == ContentReply.Result.MOVED) {
-        transaction.getWrites().writeRow(Table.OUTCOMES, key, ByteString.EMPTY);
-        return forwarding;
+    ContentWriter writer = content.getWriter();
+    long nowMicros = transaction.getTimeMicros();
+    long knownMicros = writer.getExpiryMicros();
+    for (long expiryMicros :
+        LongStream.of(Writers.extendExpiry(knownMicros, nowMicros), knownMicros)
+            .distinct()
+            .toArray()) {
+      ByteString key =
+          Writers.encodeForwardingKey(
+              writer.toBuilder().setExpiryMicros(expiryMicros).build(), request.getLocator());
+      for (ByteString value :
+          transaction
+              .readRows(Read.newBuilder().setKey(key).setTable(Table.OUTCOMES))
+              .getValuesList()) {
+        ContentReply forwarding = Messages.parse(ClientReply.parser(), value).getContent();
+        if (forwarding.getResult() == ContentReply.Result.EXPIRED) {
+          throw new OperationException(Status.ID_MISMATCH, EXPIRY_MESSAGE);
+        }
+        if (forwarding.getMoveCount() == 0) {
+          // Records of formats 1 to 3 have no order, so keeping them could form a cycle.
+          transaction.getWrites().writeRow(Table.OUTCOMES, key, ByteString.EMPTY);
+          return forwarding;
+        }
+        if (forwarding.getMoveCount() > writer.getMoveCount()) {
+          return forwarding;
+        }
       }
-      if (forwarding.getResult() == ContentReply.Result.EXPIRED) {
-        throw new OperationException(
-            Status.ID_MISMATCH,
-            "this writer was silent for longer than content.lease.timeout, and has expired");
-      }
+    }
+    if (entry.getId() != 0 && entry.getId() == request.getExpectedId()) {
+      throw new OperationException(Status.ID_MISMATCH, "the file does not have this writer");
+    }
+    // Once records may have expired, the lack of one does not show a deletion.
+    if (knownMicros != 0 && knownMicros < nowMicros) {
+      throw new OperationException(Status.ID_MISMATCH, EXPIRY_MESSAGE);
     }
     throw new OperationException(
         Status.NOT_FOUND, "the file was deleted or replaced, or this writer has closed it");

@@ -18,9 +18,13 @@ import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
+import java.util.List;
 
 /** Stores changes of {@link EntryRow#getContent} with their pages, garbage and markers. */
 final class Contents {
+  /** Bounds the copies of the destination's path in the forwarding records of one rename. */
+  private static final int MAX_FORWARDED_PATH_BYTES = 256 << 10;
+
   private Contents() {}
 
   /** Returns the edit that a superuser's {@code adopted} stands for. */
@@ -118,15 +122,31 @@ final class Contents {
       SpatePath destinationPath) {
     if (needsMaintenance(file.getContent())) {
       removeMarker(writes, source);
-      Writers.putForwardingRecords(
-          writes,
-          file.getContent().getWritersList(),
-          source.toLocator(),
-          ContentReply.newBuilder()
-              .setResult(ContentReply.Result.MOVED)
-              .setLocator(destination)
-              .setMovedPath(destinationPath.encode()));
+      List<ContentWriter> writers = file.getContent().getWritersList();
+      ContentReply.Builder record =
+          ContentReply.newBuilder().setResult(ContentReply.Result.MOVED).setLocator(destination);
+      ByteString movedPath = destinationPath.encode();
+      if (writers.size() * movedPath.size() <= MAX_FORWARDED_PATH_BYTES) {
+        record.setMovedPath(movedPath);
+      }
+      Writers.putForwardingRecords(writes, writers, source.toLocator(), record);
     }
+  }
+
+  /** Deletes {@code file} if it is the unfinished upload of one of {@code endedWriters}. */
+  static boolean deleteIfTemporary(
+      Transaction transaction,
+      EntryLocation location,
+      EntryRow file,
+      List<ContentWriter> endedWriters) {
+    ByteString name = location.name().encode();
+    if (endedWriters.stream().noneMatch(writer -> writer.getTemporaryName().equals(name))) {
+      return false;
+    }
+    location.removeEntry(transaction.getWrites());
+    Disposal.disposeEntry(transaction, file);
+    removeMarker(transaction.getWrites(), location);
+    return true;
   }
 
   private static ByteString encodeMarkerKey(EntryLocation location) {

@@ -8,6 +8,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.ListContentRecordsRequest;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
@@ -49,8 +50,11 @@ final class ListContentRecords extends ClientOperation {
                 .setKey(startKey.isEmpty() ? START_KEY : startKey)
                 .setEndKey(END_KEY)
                 .setLimit(PAGE_SIZE));
+    ListContentRecordsRequest limits = request.getListContentRecords();
     long expiredMicros =
-        transaction.getTimeMicros() - request.getListContentRecords().getMinAgeMicros();
+        Math.min(
+            transaction.getTimeMicros() - limits.getMinAgeMicros(),
+            limits.hasMaxRenewalMicros() ? limits.getMaxRenewalMicros() : Long.MAX_VALUE);
     ContentReply.Builder reply =
         ContentReply.newBuilder()
             .setPartitionCount(transaction.getPartitionCount())

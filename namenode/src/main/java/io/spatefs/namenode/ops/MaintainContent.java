@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.MaintainContentRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
 
@@ -30,8 +31,14 @@ final class MaintainContent extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
+    MaintainContentRequest limits = request.getMaintainContent();
+    long nowMicros = transaction.getTimeMicros();
+    long expiredMicros =
+        Math.min(
+            nowMicros - limits.getMinAgeMicros(),
+            limits.hasMaxRenewalMicros() ? limits.getMaxRenewalMicros() : Long.MAX_VALUE);
     if (location.directory().getId() == FileLocks.LOCK_DIRECTORY_ID) {
-      LockRows.maintainRow(transaction, location, request.getMaintainContent().getMinAgeMicros());
+      LockRows.maintainRow(transaction, location, nowMicros - expiredMicros);
       return ClientReply.newBuilder().setStatus(Status.OK);
     }
     WriteSet writes = transaction.getWrites();
@@ -40,8 +47,6 @@ final class MaintainContent extends ClientOperation {
       Contents.removeMarker(writes, location);
       return ClientReply.newBuilder().setStatus(Status.OK);
     }
-    long nowMicros = transaction.getTimeMicros();
-    long expiredMicros = nowMicros - request.getMaintainContent().getMinAgeMicros();
     ContentChange change = ExtentPages.startChange(transaction, location, file);
     List<ContentWriter> expired =
         Writers.removeWriters(change, writer -> writer.getRenewalMicros() <= expiredMicros);
@@ -50,11 +55,7 @@ final class MaintainContent extends ClientOperation {
         expired,
         location.toLocator(),
         ContentReply.newBuilder().setResult(ContentReply.Result.EXPIRED));
-    if (expired.stream()
-        .anyMatch(writer -> writer.getTemporaryName().equals(location.name().encode()))) {
-      location.removeEntry(writes);
-      Disposal.disposeEntry(transaction, file);
-      Contents.removeMarker(writes, location);
+    if (Contents.deleteIfTemporary(transaction, location, file, expired)) {
       return createReply(file.toByteString());
     }
     if (change.getFile().getContent().hasStagedPublication()) {

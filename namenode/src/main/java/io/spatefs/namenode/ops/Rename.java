@@ -74,7 +74,7 @@ final class Rename extends UnlinkingOperation {
     EntryRow moved =
         HardLinks.isLink(entry)
             ? entry
-            : PlacementPolicy.keepChecksum(transaction, path, entry)
+            : PlacementPolicy.keepChecksum(transaction, path, Writers.countMove(entry))
                 .clearWatchId()
                 .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
                 .build();

@@ -6,11 +6,14 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.content.StagedPublications;
 import io.spatefs.namenode.error.OperationException;
+import io.spatefs.protocol.BlobKeys;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryLocator;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
@@ -44,10 +47,29 @@ final class Writers {
   }
 
   static void renewWriter(ContentWriter.Builder writer, long nowMicros) {
-    writer.setRenewalMicros(nowMicros);
-    if (writer.getExpiryMicros() - nowMicros < FORWARDING_MICROS / 2) {
-      writer.setExpiryMicros(nowMicros + FORWARDING_MICROS);
+    writer
+        .setRenewalMicros(nowMicros)
+        .setExpiryMicros(extendExpiry(writer.getExpiryMicros(), nowMicros));
+  }
+
+  /** Uses whole steps, so that the result can be computed again if a renewal's reply is lost. */
+  static long extendExpiry(long expiryMicros, long nowMicros) {
+    long stepMicros = FORWARDING_MICROS / 2;
+    return expiryMicros
+        + stepMicros * Math.max(0, Math.ceilDiv(nowMicros + stepMicros - expiryMicros, stepMicros));
+  }
+
+  /** Returns {@code entry} with the writers that it has after a rename. */
+  static EntryRow countMove(EntryRow entry) {
+    if (entry.getContent().getWritersCount() == 0) {
+      return entry;
     }
+    EntryRow.Builder moved = entry.toBuilder();
+    moved
+        .getContentBuilder()
+        .getWritersBuilderList()
+        .forEach(writer -> writer.setMoveCount(writer.getMoveCount() + 1));
+    return moved.build();
   }
 
   /** Adds {@code writer}. A file that is full refuses it retryably, and never evicts a live one. */
@@ -81,20 +103,25 @@ final class Writers {
     if (StagedPublications.isStagedBy(change.getFile().getContent(), token)) {
       change.abortStagedPublication();
     }
-    change.discardBlobs(reservedKeys);
+    // A writer can reserve the key of a published blob, and pages are too many to search for it.
+    boolean paged =
+        change.getFile().getContent().getExtentsList().stream().anyMatch(Extent::hasPage);
+    change.discardBlobs(
+        reservedKeys.stream().filter(key -> !paged || BlobKeys.isDerivedFrom(token, key)).toList());
   }
 
   /**
    * Leaves {@code record} for each of {@code writers} at {@code source}. It is stored as an outcome
-   * with the writer's expiry as its timestamp, so that of a dead writer expires by itself.
+   * with the writer's expiry as its timestamp, so it expires by itself.
    */
   static void putForwardingRecords(
       WriteSet writes,
       List<ContentWriter> writers,
       EntryLocator source,
       ContentReply.Builder record) {
-    ByteString value = ClientReply.newBuilder().setContent(record).build().toByteString();
     for (ContentWriter writer : writers) {
+      record.setMoveCount(writer.getMoveCount() + 1);
+      ByteString value = ClientReply.newBuilder().setContent(record).build().toByteString();
       writes.writeRow(Table.OUTCOMES, encodeForwardingKey(writer, source), value);
     }
   }

@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CommitContentRequest;
 import io.spatefs.protocol.wire.ContentEdit;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.Status;
 import java.util.stream.Stream;
@@ -67,6 +68,18 @@ class WriterRulesTest {
         .isEqualTo(Status.INVALID_ARGUMENT);
   }
 
+  @Test
+  void forwardsWriterAgainAfterLostReply() {
+    ClientReply opened = openFile(0);
+    ClientRequest.Builder rename = ClientRequest.newBuilder().setPath(PATH);
+    rename.getRenameBuilder().setDestination(ByteString.copyFromUtf8("/g"));
+    assertThat(namespace.execute(Principal.SERVER, rename).getStatus()).isEqualTo(Status.OK);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(commit(opened, CommitContentRequest.newBuilder()).getContent().getResult())
+          .isEqualTo(ContentReply.Result.MOVED);
+    }
+  }
+
   private ClientReply openFile(int index) {
     ClientRequest.Builder request = ClientRequest.newBuilder().setPath(PATH);
     request
@@ -78,7 +91,8 @@ class WriterRulesTest {
   }
 
   private ClientReply commit(ClientReply opened, CommitContentRequest.Builder commit) {
-    commit.getWriterBuilder().setToken(opened.getContent().getContent().getWriters(0).getToken());
+    commit.setWriter(
+        opened.getContent().getContent().getWriters(0).toBuilder().clearReservedKeys());
     return namespace.execute(
         Principal.SERVER,
         ClientRequest.newBuilder()
