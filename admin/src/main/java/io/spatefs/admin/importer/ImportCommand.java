@@ -143,7 +143,7 @@ public final class ImportCommand implements Callable<Integer> {
     try (SpateClient client = SpateClient.connect(settings);
         FileContents files =
             job.copied() ? new FileContents(client, job.contents().getBlobStore()) : null) {
-      new OnlineImport(client, job, files).importTree();
+      OnlineImport.importTree(client, job, files);
       return true;
     }
   }

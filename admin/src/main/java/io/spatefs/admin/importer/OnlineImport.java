@@ -1,5 +1,8 @@
 package io.spatefs.admin.importer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.hash.Hashing;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.Requests;
@@ -7,10 +10,11 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.protocol.ClientRequests;
-import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
@@ -28,12 +32,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The top directory has mode 0 until the end, so only a superuser sees an unfinished import. An
  * entry gets its mtime last, and a directory after its whole subtree, which tells a resumed import
  * what to skip.
+ *
+ * <p>Other users may rename the top directory or an ancestor, so every request names the id of its
+ * entry or parent.
  */
 final class OnlineImport {
   static final int MAX_CONCURRENT_ENTRIES = 1024;
 
   /** Until it is published, the group of the top directory names the source. */
   static final String MARKER_PREFIX = "import-";
+
+  /** A removal alters the entries, so an import cannot resume once one has begun. */
+  static final String ABANDONED_MARKER = MARKER_PREFIX + "abandoned";
 
   private final SpateClient client;
   private final ImportJob job;
@@ -44,38 +54,48 @@ final class OnlineImport {
   /** By the index of a file's first name, until all its names exist. */
   private final Map<Long, LinkedFile> linkedFiles = new ConcurrentHashMap<>();
 
+  private final ImportLock lock;
   private boolean resumed;
 
-  /** {@code files} is null unless the job copies files. */
-  OnlineImport(SpateClient client, ImportJob job, @Nullable FileContents files) {
+  private OnlineImport(SpateClient client, ImportJob job, @Nullable FileContents files)
+      throws SpateException {
     this.client = client;
     this.job = job;
-    copy = files == null ? null : new OnlineCopy(files, job.threadCount());
-  }
-
-  void importTree() throws IOException {
-    SpatePath destination = job.destination();
-    if (!client.getPrincipal().superuser()) {
-      throw new IllegalArgumentException("import sets owners, so it needs a superuser's token");
-    }
     String marker =
         MARKER_PREFIX + Hashing.sha256().hashString(job.getIdentity(), StandardCharsets.UTF_8);
-    EntryRow top = createOrStat(Requests.mkdir(destination, 0), destination);
-    resumed = top.getGroup().equals(marker);
-    if (!resumed) {
-      if (!isUnusedDirectory(top, destination)) {
-        throw new IllegalArgumentException(
-            destination
-                + " already exists, and is not an unfinished import of this source; --abandon removes one of another");
-      }
-      client.execute(
-          Requests.setAttributes(destination, update -> update.setGroup(marker))
-              .setExpectedId(top.getId()));
-    }
-    completeEntry(0, destination, job.source().getTopAttributes(), top.getId());
+    lock = ImportLock.acquireLock(client, job.destination(), top -> checkTop(top, marker), marker);
+    copy = files == null ? null : new OnlineCopy(files, lock.getSessionId(), job.threadCount());
   }
 
-  private boolean isUnusedDirectory(EntryRow entry, SpatePath path) throws SpateException {
+  /** {@code files} is null unless the job copies files. */
+  static void importTree(SpateClient client, ImportJob job, @Nullable FileContents files)
+      throws IOException {
+    checkArgument(
+        client.getPrincipal().superuser(), "import sets owners, so it needs a superuser's token");
+    try {
+      client.execute(Requests.mkdir(job.destination(), 0));
+    } catch (SpateException e) {
+      requireStatus(e, Status.ALREADY_EXISTS);
+    }
+    OnlineImport run = new OnlineImport(client, job, files);
+    try (ImportLock lock = run.lock) {
+      run.completeEntry(0, job.destination(), job.source().getTopAttributes(), lock.getTopId());
+    }
+  }
+
+  private void checkTop(Attributes top, String marker) throws SpateException {
+    checkArgument(
+        !top.getGroup().equals(ABANDONED_MARKER),
+        "%s is partly removed; repeat --abandon first",
+        job.destination());
+    resumed = top.getGroup().equals(marker);
+    checkArgument(
+        resumed || isUnusedDirectory(top, job.destination()),
+        "%s already exists, and is not an unfinished import of this source; --abandon removes one of another",
+        job.destination());
+  }
+
+  private boolean isUnusedDirectory(Attributes entry, SpatePath path) throws SpateException {
     return entry.getType() == EntryType.DIRECTORY
         && (entry.getMode() & 0777) == 0
         && entry.getOwner().equals(client.getPrincipal().user())
@@ -93,7 +113,8 @@ final class OnlineImport {
     }
   }
 
-  private void importEntry(long index, SpatePath path, EntryRow attributes, long parentId)
+  /** Returns the id of the entry. */
+  private long importEntry(long index, SpatePath path, EntryRow attributes, long parentId)
       throws IOException {
     // A directory keeps EntryRow.owner_removable only if its owner and mode never conflict.
     ClientRequest.Builder creation =
@@ -112,7 +133,7 @@ final class OnlineImport {
     ClientRequests.getNewEntryBuilder(creation)
         .setOwner(attributes.getOwner())
         .setGroup(attributes.getGroup());
-    EntryRow stored = createOrStat(creation.setExpectedParentId(parentId), path);
+    EntryRow stored = createOrStat(creation.setExpectedParentId(parentId), path, parentId);
     boolean complete =
         stored.getType() == EntryType.DIRECTORY
             ? stored.getMtimeSetMicros() != 0
@@ -122,6 +143,7 @@ final class OnlineImport {
     if (!complete) {
       completeEntry(index, path, attributes, stored.getId());
     }
+    return stored.getId();
   }
 
   private void completeEntry(long index, SpatePath path, EntryRow attributes, long id)
@@ -140,7 +162,7 @@ final class OnlineImport {
     if (attributes.getType() == EntryType.DIRECTORY) {
       importChildren(index, path, id);
     } else if (copy != null && attributes.hasContent()) {
-      copy.copyFile(attributes.getContent().getExtents(0).getSource(), path);
+      copy.copyFile(attributes.getContent().getExtents(0).getSource(), path, id);
     } else if (attributes.getType() == EntryType.FILE) {
       change.getSetAttributesBuilder().setSize(attributes.getSize());
       if (attributes.hasContent()) {
@@ -148,9 +170,10 @@ final class OnlineImport {
       }
     }
     for (ExtendedAttribute xattr : attributes.getXattrsList()) {
-      client.execute(Requests.setXattr(path, xattr.getName(), xattr.getValue()).setExpectedId(id));
+      lock.executeMutation(
+          Requests.setXattr(path, xattr.getName(), xattr.getValue()).setExpectedId(id));
     }
-    client.execute(change);
+    lock.executeMutation(change);
     job.progress().addCount(1);
   }
 
@@ -165,15 +188,24 @@ final class OnlineImport {
     }
   }
 
-  private EntryRow createOrStat(ClientRequest.Builder creation, SpatePath path)
+  private EntryRow createOrStat(ClientRequest.Builder creation, SpatePath path, long parentId)
       throws SpateException {
     try {
-      return Messages.parse(EntryRow.parser(), client.execute(creation).getAttributes());
+      return Messages.parse(EntryRow.parser(), lock.executeMutation(creation).getAttributes());
     } catch (SpateException e) {
-      if (e.getStatus() != Status.ALREADY_EXISTS) {
-        throw e;
-      }
-      return EntryRows.fromAttributes(client.stat(path.toString()));
+      requireStatus(e, Status.ALREADY_EXISTS);
+      return statChild(path, parentId);
+    }
+  }
+
+  private EntryRow statChild(SpatePath path, long parentId) throws SpateException {
+    ClientReply reply = client.execute(Requests.stat(path).setExpectedParentId(parentId));
+    return Messages.parse(EntryRow.parser(), reply.getAttributes());
+  }
+
+  private static void requireStatus(SpateException failure, Status expected) throws SpateException {
+    if (failure.getStatus() != expected) {
+      throw failure;
     }
   }
 
@@ -184,6 +216,7 @@ final class OnlineImport {
   private final class LinkedFile {
     private final EntryRow file;
     private @Nullable SpatePath existingPath;
+    private long id;
     private int nameCount;
 
     LinkedFile(EntryRow file) {
@@ -193,12 +226,20 @@ final class OnlineImport {
     synchronized void addName(SpatePath path, long parentId) throws IOException {
       SpatePath existing = existingPath;
       if (existing == null) {
-        existing = resumed ? findExistingName(path) : path;
-        importEntry(file.getId(), existing, file, existing.equals(path) ? parentId : 0);
+        ChildName fallback = new ChildName(path, parentId);
+        ChildName name = resumed ? findExistingName(fallback) : fallback;
+        id = importEntry(file.getId(), name.path, file, name.parentId);
+        existing = name.path;
         existingPath = existing;
       }
       if (!existing.equals(path)) {
-        createOrStat(Requests.link(existing, path), path);
+        ClientRequest.Builder link = Requests.link(existing, path).setExpectedId(id);
+        link.getLinkBuilder().setExpectedDestinationParentId(parentId);
+        checkState(
+            createOrStat(link, path, parentId).getId() == id,
+            "%s is not a hard link of %s; abandon the import, and repeat it",
+            path,
+            existing);
         job.progress().addCount(1);
       }
       if (++nameCount == file.getLinkCount()) {
@@ -207,19 +248,23 @@ final class OnlineImport {
     }
 
     /** An earlier run may have created the file in a subtree that this run skips. */
-    private SpatePath findExistingName(SpatePath fallback) throws SpateException {
+    private ChildName findExistingName(ChildName fallback) throws SpateException {
       for (SpatePath name : job.source().listLinkPaths(file.getId())) {
         SpatePath path = job.destination().resolve(name.toString());
         try {
-          client.execute(Requests.stat(path));
-          return path;
-        } catch (SpateException e) {
-          if (e.getStatus() != Status.NOT_FOUND) {
-            throw e;
+          long parentId = lock.getTopId();
+          for (int depth = job.destination().getDepth() + 1; depth < path.getDepth(); depth++) {
+            parentId = statChild(path.getPrefix(depth), parentId).getId();
           }
+          statChild(path, parentId);
+          return new ChildName(path, parentId);
+        } catch (SpateException e) {
+          requireStatus(e, Status.NOT_FOUND);
         }
       }
       return fallback;
     }
   }
+
+  private record ChildName(SpatePath path, long parentId) {}
 }

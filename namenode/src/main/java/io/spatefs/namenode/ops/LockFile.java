@@ -67,7 +67,7 @@ final class LockFile extends ClientOperation {
         return;
       }
     }
-    if (getHeldRights() == Rights.NONE) {
+    if (getHeldRights() == Rights.NONE && !principal.superuser()) {
       throw new OperationException(
           Status.PERMISSION_DENIED, "handles has no handle from an open of the file expected_id");
     }
