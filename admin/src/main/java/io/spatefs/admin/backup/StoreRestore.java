@@ -97,6 +97,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     return Messages.parse(PartitionHeader.parser(), RestoreMarker.setMarker(header, incomplete))
         .toBuilder()
         .setClusterIdentity(ClusterIdentity.newBuilder().setId(clusterId).setDirectoryBound(true))
+        .setRestoreId(clusterId)
         .build()
         .toByteString();
   }

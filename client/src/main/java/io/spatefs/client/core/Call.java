@@ -163,6 +163,11 @@ public final class Call {
         .setAttempt(attempts.isRefusedAsOverloaded() ? 1 : request.getAttempt() + 1)
         .setObservedMicros(core.clock.getObservedMicros())
         .setClockOffsetSeconds(core.clock.getOutlyingOffsetSeconds());
+    if (core.restoreId != null) {
+      request.setRestoreId(core.restoreId);
+    } else {
+      request.clearRestoreId();
+    }
     link.startCall(
         Envelope.newBuilder()
             .setCallId(callId)

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deterministic, single-threaded client: what the sessions of one event loop share. Every
@@ -36,6 +37,9 @@ public final class ClientCore {
   final Discovery discovery;
   Timeouts timeouts = Timeouts.DEFAULT;
   final PartitionSelector partitions = new PartitionSelector();
+
+  /** That of the first reply that had one. It never changes, so a restore fences this client. */
+  @Nullable Long restoreId;
 
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
@@ -114,6 +118,9 @@ public final class ClientCore {
       // A refusal may come from a new instance that has not learned the stored time.
       if (!Statuses.isRetryable(envelope.getClientReply().getStatus())) {
         clock.addSample(envelope.getClientReply(), nowNanos);
+      }
+      if (restoreId == null && envelope.getClientReply().hasRestoreId()) {
+        restoreId = envelope.getClientReply().getRestoreId();
       }
       Call call = calls.get(envelope.getReplyTo());
       if (call != null) {

@@ -41,6 +41,7 @@ public final class Procedures {
   private final AuditLog auditLog;
   private final DeduplicationTable outcomes;
   private final SharingRequests sharing;
+  private final RestoreFence restoreFence = new RestoreFence();
 
   public Procedures(
       TransactionServices services,
@@ -82,9 +83,12 @@ public final class Procedures {
     if (auditLog != AuditLog.DISABLED && !ClientRequests.getWriter(request).getToken().isEmpty()) {
       operation = new WriterPathTracker(operation, request);
     }
+    operation = restoreFence.guardOperation(operation, request);
+    Consumer<ClientReply.Builder> sender =
+        reply -> responder.accept(restoreFence.addRestoreId(reply));
     return ClientRequests.isMutation(request)
-        ? new MutationProcedure(operation, request, principal, responder, outcomes, auditLog)
-        : new ClientProcedure(operation, request, principal, responder);
+        ? new MutationProcedure(operation, request, principal, sender, outcomes, auditLog)
+        : new ClientProcedure(operation, request, principal, sender);
   }
 
   public Procedure<?> createProcedure(
