@@ -89,10 +89,13 @@ class BackupContentsTest {
       assertThat(TestStore.listBlobs(directory.resolve("target/content"))).hasSize(6);
       assertThat(target.runCommand(new FsckCommand(), "--checksums")).endsWith("fsck: clean\n");
 
-      // The restored cluster goes on in the same directory. Its adopted files are new blobs.
-      assertThat(target.runCommand(new BackupCommand(), "--keep=1", backup))
-          .contains("3 new blobs copied", "deleted 2 generations and 6 blobs");
-      assertThat(target.runCommand(new RestoreCommand(), "--verify-only", backup))
+      // The adopted files of the restored cluster are blobs.
+      Path newBackup = directory.resolve("new-backup");
+      assertThat(target.runCommand(new BackupCommand(), newBackup)).contains("6 new blobs copied");
+      Files.createFile(TestStore.listBlobs(newBackup).getFirst().resolveSibling("1-unused"));
+      assertThat(target.runCommand(new BackupCommand(), "--keep=1", newBackup))
+          .contains("0 new blobs copied", "deleted 1 generations and 1 blobs");
+      assertThat(target.runCommand(new RestoreCommand(), "--verify-only", newBackup))
           .contains("is intact");
     }
   }
@@ -172,7 +175,7 @@ class BackupContentsTest {
 
     try (TestStore target = startTarget()) {
       Path movedFile = Files.move(sourceFile, directory.resolve("moved-secret"));
-      assertThat(target.runCommand(new RestoreCommand(), backup))
+      assertThat(target.runCommand(new RestoreCommand(), "--keep-tokens", backup))
           .contains("are valid again; repeat 'spate token revoke'");
       assertThat(Files.readAllLines(directory.resolve("target/secret"))).contains(retiredKey);
 

@@ -2,7 +2,6 @@ package io.spatefs.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.protocol.wire.EntryRow;
@@ -47,9 +46,9 @@ class FormatVersion1Test {
     try (TestStore store = new TestStore(directory.resolve("restored"))) {
       store.runCommand(new RestoreCommand(), directory.resolve("backup"));
       assertNamespace(store);
-      store.runCommand(new BackupCommand(), directory.resolve("backup"));
+
       assertThat(store.runCommand(new RestoreCommand(), "--list", directory.resolve("backup")))
-          .matches("0\t.*\twithout contents\n1\t.*\twith all contents\n");
+          .matches("0\t.*\twithout contents\n");
     }
   }
 

@@ -24,7 +24,7 @@ class FormatVersion2Test {
     Path backup = directory.resolve("backup");
     try (TestStore store = new TestStore(directory.resolve("restored"))) {
       store.runCommand(new RestoreCommand(), "--verify-only", "--generation=1", backup);
-      store.runCommand(new RestoreCommand(), backup);
+      store.runCommand(new RestoreCommand(), "--keep-tokens", backup);
       assertThat(store.runCommand(new FsckCommand(), "--checksums")).endsWith("fsck: clean\n");
       assertThat(store.readNamespace())
           .containsOnlyKeys("/runs", "/runs/later", "/runs/linked", "/runs/other", "/runs/patched");

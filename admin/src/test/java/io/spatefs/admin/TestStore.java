@@ -61,7 +61,10 @@ final class TestStore implements AutoCloseable {
   TestStore(Path directory, List<String> addresses) throws IOException {
     List<String> unusedAddresses = findFreeAddresses(addresses.size() + 1);
     unusedAddresses.removeAll(addresses);
-    ClusterSecret.generate().write(Files.createDirectories(directory).resolve("secret"));
+    Path secretFile = Files.createDirectories(directory).resolve("secret");
+    if (!Files.exists(secretFile)) {
+      ClusterSecret.generate().write(secretFile);
+    }
     configFile =
         Files.write(
             directory.resolve("cluster.properties"),

@@ -66,7 +66,8 @@ class ContentDirectoryIT {
         Files.copy(file, copy);
       }
     }
-    TestCluster.runSpate(config, "restore", cluster.resolve("backup").toString());
+    TestCluster.runSpate(
+        config, "restore", "--take-over-contents", cluster.resolve("backup").toString());
     // Version 0.1 wrote no marker.
     Files.delete(contentDirectory.resolve("spate-contents"));
     startCluster();

@@ -22,7 +22,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -88,7 +88,14 @@ public final class BackupCommand implements Callable<Integer> {
       generation.writeSecretPath(settings.getPath(Setting.SECRET_FILE));
       generation.manifest().writeTo(generation.directory());
       if (keptCount != null && result.problems().isEmpty()) {
-        deleteOldGenerations(backup, keptCount);
+        try (Closeable lock = backup.tryLockForDeletion()) {
+          if (lock == null) {
+            getOutput()
+                .println("deleted no generation, because a restore is reading the directory");
+          } else {
+            deleteOldGenerations(backup, keptCount);
+          }
+        }
       }
       return result.printVerdict(
           getOutput(),
@@ -100,9 +107,8 @@ public final class BackupCommand implements Callable<Integer> {
   private Generation copyMetadata(
       Settings settings, ContentDirectory contents, BackupDirectory backup) throws IOException {
     Instant startTime = Instant.now();
+    SecretVersion secretVersion = SecretVersion.readFrom(settings.getPath(Setting.SECRET_FILE));
     ClusterSecret secret = ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
-    List<String> keyIds = secret.listKeyIds().stream().map(Long::toHexString).toList();
-    requireSameCluster(backup, keyIds);
     try (StoreAdmin store = new StoreAdmin(settings);
         StoreCut cut = store.openCut();
         ProgressMeter progress = createProgressMeter("rows copied")) {
@@ -110,6 +116,8 @@ public final class BackupCommand implements Callable<Integer> {
       if (!metadataOnly) {
         contents.requireCluster(cut);
       }
+      StoreVersion storeVersion = StoreVersion.readFrom(cut, threads.getThreadCount());
+      requireSameCluster(backup, secretVersion, storeVersion);
       Path generationDirectory = backup.createGeneration();
       List<String> checksums =
           Generation.writeSegments(
@@ -126,21 +134,36 @@ public final class BackupCommand implements Callable<Integer> {
               HexFormat.of().formatHex(DerivedBlobs.generateSeed().toByteArray()),
               omitSecret ? List.of() : secret.formatLines(),
               new Manifest.Origin(
-                  keyIds,
-                  settings.getAddresses(Setting.STORE_ADDRESSES),
-                  contents.readIdentity())));
+                  secretVersion.keyIds(),
+                  StoreAddresses.listQualified(settings),
+                  contents.readIdentity()),
+              storeVersion,
+              secretVersion));
     }
   }
 
   /** Another cluster's generation would be restored in place of this one's, or pruned with them. */
-  private void requireSameCluster(BackupDirectory backup, List<String> keyIds) throws IOException {
-    if (!backup.listGenerations().isEmpty()) {
-      List<String> previousIds = backup.openGeneration(null).manifest().origin().keyIds();
-      checkArgument(
-          previousIds.isEmpty() || !Collections.disjoint(previousIds, keyIds),
-          "%s holds the backup of a cluster with another secret; choose another directory",
-          directory);
+  private void requireSameCluster(BackupDirectory backup, SecretVersion secret, StoreVersion store)
+      throws IOException {
+    if (backup.listGenerations().isEmpty()) {
+      return;
     }
+    Manifest previous = backup.openGeneration(null).manifest();
+    checkArgument(
+        previous.formatVersion() == Manifest.FORMAT_VERSION,
+        "%s holds a backup of format %s, which the version that wrote it could no longer restore; choose another directory",
+        directory,
+        previous.formatVersion());
+    checkArgument(
+        secret.sharesKeyWith(previous.secretVersion()),
+        "%s holds the backup of a cluster with another secret; choose another directory",
+        directory);
+    String conflict = store.describeConflict(previous.storeVersion());
+    checkArgument(
+        conflict == null,
+        "the backup in %s cannot be continued, because this store %s; choose another directory",
+        directory,
+        conflict);
   }
 
   private ScanResult copyContents(
@@ -160,11 +183,14 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void deleteOldGenerations(BackupDirectory backup, int count) throws IOException {
-    List<Integer> numbers = List.copyOf(backup.listGenerations().descendingKeySet());
-    int end = Math.min(count, numbers.size());
+    List<Integer> kept = new ArrayList<>();
+    List<Integer> deleted = new ArrayList<>();
+    for (int number : backup.listGenerations().descendingKeySet()) {
+      (kept.size() < count || hasMoreContents(backup, number) ? kept : deleted).add(number);
+    }
     try (ScratchTable usedNames = new ScratchTable()) {
       // Nothing is deleted unless all segments of the generations that stay are intact.
-      for (int number : numbers.subList(0, end)) {
+      for (int number : kept) {
         backup
             .openGeneration(number)
             .scanFiles(
@@ -177,7 +203,7 @@ public final class BackupCommand implements Callable<Integer> {
                                 fileId, StorageKeys.getKey(extents.getFirst()))),
                         ByteString.EMPTY));
       }
-      for (int number : numbers.subList(end, numbers.size())) {
+      for (int number : deleted) {
         backup.deleteGeneration(number);
       }
       long deletedCount =
@@ -186,11 +212,16 @@ public final class BackupCommand implements Callable<Integer> {
               .deleteObjects(name -> usedNames.findValue(ByteString.copyFromUtf8(name)) == null);
       getOutput()
           .printf(
-              Locale.ROOT,
-              "deleted %,d generations and %,d blobs%n",
-              numbers.size() - end,
-              deletedCount);
+              Locale.ROOT, "deleted %,d generations and %,d blobs%n", deleted.size(), deletedCount);
     }
+  }
+
+  /**
+   * Returns whether generation {@code number} may have the only copy of bytes that this run omits.
+   */
+  private boolean hasMoreContents(BackupDirectory backup, int number) throws IOException {
+    return getScope() != ContentScope.ALL
+        && backup.openGeneration(number).manifest().contents().compareTo(getScope()) < 0;
   }
 
   private ContentScope getScope() {

@@ -3,6 +3,7 @@ package io.spatefs.admin.backup;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record BackupDirectory(Path root) {
   private static final String LOCK_FILE_NAME = "backup.lock";
+  private static final String READER_LOCK_FILE_NAME = "restore.lock";
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern GENERATION_NAME = Pattern.compile(GENERATION_PREFIX + "(\\d{1,9})");
 
@@ -40,22 +42,52 @@ record BackupDirectory(Path root) {
       }
     }
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-    FileChannel channel =
-        FileChannel.open(
-            root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLock(channel)) {
-      channel.close();
+    FileChannel channel = tryLock(LOCK_FILE_NAME);
+    if (channel == null) {
       throw new IOException("another backup is writing to " + root);
+    }
+    if (!Files.exists(root.resolve(READER_LOCK_FILE_NAME))) {
+      Files.createFile(root.resolve(READER_LOCK_FILE_NAME));
     }
     return channel;
   }
 
-  private static boolean tryLock(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
+  /** Keeps all generations and blobs until the result is closed. Needs no write access. */
+  Closeable lockForReading(PrintWriter warnings) throws IOException {
+    Path file = root.resolve(READER_LOCK_FILE_NAME);
+    // This version deletes nothing from the directory of an earlier format, which lacks the file.
+    if (!Files.exists(file)) {
+      return () -> {};
     }
+    FileChannel channel = FileChannel.open(file, StandardOpenOption.READ);
+    try {
+      channel.lock(0, Long.MAX_VALUE, /* shared= */ true);
+    } catch (IOException e) {
+      // A copy on a file system without locks must remain restorable.
+      warnings.printf(
+          "warning: cannot lock %s, so run no 'backup --keep' now: %s%n", file, e.getMessage());
+    }
+    return channel;
+  }
+
+  /** Returns null while a restore is reading. */
+  @Nullable Closeable tryLockForDeletion() throws IOException {
+    return tryLock(READER_LOCK_FILE_NAME);
+  }
+
+  private @Nullable FileChannel tryLock(String fileName) throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            root.resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException _) {
+      // This process holds the lock.
+    }
+    channel.close();
+    return null;
   }
 
   BlobArchive openArchive() {

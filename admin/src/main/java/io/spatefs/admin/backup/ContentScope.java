@@ -3,7 +3,10 @@ package io.spatefs.admin.backup;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 
-/** Which bytes of files a generation copies. The names are part of the manifest's format. */
+/**
+ * Which bytes of files a generation copies, from most to least. The names are part of the
+ * manifest's format.
+ */
 enum ContentScope {
   ALL("with all contents"),
   WITHOUT_ADOPTED("without the bytes of adopted files"),

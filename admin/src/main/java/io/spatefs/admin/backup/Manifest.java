@@ -29,8 +29,10 @@ record Manifest(
     ContentScope contents,
     String keySeed,
     List<String> secret,
-    Origin origin) {
-  static final int FORMAT_VERSION = 3;
+    Origin origin,
+    StoreVersion storeVersion,
+    SecretVersion secretVersion) {
+  static final int FORMAT_VERSION = 4;
   static final String FILE_NAME = "manifest.json";
 
   /** Identifies the cluster, by its secret's public key ids, its store and its blobs' directory. */
@@ -47,6 +49,10 @@ record Manifest(
           List.of(),
           "origin",
           new Origin(List.of(), List.of(), ""));
+
+  /** What versions 1 to 3 imply. */
+  private static final Map<String, Object> VERSION_3_FIELDS =
+      Map.of("store_version", StoreVersion.UNKNOWN, "secret_version", SecretVersion.UNKNOWN);
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
@@ -68,6 +74,9 @@ record Manifest(
         throw new IOException(
             "%s has format_version '%s'; expected 1 to %d"
                 .formatted(file, version, FORMAT_VERSION));
+      }
+      if (version.asInt() <= 3) {
+        ((ObjectNode) json).setAll(MAPPER.<ObjectNode>valueToTree(VERSION_3_FIELDS));
       }
       Manifest manifest = MAPPER.treeToValue(json, Manifest.class);
       if (manifest.segmentChecksums.isEmpty()) {

@@ -17,11 +17,11 @@ import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreAdmin;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +59,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-secret",
-      description = "Leaves secret.file as it is, so the original cluster's tokens are not valid.")
+      description = "Adds no key to secret.file, so the original cluster's tokens are not valid.")
   private boolean omitSecret;
+
+  @Option(
+      names = "--keep-tokens",
+      description =
+          "Keeps tokens valid although the original's secret file is lost, even those that were revoked after the backup.")
+  private boolean keepTokens;
 
   @Option(
       names = "--take-over-contents",
@@ -74,6 +80,12 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BackupDirectory backup = new BackupDirectory(directory);
+    try (Closeable _ = backup.lockForReading(command.commandLine().getErr())) {
+      return readBackup(backup);
+    }
+  }
+
+  private int readBackup(BackupDirectory backup) throws IOException {
     Generation generation = backup.openGeneration(generationNumber);
     if (listOnly) {
       for (int number : backup.listGenerations().keySet()) {
@@ -127,7 +139,7 @@ public final class RestoreCommand implements Callable<Integer> {
         manifest.partitionCount());
     ContentDirectory contents = new ContentDirectory(settings);
     ClusterMarker marker = contents.findClusterMarker();
-    List<String> storeAddresses = settings.getAddresses(Setting.STORE_ADDRESSES);
+
     if (!metadataOnly && Files.exists(backup.openArchive().root())) {
       contents.getBlobStore().requireInitialized();
     }
@@ -138,18 +150,17 @@ public final class RestoreCommand implements Callable<Integer> {
       OfflineStore store = new OfflineStore(admin, settings, WorkShare.WHOLE);
       long clusterId = StoreRestore.chooseClusterId(store);
       if (marker != null && marker.clusterId() != clusterId && !takeOverContents) {
-        requireUnusedDirectory(manifest.origin(), contents, marker, storeAddresses);
+        requireUnusedDirectory(manifest.origin(), contents, marker, settings);
       }
       var storeRestore = new StoreRestore(store, generation, clusterId, threads.getThreadCount());
       try (ProgressMeter progress = createProgressMeter("partitions verified")) {
         storeRestore.verifyPartitions(progress);
       }
-      if (!omitSecret) {
-        new SecretRestore(backup, settings.getPath(Setting.SECRET_FILE), getOutput()).mergeSecret();
-      }
+      new SecretRestore(backup, settings.getPath(Setting.SECRET_FILE), getOutput())
+          .mergeSecret(omitSecret, keepTokens);
       storeRestore.markIncomplete();
       if (marker != null) {
-        marker.replaceFile(clusterId, storeAddresses);
+        marker.replaceFile(clusterId, StoreAddresses.listQualified(settings));
       }
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
@@ -180,19 +191,19 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Each of two clusters on one directory would delete blobs that the other still uses. */
   private static void requireUnusedDirectory(
-      Manifest.Origin origin,
-      ContentDirectory contents,
-      ClusterMarker marker,
-      List<String> storeAddresses)
+      Manifest.Origin origin, ContentDirectory contents, ClusterMarker marker, Settings settings)
       throws IOException {
     boolean original =
         !origin.contentDirectory().isEmpty()
             && origin.contentDirectory().equals(contents.readIdentity());
+    checkArgument(
+        original || marker.clusterId() != 0 || !contents.getBlobStore().hasBlobs(),
+        "content.directory has blobs but names no cluster, so a cluster of an earlier version may use it; if it is a copy, or that cluster will never run again, pass --take-over-contents");
     boolean used = original || (marker.clusterId() != 0 && !marker.copied());
     boolean usedByOriginal = original && marker.storeAddresses().isEmpty();
     List<String> ownerAddresses =
         usedByOriginal ? origin.storeAddresses() : marker.storeAddresses();
-    boolean replacesOwner = !Collections.disjoint(ownerAddresses, storeAddresses);
+    boolean replacesOwner = StoreAddresses.isSameStore(ownerAddresses, settings);
     checkArgument(
         !used || replacesOwner,
         "content.directory belongs to %s cluster; use a new one or, if that cluster will never run again, pass --take-over-contents",

@@ -1,5 +1,7 @@
 package io.spatefs.admin.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.security.ClusterSecret;
 import java.io.IOException;
@@ -7,83 +9,111 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a backup's keys to the secret {@code file}, with every revocation that can be found. */
 record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
-  void mergeSecret() throws IOException {
-    // The latest generation has the keys of every token that the backup knows of.
+  /**
+   * @param omitKeys adds no key. The file may have the original's already
+   * @param keepTokens accepts that the revocations since the backup are unknown
+   */
+  void mergeSecret(boolean omitKeys, boolean keepTokens) throws IOException {
     Generation latest = backup.openGeneration(null);
-    List<String> savedLines = latest.manifest().secret();
-    if (savedLines.isEmpty()) {
+    List<Manifest> manifests = readManifests();
+    List<SecretVersion> versions =
+        new ArrayList<>(manifests.stream().map(SecretRestore::getVersion).toList());
+    Optional<ClusterSecret> saved =
+        manifests.stream()
+            .map(Manifest::secret)
+            .filter(lines -> !omitKeys && !lines.isEmpty())
+            .findFirst()
+            .map(ClusterSecret::parse);
+    if (saved.isEmpty()
+        && versions.stream().noneMatch(SecretVersion.readFrom(file)::sharesKeyWith)) {
+
       return;
     }
-    ClusterSecret saved = ClusterSecret.parse(savedLines);
-    Path originalFile = latest.findSecretPath();
-    ClusterSecret original = findOriginalSecret(originalFile, saved);
-    List<ClusterSecret> sources = readSavedSecrets();
-    if (original != null) {
-      sources.add(original);
+    SecretVersion original = findOriginalVersion(latest.findSecretPath());
+    boolean complete = original.isSameOrLaterThan(versions.getFirst());
+    checkArgument(
+        complete || keepTokens,
+        "the original's secret file is gone or was replaced, so a token that was revoked after the backup would be valid again; restore with a new secret.file and --no-secret, and issue new tokens, or pass --keep-tokens and repeat those revocations");
+    if (versions.stream().anyMatch(original::sharesKeyWith)) {
+      versions.add(original);
     }
+
+    UnaryOperator<ClusterSecret> merge =
+        secret -> {
+          ClusterSecret merged = saved.map(secret::mergeSecret).orElse(secret);
+          for (SecretVersion version : versions) {
+            merged = version.addRevocationsTo(merged);
+          }
+          return merged;
+        };
     ClusterSecret current = ClusterSecret.read(file);
-    if (!mergeSources(current, sources).formatLines().equals(current.formatLines())) {
-      ClusterSecret.updateFile(file, secret -> mergeSources(secret, sources));
+    if (!merge.apply(current).formatLines().equals(current.formatLines())) {
+      ClusterSecret.updateFile(file, merge);
       output.printf(
-          "added the backup's keys to %s, which keeps tokens valid; copy it to any other server machines%n",
+          "added the backup's keys or revocations to %s; copy it to any other server machines%n",
           file);
     }
-    if (original != null) {
-      output.printf("kept the revocations in %s%n", originalFile);
+    if (complete) {
+      output.printf("kept the revocations in %s%n", latest.findSecretPath());
     }
     output.printf(
         "warning: tokens that were revoked and keys that were retired after %s are valid again%s; repeat 'spate token revoke' or 'spate secret rotate --retire' before starting the cluster%n",
-        latest.manifest().startTime(), original == null ? "" : ", unless that file records them");
-    if (sources.stream().anyMatch(current::isSigningKeyRetiredBy)) {
+        manifests.stream()
+            .filter(
+                manifest ->
+                    !manifest.secret().isEmpty()
+                        || !manifest.secretVersion().equals(SecretVersion.UNKNOWN))
+            .map(Manifest::startTime)
+            .findFirst()
+            .orElse("secret.file was copied"),
+        complete ? ", unless that file records them" : "");
+    String retirement = "retired." + SecretVersion.describeSecret(current, "").keyIds().getFirst();
+    if (versions.stream().anyMatch(version -> version.revocations().contains(retirement))) {
       output.printf(
           "warning: %s signs with a key that the original cluster has retired; run 'spate secret rotate', issue new tokens, and repeat it with --retire%n",
           file);
     }
   }
 
-  /** Takes keys from the first of {@code sources}, and revocations from all. */
-  private static ClusterSecret mergeSources(ClusterSecret secret, List<ClusterSecret> sources) {
-    ClusterSecret merged = secret.mergeSecret(sources.getFirst());
-    for (ClusterSecret source : sources) {
-      merged = merged.mergeRevocations(source);
+  private static SecretVersion getVersion(Manifest manifest) {
+    if (!manifest.secretVersion().equals(SecretVersion.UNKNOWN)) {
+      return manifest.secretVersion();
     }
-    return merged;
+    return manifest.secret().isEmpty()
+        ? new SecretVersion(manifest.origin().keyIds(), List.of(), "")
+        : SecretVersion.describeSecret(ClusterSecret.parse(manifest.secret()), "");
   }
 
   /** Returns the latest first. It may come from a machine that had missed a revocation. */
-  private List<ClusterSecret> readSavedSecrets() throws IOException {
-    List<ClusterSecret> secrets = new ArrayList<>();
+  private List<Manifest> readManifests() throws IOException {
+    List<Manifest> manifests = new ArrayList<>();
     for (Path directory : backup.listGenerations().descendingMap().values()) {
       try {
-        List<String> lines = Manifest.readFrom(directory).secret();
-        if (!lines.isEmpty()) {
-          secrets.add(ClusterSecret.parse(lines));
-        }
+        Manifest manifest = Manifest.readFrom(directory);
+        var _ = getVersion(manifest);
+        manifests.add(manifest);
       } catch (IOException | IllegalArgumentException e) {
         output.printf(
             "warning: cannot read the revocations in %s: %s%n", directory, e.getMessage());
       }
     }
-    return secrets;
+    return manifests;
   }
 
-  /** Returns null unless {@code path} holds a version of the {@code saved} secret. */
-  private static @Nullable ClusterSecret findOriginalSecret(
-      @Nullable Path path, ClusterSecret saved) {
-    if (path == null || !Files.isRegularFile(path)) {
-      return null;
-    }
+  private static SecretVersion findOriginalVersion(@Nullable Path path) {
     try {
-      ClusterSecret secret = ClusterSecret.read(path);
-      return Collections.disjoint(secret.listKeyIds(), saved.listKeyIds()) ? null : secret;
-    } catch (ConfigurationException _) {
-      return null;
+      return path != null && Files.isRegularFile(path)
+          ? SecretVersion.readFrom(path)
+          : SecretVersion.UNKNOWN;
+    } catch (IOException | ConfigurationException _) {
+      return SecretVersion.UNKNOWN;
     }
   }
 }

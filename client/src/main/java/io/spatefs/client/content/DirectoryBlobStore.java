@@ -3,6 +3,7 @@ package io.spatefs.client.content;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.client.content.BlobStore.WritableBlob;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import java.io.IOException;
@@ -66,7 +67,7 @@ public final class DirectoryBlobStore implements BlobStore {
   }
 
   /** Needs the directory's owner. */
-  boolean hasBlobs() throws IOException {
+  public boolean hasBlobs() throws IOException {
     for (int index = 0; index < SUBDIRECTORY_COUNT; index++) {
       try (Stream<Path> blobs = Files.list(getSubdirectory(index))) {
         if (blobs.findAny().isPresent()) {

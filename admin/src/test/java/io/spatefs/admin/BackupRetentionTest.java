@@ -1,0 +1,131 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.security.ClusterSecret;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** No backup may displace or delete the only copy of a cluster's data. */
+class BackupRetentionTest {
+  @TempDir Path directory = Path.of("");
+  private Path backup;
+  private TestStore source;
+
+  @BeforeEach
+  void backUpOneFile() throws Exception {
+    Path tree = Files.createDirectory(directory.resolve("tree"));
+    Files.writeString(tree.resolve("file"), "bytes");
+    backup = directory.resolve("backup");
+    source = new TestStore(directory.resolve("source"));
+    source.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/copied");
+    source.runCommand(new BackupCommand(), backup);
+  }
+
+  @AfterEach
+  void stopStore() {
+    source.close();
+  }
+
+  @Test
+  void refusesARebuiltStoreAndARestoredCopyWithTheSameSecret() throws Exception {
+    ClusterSecret.read(directory.resolve("source/secret"))
+        .write(Files.createDirectory(directory.resolve("rebuilt")).resolve("secret"));
+    try (TestStore rebuilt = new TestStore(directory.resolve("rebuilt"))) {
+      assertThatThrownBy(() -> rebuilt.runCommand(new BackupCommand(), "--keep=1", backup))
+          .hasMessageContaining("lacks writes");
+      rebuilt.runCommand(new RestoreCommand(), backup);
+      assertThat(rebuilt.readFile("/copied/file")).isEqualTo("bytes");
+      assertThatThrownBy(() -> rebuilt.runCommand(new BackupCommand(), "--keep=1", backup))
+          .hasMessageContaining("another cluster id");
+    }
+  }
+
+  @Test
+  void addsNothingToTheBackupOfAnEarlierVersion() throws Exception {
+    Path fixture = Files.createDirectory(directory.resolve("fixture"));
+    TestStore.extractZip(Path.of("src/test/resources/format-version-1.zip"), fixture);
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), fixture.resolve("backup")))
+        .hasMessageContaining("format 1");
+  }
+
+  @Test
+  void partialBackupKeepsTheGenerationsWithMoreContents() throws Exception {
+    source.runCommand(new BackupCommand(), "--metadata-only", "--keep=1", backup);
+    source.runCommand(new BackupCommand(), "--skip-adopted", "--keep=1", backup);
+    assertThat(source.runCommand(new RestoreCommand(), "--list", backup)).matches("1\t.*\n3\t.*\n");
+    source.runCommand(new RestoreCommand(), "--verify-only", "--generation=1", backup);
+  }
+
+  @Test
+  void deletesNothingWhileARestoreRuns() throws Exception {
+    List<String> backupOutputs = new ArrayList<>();
+    StringWriter output =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            // The first message precedes the copying of blobs.
+            if (backupOutputs.isEmpty()) {
+              assertThatCode(
+                      () ->
+                          backupOutputs.add(
+                              source.runCommand(new BackupCommand(), "--keep=1", backup)))
+                  .doesNotThrowAnyException();
+            }
+          }
+        };
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      assertThat(
+              new CommandLine(new RestoreCommand())
+                  .setOut(new PrintWriter(output))
+                  .execute(
+                      "--config=" + directory.resolve("target/cluster.properties"),
+                      backup.toString()))
+          .isZero();
+      assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
+    }
+    assertThat(backupOutputs.getFirst()).contains("a restore is reading");
+    assertThat(source.runCommand(new BackupCommand(), "--keep=1", backup))
+        .contains("deleted 2 generations");
+  }
+
+  @Test
+  void restoreRefusesAnUnmarkedContentDirectoryWithBlobs() throws Exception {
+    Path fixture = Files.createDirectory(directory.resolve("fixture"));
+    TestStore.extractZip(Path.of("src/test/resources/format-version-1.zip"), fixture);
+    String contents = "--set=content.directory=" + directory.resolve("source/content");
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      assertThatThrownBy(
+              () -> target.runCommand(new RestoreCommand(), contents, fixture.resolve("backup")))
+          .hasMessageContaining("--take-over-contents");
+      assertThat(target.readNamespace()).isEmpty();
+    }
+  }
+
+  @Test
+  void loopbackAddressesOfAnotherMachineDoNotIdentifyTheOriginal() throws Exception {
+    Path manifest = backup.resolve("generation-000001/manifest.json");
+    Files.writeString(manifest, Files.readString(manifest).replaceAll("(:\\d+)@", "$1@other-"));
+    List<String> addresses = source.loadSettings().getAddresses(Setting.STORE_ADDRESSES);
+    source.close();
+    source = new TestStore(directory.resolve("target"), addresses);
+    String contents = "--set=content.directory=" + directory.resolve("source/content");
+    assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), contents, backup))
+        .hasMessageContaining("belongs to the original cluster");
+  }
+}

@@ -1,0 +1,80 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
+import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.security.ClusterSecret;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoredTokensTest {
+  private static final String TOKEN_ID = "0123456789abcdef";
+
+  @TempDir Path directory = Path.of("");
+  private Path backup;
+  private Path sourceSecret;
+  private Path targetSecret;
+  private TestStore source;
+  private TestStore target;
+
+  @BeforeEach
+  void startStores() throws IOException {
+    backup = directory.resolve("backup");
+    sourceSecret = directory.resolve("source/secret");
+    targetSecret = directory.resolve("target/secret");
+    source = new TestStore(directory.resolve("source"));
+    target = new TestStore(directory.resolve("target"));
+  }
+
+  @AfterEach
+  void stopStores() {
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void keepsRevocationsAfterABackupWithoutTheSecret() throws Exception {
+    ClusterSecret installed = ClusterSecret.read(sourceSecret);
+    ClusterSecret outdated = ClusterSecret.read(targetSecret).mergeSecret(installed);
+    installed.revokeToken(TOKEN_ID).write(sourceSecret);
+    source.runCommand(new BackupCommand(), "--no-secret", backup);
+
+    outdated.write(targetSecret);
+    target.runCommand(new RestoreCommand(), backup);
+    assertThat(Files.readAllLines(targetSecret)).contains("revoked." + TOKEN_ID);
+
+    outdated.write(targetSecret);
+    Files.delete(sourceSecret);
+    target.runCommand(new RestoreCommand(), "--no-secret", "--keep-tokens", backup);
+    assertThat(Files.readAllLines(targetSecret)).contains("revoked." + TOKEN_ID);
+  }
+
+  @Test
+  void refusesToKeepTokensIfRevocationsMayBeLost() throws Exception {
+    ClusterSecret installed = ClusterSecret.read(sourceSecret);
+    source.runCommand(new ImportCommand(), "--bulk", "--synthetic", "files=1", "/data");
+    source.runCommand(new BackupCommand(), backup);
+    List<String> targetLines = Files.readAllLines(targetSecret);
+
+    Files.delete(sourceSecret);
+    assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+        .hasMessageContaining("--keep-tokens");
+    // A reinstallation puts an outdated copy at the original's path.
+    installed.write(sourceSecret);
+    assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+        .hasMessageContaining("--keep-tokens");
+    assertThat(target.readNamespace()).isEmpty();
+
+    target.runCommand(new RestoreCommand(), "--no-secret", backup);
+    assertThat(Files.readAllLines(targetSecret)).isEqualTo(targetLines);
+  }
+}
