@@ -6,9 +6,9 @@
 
 **Cause.** A node without replicas was taken for a mistyped address. `store remove` did the same, and then never evened out the leaders.
 
-**Fix.** Both accept an address that some node has recorded as a peer. The tester's leads of the same kind were fixed from reading, and have no test of their own:
-- `replace` and `remove` fail if their node has a replica at the end. Two simultaneous removals had once both succeeded with replicas on a removed node.
-- `vouch` waits until the replicas are open, and survives a reopening.
+**Fix.** Both accept an address that some node has recorded as a peer. The tester's leads of the same kind were fixed from reading:
+- `replace` and `remove` fail if their node has a replica at the end. Two simultaneous removals had once both succeeded with replicas on a removed node. That race has no test.
+- `vouch` waits until the replicas are open, and survives a reopening: `OldDiskTest.vouchingSurvivesTheReopeningOfAReplica` fails without that.
 
 `salvage` now returns once the shard has committed, which `OldDiskTest` checks.
 

@@ -7,7 +7,7 @@
 **Cause.** A start consumed the marker of the clean stop, and only a recovered replica wrote a new one. A SIGTERM during the start, before the shutdown hook existed, lost it too.
 
 **Fix.** A replica that never had a floor writes the marker again, with its start listed as idle. Peers record 33 starts of each node, and the disk is current if only idle starts follow the marker's.
-The hook is now installed before the start.
+The hook is now installed before the start. The script still failed with that, because a failed `cluster up` killed the other nodes; it now terminates them.
 
 **Rejected on paper.** Accepting any listed start as the previous one lets an old copy prove itself by one idle start. Listing a start as idle when it begins lets a copy of that moment pass after the real disk has committed.
 

@@ -9,6 +9,8 @@
 **Fix.** All of them have a CRC-32C, and the snapshot's manifest has one for each file that is not a table. A replica also checks that RocksDB uses every table file of its snapshot, before compactions start.
 That covers the snapshots of formats 1 to 3, which get their checksums once they have loaded.
 
+The first version failed the second script: the two intact replicas restarted, and waited to hear from the failed one. A cleanly stopped replica no longer waits for that.
+
 **Limit.** A bit that flipped in a term before the upgrade cannot be detected: a crash during a download legitimately leaves a snapshot that contradicts the log.
 
 **Tests.** `DiskDamageTest.truncatedRocksManifestIsDetected`, `flippedSnapshotTermIsDetected` and `flippedIdentityIsDetected` fail without the fix. `FormatVersion3Test.detectsTruncatedRocksManifestWithoutAChecksum` covers old snapshots.

@@ -75,6 +75,16 @@ public record ShardView(
         || (replicas.containsKey(voter) && isEmptyReplica(getReplica(voter)));
   }
 
+  public boolean hasFailedReplica(StoreMember voter) {
+    return nodes
+        .getOrDefault(voter.getAddress(), StoreNodeStatus.getDefaultInstance())
+        .getReplicasList()
+        .stream()
+        .anyMatch(
+            replica ->
+                replica.getShard() == shard && replica.getRole() == ReplicaStatus.Role.FAILED);
+  }
+
   public long getMaxTerm() {
     return replicas.values().stream().mapToLong(ReplicaStatus::getTerm).max().orElse(0);
   }
@@ -129,6 +139,7 @@ public record ShardView(
   public boolean isHealthy() {
     return isConfigurationStable()
         && listStalledVoters().isEmpty()
+        && getReplica(findLeader().orElseThrow()).getDetail().isEmpty()
         && getNewestReplica().getVotersList().stream()
             .allMatch(voter -> getReplica(voter).getRole() != ReplicaStatus.Role.RECOVERING);
   }

@@ -38,6 +38,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.util.Environment;
 
 /** A running store node: one listener, and the shard replicas of one data directory. */
 public final class StoreNode implements AutoCloseable {
@@ -93,8 +94,7 @@ public final class StoreNode implements AutoCloseable {
     Path root = dataDirectory.toFile().getCanonicalFile().toPath();
     DataDirectory directory = DataDirectory.open(root, layout, address);
     resources.register(directory::close);
-    // By default every killed process would leave a copy of the library in the temporary directory.
-    NativeLibraryLoader.getInstance().loadLibrary(root.toString());
+    loadNativeLibrary(root);
     int replicaCount =
         Math.ceilDiv(ShardLayout.REPLICA_COUNT * layout.shardCount(), addresses.size());
     RocksOptions rocksOptions = new RocksOptions(tuning.cacheBytes(), replicaCount);
@@ -143,6 +143,17 @@ public final class StoreNode implements AutoCloseable {
         new StoreServer(
             listenerRuntime, new ReplicatedBackend(context, replicas, supervisor, dispatcher));
     supervisor.start(() -> listenerRuntime.listen(address, server));
+  }
+
+  /** By default every killed process would leave a copy in the temporary directory. */
+  private static void loadNativeLibrary(Path root) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(root.toString());
+    } catch (IOException | RuntimeException | UnsatisfiedLinkError _) {
+      // The disk is full, or is mounted with noexec.
+      var _ = root.resolve(Environment.getJniLibraryFileName("rocksdb")).toFile().delete();
+      NativeLibraryLoader.getInstance().loadLibrary(null);
+    }
   }
 
   private static void checkAddresses(String address, List<String> addresses) {

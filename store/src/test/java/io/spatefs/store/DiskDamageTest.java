@@ -94,12 +94,13 @@ class DiskDamageTest {
 
   @Test
   void flippedSnapshotTermIsDetected() throws IOException {
-    cluster.stopNodes(0);
+    cluster.stopNodes(0, 1, 2);
     Path file = listSnapshotFiles("__raft_snapshot_meta").getFirst();
     // The term precedes the tag and the length of the first voter.
     flipBit(file, content -> content.indexOf("127.0.0.1") - 3);
-    cluster.startInProcess(0);
+    cluster.startInProcess(0, 1, 2);
     waitUntilFailed(file.toString());
+    cluster.waitUntil(StoreStatus::isAvailable);
   }
 
   @Test

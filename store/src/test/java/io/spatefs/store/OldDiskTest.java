@@ -188,6 +188,19 @@ class OldDiskTest {
   }
 
   @Test
+  void vouchingSurvivesTheReopeningOfAReplica() throws IOException {
+    cluster.stopNodes(0, 1, 2);
+    // The replica of node 1 fails once, at its first vote, which deletes this directory.
+    Path obstacle =
+        Files.createDirectory(cluster.getDataDirectory(1).resolve("shard-0/vote/raft_meta.tmp"));
+    cluster.startInProcess(0, 1);
+    cluster.getAdmin().forceRecovery(cluster.getAddress(0));
+    cluster.getAdmin().forceRecovery(cluster.getAddress(1));
+    cluster.waitUntil(StoreStatus::isAvailable);
+    assertThat(obstacle).doesNotExist();
+  }
+
+  @Test
   void completedReplacementAndRemovalCanBeRepeated() {
     ReplicaMover mover = new ReplicaMover(cluster.getAdmin(), _ -> {});
     cluster.startInProcess(3);

@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.util.Environment;
 
 /** Each way to misconfigure a node gives an error that names the cause. */
 class StoreNodeTest {
@@ -90,6 +92,20 @@ class StoreNodeTest {
     cluster.startInProcess(0);
     assertStartFails(cluster.getSettings(), 0, 1, "cannot listen on");
     assertStartFails(cluster.getSettings(), 0, 0, "in use by another store node");
+  }
+
+  @Test
+  void startsIfItCannotWriteTheNativeLibraryToItsDisk() throws IOException {
+    cluster.startInProcess(0);
+    cluster.stopNodes(0);
+    Path library =
+        cluster.getDataDirectory(0).resolve(Environment.getJniLibraryFileName("rocksdb"));
+    Files.deleteIfExists(library);
+    Files.createDirectories(library.resolve("child"));
+    cluster.startProcess(
+        0, List.of("-Xmx512m", "-Djava.io.tmpdir=" + cluster.getConfigFile().getParent()));
+    assertThat(cluster.waitUntil(status -> !status.nodes().isEmpty()).nodes())
+        .containsOnlyKeys(cluster.getAddress(0));
   }
 
   @Test

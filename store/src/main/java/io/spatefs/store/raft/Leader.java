@@ -138,7 +138,9 @@ final class Leader {
   boolean handleTick() {
     boolean commitIndexChanged = applier.getCommitIndex() != commitIndexAtLastTick;
     commitIndexAtLastTick = applier.getCommitIndex();
-    replicators.values().forEach(replicator -> replicator.handleTick(commitIndexChanged));
+    replicators.forEach(
+        (member, replicator) ->
+            replicator.handleTick(commitIndexChanged, context.isTransmitting().test(member)));
     if (successor != null && --transferTicksLeft <= 0) {
       successor = null;
     }

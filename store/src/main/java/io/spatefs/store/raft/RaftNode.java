@@ -43,6 +43,11 @@ public final class RaftNode {
     /** The response, if any, goes to {@link #handleResponse} of the same replica. */
     void sendRequest(RaftMessage.Builder request);
 
+    /** Returns whether the responses of {@code member} wait behind a large request of any shard. */
+    default boolean isTransmitting(StoreMember member) {
+      return false;
+    }
+
     /** The replica has stopped after an error of its storage or state machine. */
     void onFailure(Throwable cause);
   }
@@ -97,7 +102,8 @@ public final class RaftNode {
             log,
             applier,
             workers,
-            (member, request) -> host.sendRequest(request.setSender(self).setReceiver(member)));
+            (member, request) -> host.sendRequest(request.setSender(self).setReceiver(member)),
+            host::isTransmitting);
     election = new Election(context, gate, loop.getRandom(), new RoleChanges());
   }
 

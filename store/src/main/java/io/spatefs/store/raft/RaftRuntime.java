@@ -127,6 +127,11 @@ public final class RaftRuntime implements AutoCloseable {
     }
 
     @Override
+    public boolean isTransmitting(StoreMember member) {
+      return context.transport().isTransmitting(member.getAddress());
+    }
+
+    @Override
     public void onFailure(Throwable cause) {
       failureListener.accept(cause);
     }

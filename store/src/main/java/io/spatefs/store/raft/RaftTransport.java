@@ -56,6 +56,14 @@ public final class RaftTransport {
     links.computeIfAbsent(address, Link::new).sendRequest(request);
   }
 
+  /** Returns whether a large request still explains the silence of {@code address}. */
+  boolean isTransmitting(String address) {
+    Link link = links.get(address);
+    return link != null
+        && link.unansweredCount > 0
+        && loop.getMonotonicNanos() - link.silentSinceNanos < link.getTransmissionNanos();
+  }
+
   private final class Link implements Network.Handler {
     private final String address;
     private final Connection connection;
@@ -76,8 +84,11 @@ public final class RaftTransport {
       long silentNanos = lastRequestNanos - silentSinceNanos;
       return unansweredCount >= MIN_UNANSWERED_COUNT
           && silentNanos > RECONNECT_AFTER_NANOS
-          && silentNanos
-              > RECONNECT_AFTER_NANOS + MAX_NANOS_PER_BYTE * Collections.max(inflightByteCounts);
+          && silentNanos > RECONNECT_AFTER_NANOS + getTransmissionNanos();
+    }
+
+    long getTransmissionNanos() {
+      return MAX_NANOS_PER_BYTE * Collections.max(inflightByteCounts);
     }
 
     void sendRequest(RaftMessage.Builder request) {

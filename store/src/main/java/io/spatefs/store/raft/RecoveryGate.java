@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * LostVoterTracker}), or if this disk is proven current: it stopped cleanly in the last start that
  * a peer has recorded, not counting starts in which it had no floor.
  *
- * <p>An empty replica may have lost any promise, so it counts as a disk that is gone.
+ * <p>An empty replica may have lost any promise, so it counts as a disk that is gone. A current
+ * disk does not wait for a failed replica either.
  */
 public final class RecoveryGate {
   private static final LogId EMPTY_LOG = new LogId(0, 0);
@@ -86,7 +87,9 @@ public final class RecoveryGate {
         .forEach(status -> accountedFor.add(status.getLostVoter()));
     if (isDiskCurrent(shard, heard.keySet())) {
       provenCurrent = true;
-      voters.stream().filter(shard::hasLostReplica).forEach(accountedFor::add);
+      voters.stream()
+          .filter(voter -> shard.hasLostReplica(voter) || shard.hasFailedReplica(voter))
+          .forEach(accountedFor::add);
     }
     if (hasMajority(newest.getVotersList(), accountedFor)
         && hasMajority(newest.getOldVotersList(), accountedFor)) {

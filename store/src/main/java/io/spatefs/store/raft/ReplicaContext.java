@@ -3,6 +3,7 @@ package io.spatefs.store.raft;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.StoreMember;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** What the roles of one {@link RaftNode} share. {@code sender} sends a request to a member. */
 record ReplicaContext(
@@ -11,7 +12,8 @@ record ReplicaContext(
     RaftLog log,
     LogApplier applier,
     Workers workers,
-    BiConsumer<StoreMember, RaftMessage.Builder> sender) {
+    BiConsumer<StoreMember, RaftMessage.Builder> sender,
+    Predicate<StoreMember> isTransmitting) {
   long getTerm() {
     return log.getVote().getTerm();
   }

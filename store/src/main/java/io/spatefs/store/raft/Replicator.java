@@ -67,8 +67,9 @@ final class Replicator {
   }
 
   /** {@code commitIndexChanged} tells whether the follower may have entries to apply. */
-  void handleTick(boolean commitIndexChanged) {
-    ticksSinceResponse = Math.min(ticksSinceResponse + 1, timing.getLeaseTicks());
+  void handleTick(boolean commitIndexChanged, boolean transmitting) {
+    ticksSinceResponse =
+        Math.min(ticksSinceResponse + (transmitting ? 0 : 1), timing.getLeaseTicks());
     boolean upToDate = matchIndex == log.getLastIndex();
     ticksSinceProgress = upToDate ? 0 : ticksSinceProgress + 1;
     if (++ticksSinceRequest >= (upToDate ? timing.getElectionTicks() / 2 : Timing.RETRY_TICKS)

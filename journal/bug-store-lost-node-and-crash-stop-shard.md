@@ -1,0 +1,15 @@
+# Open: one lost node and one restart stop a shard
+
+**Found by** an earlier audit. It has no script. Nothing is lost, and `store vouch` ends the wait.
+
+**Symptom.** B is unreachable, A restarts, and C runs. Two replicas are up, but A waits to hear from B.
+
+**Cause.** A cannot tell whether its disk is an old copy. If it is, A and B may have committed entries that C lacks.
+
+**Why no fix is complete.** Take any state in which B is unreachable. In one continuation C is cut off, B returns, A and B commit, B is cut off, and A restarts from a copy made in that state.
+In the other, A only restarts. A and C see the same in both. So either A and C wait in the second, or A and B may not commit in the first, or a commit is lost.
+
+**Design that was not built.** After B's long silence, the leader commits a configuration in which every quorum needs C, and the gate then accepts C alone.
+That chooses the other wait: if C fails before B is back, A and B stop although neither has restarted, and an operator needs a new way to lift the rule. It would add three states to the change of voters, and remove no wait for simultaneous faults.
+
+**Test.** `UnhealthyNodeTest.shardResumesWhenANodeRestartsAfterAnotherWasLost` is expected to fail.

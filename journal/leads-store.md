@@ -1,0 +1,10 @@
+# Leads of the store's tester
+
+| Lead | Result |
+|---|---|
+| Two simultaneous removals; `vouch` and `salvage` succeed before they act | [Fixed](bug-store-repeated-replace-fails.md) |
+| No start on a full or `noexec` disk | [Fixed](bug-store-does-not-start-on-full-disk.md) |
+| A backup fails if a replica that is newer than its cut becomes the leader | Read: the read is refused with "start again", so nothing is wrong or lost |
+| An invoker passes on outdated `store.addresses` | Not tried. The manual requires the update |
+| Equally overloaded nodes hand over often | Not tried |
+| A salvage from a snapshot whose rows are newer than its log | Not tried |
