@@ -118,7 +118,7 @@ class PostgresFaultTest {
     }
   }
 
-  private static void assertRefused(TestCluster cluster, Future<?> commit, String expectedReason) {
+  static void assertRefused(TestCluster cluster, Future<?> commit, String expectedReason) {
     StoreStatus status =
         cluster.waitUntil(
             polled ->

@@ -84,13 +84,14 @@ class PostgresStoreTest extends MetadataStoreConformance {
   void upgradesFormat1AndRefusesLaterOne(@TempDir Path directory) throws IOException {
     String update =
         "UPDATE spate_shard_1.format SET description = replace(description, 'version %d', 'version %d') RETURNING 1";
-    String query = "SELECT FROM spate_shard_1.format WHERE description LIKE 'format version 3,%'";
+    String query = "SELECT FROM spate_shard_1.format WHERE description LIKE 'format version 4,%'";
     String address = cluster.getAddress(3);
-    Settings settings = cluster.getSettings().with(Setting.STORE_ADDRESSES, address);
-    postgres.executeSql(update.formatted(3, 4));
+    Settings settings =
+        cluster.getSettings().with(Setting.STORE_ADDRESSES, address + "," + cluster.getAddress(0));
+    postgres.executeSql(update.formatted(4, 5));
     assertThatThrownBy(() -> StoreNode.start(settings, address, directory))
-        .hasMessageContainingAll("has format version 4", "expected format version 3");
-    postgres.executeSql(update.formatted(4, 1));
+        .hasMessageContainingAll("has format version 5", "expected format version 4");
+    postgres.executeSql(update.formatted(5, 1));
     assertThat(postgres.executeSql(query)).isFalse();
     StoreNode.start(settings, address, directory).close();
     assertThat(postgres.executeSql(query)).isTrue();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +26,14 @@ final class TestPostgres implements AutoCloseable {
   static final int PRIMARY = 0;
   static final int STANDBY = 1;
 
+  /** In the URL, but it runs only after {@link #createStandby}. */
+  static final int SECOND_STANDBY = 2;
+
   /** PostgreSQL refuses to run as root. */
   private static final boolean NEEDS_OTHER_USER = System.getProperty("user.name").equals("root");
 
   private final Path directory = Files.createTempDirectory("spate-postgres-");
-  private final List<String> addresses = TestCluster.findFreeAddresses(2);
+  private final List<String> addresses = TestCluster.findFreeAddresses(3);
 
   TestPostgres() throws IOException {
     try {
@@ -44,18 +50,38 @@ final class TestPostgres implements AutoCloseable {
     }
     runProgram("initdb", PRIMARY, "--no-sync", "--no-locale", "--auth=trust", "--username=spate");
     startServer(PRIMARY);
+    createStandby(STANDBY, PRIMARY);
+  }
+
+  /** Returns once {@code server} can be a synchronous standby. */
+  void createStandby(int server, int primary) throws IOException {
     runProgram(
         "pg_basebackup",
-        STANDBY,
+        server,
         "--no-sync",
         "--checkpoint=fast",
         "--write-recovery-conf",
-        "--dbname=postgresql://spate@" + addresses.get(PRIMARY));
-    startServer(STANDBY);
-    changeSetting("synchronous_standby_names", "*");
+        "--dbname=postgresql://spate@"
+            + addresses.get(primary)
+            + "?application_name=server"
+            + server);
+    startServer(server);
+    executeSql(primary, "ALTER SYSTEM SET synchronous_standby_names = '*'");
+    executeSql(primary, "SELECT pg_reload_conf()");
     TestCluster.pollUntil(
         "the standby is synchronous",
-        () -> executeSql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"));
+        () ->
+            executeSql(
+                primary,
+                "SELECT FROM pg_stat_replication WHERE sync_state <> 'async' AND application_name = 'server"
+                    + server
+                    + "'"));
+  }
+
+  void requirePassword(String user) throws IOException {
+    Path file = directory.resolve(PRIMARY + "/pg_hba.conf");
+    Files.writeString(file, "host all " + user + " all scram-sha-256\n" + Files.readString(file));
+    changeSetting("work_mem", "5MB");
   }
 
   static boolean isInstalled() {
@@ -111,8 +137,15 @@ final class TestPostgres implements AutoCloseable {
 
   /** Runs {@code sql} on the primary, and returns whether it gave a row. */
   boolean executeSql(String sql) {
-    try (Connection connection =
-            DriverManager.getConnection(getUrl() + "&targetServerType=primary");
+    return executeSql(getUrl() + "&targetServerType=primary", sql);
+  }
+
+  boolean executeSql(int server, String sql) {
+    return executeSql("jdbc:postgresql://" + addresses.get(server) + "/postgres?user=spate", sql);
+  }
+
+  static boolean executeSql(String url, String sql) {
+    try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
       return statement.execute(sql) && statement.getResultSet().next();
     } catch (SQLException e) {
@@ -140,5 +173,13 @@ final class TestPostgres implements AutoCloseable {
       }
     }
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  /** Accepts connections at the address of a stopped server, and answers none. */
+  ServerSocket listenSilently(int server) throws IOException {
+    return new ServerSocket(
+        HostAndPort.fromString(addresses.get(server)).getPort(),
+        50,
+        InetAddress.getLoopbackAddress());
   }
 }

@@ -24,6 +24,10 @@ public enum Setting {
       "store.postgres.urls", null, "Space-separated JDBC URLs; if set, shards live in PostgreSQL."),
   POSTGRES_STANDBY_REQUIRED(
       "store.postgres.standby.required", "true", "Refuse a primary without a synchronous standby."),
+  POSTGRES_FAILOVER_FENCED(
+      "store.postgres.failover.fenced",
+      "false",
+      "A primary is always stopped before a standby is promoted, so a silent host stops no commit."),
 
   // Transport and security.
   SECRET_FILE("secret.file", null, "File with the cluster secret; for servers."),

@@ -1,11 +1,22 @@
 package io.spatefs.store.postgres;
 
+import static io.spatefs.store.postgres.PostgresServer.executeSql;
+import static io.spatefs.store.postgres.PostgresServer.queryText;
+
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.spatefs.store.postgres.PostgresHost.Role;
+import io.spatefs.store.postgres.PrimarySelector.Survey;
+import java.net.InetAddress;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a commit that PostgreSQL reported as successful may be acknowledged.
@@ -13,8 +24,11 @@ import java.time.Duration;
  * <p>A reload of the server's configuration can turn off fsync or synchronous replication at any
  * time, and then releases the commits that wait for a standby without a warning. So each commit is
  * checked after it has returned.
+ *
+ * @param failoverFenced the operator guarantees that no standby is promoted beside a running
+ *     primary
  */
-record DurabilityCheck(boolean standbyRequired) {
+record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolean failoverFenced) {
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofNanos(200_000);
 
@@ -32,9 +46,19 @@ record DurabilityCheck(boolean standbyRequired) {
         EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN
           (SELECT to_regclass(name) FROM unnest('{$shard.partitions,$shard.rows}'::text[]) name))
           AS unlogged,
-        pg_conf_load_time()::text AS load_time, lsn::text, %s AS replicated
+        pg_conf_load_time()::text AS load_time, lsn::text, %s AS replicated,
+        %s AS has_standby, %s AS start_time
       FROM pg_current_wal_flush_lsn() lsn"""
-          .formatted(STANDBY_SQL.formatted("lsn"));
+          .formatted(
+              STANDBY_SQL.formatted("lsn"),
+              STANDBY_SQL.formatted("'0/0'"),
+              PostgresHost.START_TIME_SQL);
+
+  /**
+   * Writes to the log without waiting for a standby, so that a standby's progress proves it alive.
+   */
+  private static final String LOG_WRITE_SQL =
+      "SET LOCAL synchronous_commit = local; UPDATE $shard.format SET description = description";
 
   /** The server could lose a commit. It can still answer reads. */
   static final class NotDurableException extends SQLException {
@@ -45,11 +69,46 @@ record DurabilityCheck(boolean standbyRequired) {
     }
   }
 
-  private record ServerState(String loadTime, String flushedLsn, boolean replicated) {}
+  private record ServerState(
+      String loadTime,
+      String flushedLsn,
+      boolean replicated,
+      boolean hasStandby,
+      String startTime) {}
 
   /** Throws if the server's settings allow it to lose a commit of {@code schema}. */
   void checkSettings(Connection connection, ShardSchema schema) throws SQLException {
     var _ = readValidState(connection, schema);
+  }
+
+  /** Throws if a commit would be refused. Returns whether it would wait for a standby. */
+  boolean probeServer(Connection connection, ShardSchema schema) throws SQLException {
+    ServerState state = readValidState(connection, schema);
+    Survey survey = requireCurrentPrimary(state.startTime);
+    awaitSilentHosts(connection, survey, state.flushedLsn);
+    boolean waiting = standbyRequired && !state.hasStandby;
+    if (!waiting) {
+      // Other nodes may acknowledge commits, and this one may serve their shards later.
+      selector.recordUse(survey);
+    }
+    return waiting;
+  }
+
+  /**
+   * Throws unless the server of {@code pin} still has every acknowledged commit. Needs no standby.
+   */
+  void confirmCut(Connection connection, ShardSchema schema, Connection pin) throws SQLException {
+    String query = "SELECT " + PostgresHost.START_TIME_SQL;
+    String startTime = queryText(pin, query);
+    if (!startTime.equals(queryText(connection, query))) {
+      throw new SQLException("the primary of PostgreSQL has changed");
+    }
+    Survey survey = requireCurrentPrimary(startTime);
+    if (!selector.listSilentStandbys(survey).isEmpty()) {
+      executeSql(connection, schema.qualifySql(LOG_WRITE_SQL));
+      awaitSilentHosts(
+          connection, survey, queryText(connection, "SELECT pg_current_wal_flush_lsn()"));
+    }
   }
 
   /**
@@ -63,7 +122,54 @@ record DurabilityCheck(boolean standbyRequired) {
     if (standbyRequired && !state.replicated) {
       awaitStandby(connection, state.flushedLsn);
     }
+    Survey survey = requireCurrentPrimary(state.startTime);
+    awaitSilentHosts(connection, survey, state.flushedLsn);
+    selector.recordUse(survey);
     return state.loadTime.equals(loadTime);
+  }
+
+  private Survey requireCurrentPrimary(String startTime) throws SQLException {
+    Survey survey = selector.surveyHosts();
+    if (!survey.getPrimaryState().detail().equals(startTime)) {
+      throw new SQLException("the primary of PostgreSQL is now " + survey.primary());
+    }
+    return survey;
+  }
+
+  /** A silent host may have been promoted, unless it still replicates the log up to {@code lsn}. */
+  private void awaitSilentHosts(Connection connection, Survey survey, String lsn)
+      throws SQLException {
+    if (failoverFenced) {
+      return;
+    }
+    for (PostgresHost host : selector.listSilentStandbys(survey)) {
+      Set<InetAddress> addresses = host.resolveAddresses();
+      // The primary knows only the address of a standby, which several hosts may share.
+      long hostCount =
+          Stream.concat(
+                  selector.listSilentStandbys(survey).stream(),
+                  survey.listHosts(Role.STANDBY).stream())
+              .filter(
+                  other ->
+                      other.equals(host)
+                          || !Collections.disjoint(addresses, other.resolveAddresses()))
+              .count();
+      String addressList =
+          addresses.stream()
+              .map(address -> address.getHostAddress().replaceAll("%.*", ""))
+              .collect(Collectors.joining(","));
+      if (!awaitRow(
+          connection,
+          "SELECT FROM pg_stat_replication WHERE sync_state <> 'async' AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('{%s}'::inet[]) HAVING count(*) >= %s"
+              .formatted(addressList, hostCount),
+          lsn)) {
+        throw new NotDurableException(
+            "the PostgreSQL host "
+                + host
+                + " does not answer, and may have been promoted; bring it back, remove it from store.postgres.urls, or see store.postgres.failover.fenced: "
+                + Objects.requireNonNull(survey.states().get(host)).detail());
+      }
+    }
   }
 
   private ServerState readValidState(Connection connection, ShardSchema schema)
@@ -93,7 +199,11 @@ record DurabilityCheck(boolean standbyRequired) {
                 + connection.getMetaData().getUserName());
       }
       return new ServerState(
-          row.getString("load_time"), row.getString("lsn"), row.getBoolean("replicated"));
+          row.getString("load_time"),
+          row.getString("lsn"),
+          row.getBoolean("replicated"),
+          row.getBoolean("has_standby"),
+          row.getString("start_time"));
     }
   }
 
@@ -102,19 +212,25 @@ record DurabilityCheck(boolean standbyRequired) {
    * {@code lsn} may include later commits of other sessions, which are still being replicated.
    */
   private static void awaitStandby(Connection connection, String lsn) throws SQLException {
+    if (!awaitRow(connection, "SELECT WHERE " + STANDBY_SQL.formatted("?::pg_lsn"), lsn)) {
+      throw new NotDurableException("no synchronous standby of PostgreSQL has flushed the commit");
+    }
+  }
+
+  private static boolean awaitRow(Connection connection, String sql, String lsn)
+      throws SQLException {
     long startNanos = System.nanoTime();
-    try (PreparedStatement query =
-        connection.prepareStatement("SELECT WHERE " + STANDBY_SQL.formatted("?::pg_lsn"))) {
+    try (PreparedStatement query = connection.prepareStatement(sql)) {
       query.setString(1, lsn);
       do {
         Uninterruptibles.sleepUninterruptibly(STANDBY_POLL_INTERVAL);
         try (ResultSet row = query.executeQuery()) {
           if (row.next()) {
-            return;
+            return true;
           }
         }
       } while (System.nanoTime() - startNanos < STANDBY_TIMEOUT.toNanos());
     }
-    throw new NotDurableException("no synchronous standby of PostgreSQL has flushed the commit");
+    return false;
   }
 }

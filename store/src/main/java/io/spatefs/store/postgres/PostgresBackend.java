@@ -83,11 +83,9 @@ final class PostgresBackend implements StoreBackend {
         String failure = shards.get(shard).getFailure();
         String refusal = shards.get(shard).getWriteRefusal();
         ReplicaStatus.Role role =
-            !refusal.isEmpty()
-                ? ReplicaStatus.Role.RECOVERING
-                : findLeader(shard).equals(address)
-                    ? ReplicaStatus.Role.LEADER
-                    : ReplicaStatus.Role.FOLLOWER;
+            findLeader(shard).equals(address)
+                ? ReplicaStatus.Role.LEADER
+                : ReplicaStatus.Role.FOLLOWER;
         status
             .addReplicasBuilder()
             .setShard(shard)
@@ -99,15 +97,22 @@ final class PostgresBackend implements StoreBackend {
     responder.accept(status);
   }
 
-  /** Only a misconfigured node sends one, and its request times out. */
+  /** Defers only to a peer with the same list of nodes, because one with another may defer back. */
   private String findLeader(int shard) {
     StoreStatus status = peerStatus;
-    return layout.selectInitialReplicas(shard, addresses).stream()
+    List<String> nodes = layout.selectInitialReplicas(shard, addresses);
+    List<StoreMember> voters = nodes.stream().map(PostgresBackend::createMember).toList();
+    return nodes.stream()
         .filter(
             node ->
                 status == null
                     || shard >= status.shards().size()
-                    || status.shards().get(shard).replicas().containsKey(createMember(node)))
+                    || status
+                        .shards()
+                        .get(shard)
+                        .getReplica(createMember(node))
+                        .getVotersList()
+                        .equals(voters))
         .findFirst()
         .orElse("");
   }

@@ -4,6 +4,7 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.StoreOperation;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,8 @@ final class PostgresShard implements AutoCloseable {
   /** Smaller, because a client without a backlog still waits for the current batch and its own. */
   private static final int MAX_READ_BATCH_COST = 256;
 
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresShard.class);
 
   private interface SqlTask {
@@ -33,6 +36,8 @@ final class PostgresShard implements AutoCloseable {
   private final BatchWorker cutWorker;
   private volatile String failure = "";
   private volatile String writeRefusal = "";
+  private volatile boolean waitingForStandby;
+  private long probeNanos = System.nanoTime();
 
   PostgresShard(ShardSchema schema, EventLoop loop) {
     this.schema = schema;
@@ -67,15 +72,22 @@ final class PostgresShard implements AutoCloseable {
 
   /** Returns why the server may not be written, or the empty string. */
   String getWriteRefusal() {
-    return writeRefusal;
+    return writeRefusal.isEmpty() && waitingForStandby
+        ? "commits wait: no synchronous standby of PostgreSQL is connected"
+        : writeRefusal;
   }
 
-  /** Clears the failure and the refusal once their causes are gone. Blocks. */
+  /** Finds failures and refusals, and clears them once their causes are gone. Blocks. */
   void probeServer() {
-    if (!failure.isEmpty() || !writeRefusal.isEmpty()) {
+    if (!failure.isEmpty()
+        || !writeRefusal.isEmpty()
+        || System.nanoTime() - probeNanos >= PROBE_INTERVAL_NANOS) {
+      probeNanos = System.nanoTime();
       runTask(
           connection -> {
-            schema.server().getDurabilityCheck().checkSettings(connection, schema);
+            cuts.expireCuts(connection);
+            waitingForStandby =
+                schema.server().getDurabilityCheck().probeServer(connection, schema);
             writeRefusal = "";
           });
     }
@@ -91,6 +103,11 @@ final class PostgresShard implements AutoCloseable {
     Map<Long, List<Call>> readsByCut = new HashMap<>();
     for (Call call : calls) {
       if (call.operation.hasCutStep()) {
+        // The client has sent a delayed hold again, and each would take two connections.
+        if (call.operation.getCutStep() == StoreOperation.CutStep.HOLD
+            && System.nanoTime() - call.submitNanos > ShardCuts.HOLD_TIMEOUT.toNanos()) {
+          continue;
+        }
         runTask(connection -> call.result = cuts.executeStep(connection, call.operation));
       } else {
         readsByCut.computeIfAbsent(call.operation.getCutIndex(), _ -> new ArrayList<>()).add(call);

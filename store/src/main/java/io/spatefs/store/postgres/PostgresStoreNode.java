@@ -11,6 +11,7 @@ import io.spatefs.store.StoreException;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.server.StoreServer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,8 +27,12 @@ import java.util.stream.Stream;
 
 /** A running store node that keeps its shards in PostgreSQL, and has no data of its own. */
 public final class PostgresStoreNode {
-  /** Records that this node has seen the schemas, so that it never creates them again. */
-  private static final String MARKER_NAME = "postgres-formatted";
+  private static final String FILE_PREFIX = "postgres-";
+
+  /**
+   * Has the id of the store that this node has served, so that it never creates the schemas again.
+   */
+  private static final String MARKER_NAME = FILE_PREFIX + "formatted";
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
   private static final long POLL_INTERVAL_MILLIS = 100;
@@ -39,7 +44,7 @@ public final class PostgresStoreNode {
   }
 
   /**
-   * Returns once the node listens. Every server must be reachable. The caller closes {@code
+   * Returns once the node listens. Every primary must be reachable. The caller closes {@code
    * resources} to stop the node, also after a failed start.
    */
   public static void start(
@@ -77,7 +82,10 @@ public final class PostgresStoreNode {
     Path marker = dataDirectory.resolve(MARKER_NAME);
     DurableFiles.createDirectory(dataDirectory);
     try (Stream<Path> files = Files.list(dataDirectory)) {
-      if (files.anyMatch(file -> !file.equals(marker) && Files.isRegularFile(file))) {
+      if (files.anyMatch(
+          file ->
+              !String.valueOf(file.getFileName()).startsWith(FILE_PREFIX)
+                  && Files.isRegularFile(file))) {
         throw new ConfigurationException(
             "store.postgres.urls is set, but "
                 + dataDirectory
@@ -89,7 +97,12 @@ public final class PostgresStoreNode {
         PostgresShard.MAX_POOLED_CONNECTIONS * Math.ceilDiv(layout.shardCount(), urls.size());
     List<PostgresServer> servers = new ArrayList<>();
     for (String url : urls) {
-      PostgresServer server = new PostgresServer(settings, url, poolSize);
+      PostgresServer server =
+          new PostgresServer(
+              settings,
+              url,
+              poolSize,
+              dataDirectory.resolve(FILE_PREFIX + "timeline-" + servers.size()));
       resources.register(server::close);
       servers.add(server);
     }
@@ -100,9 +113,10 @@ public final class PostgresStoreNode {
     for (ShardSchema schema : schemas) {
       checkDurability(schema);
     }
-    ShardSchema.openSchemas(schemas, Files.exists(marker));
-    Files.write(marker, new byte[0]);
-    DurableFiles.syncPath(dataDirectory);
+    String knownId = Files.notExists(marker) ? null : Files.readString(marker).strip();
+    String storeId = ShardSchema.openSchemas(schemas, knownId);
+    SchemaOwner.fromSettings(settings).claimSchema(schemas.getFirst(), storeId.equals(knownId));
+    DurableFiles.replaceFile(marker, storeId.getBytes(StandardCharsets.UTF_8));
     return schemas;
   }
 

@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,11 +17,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts of one shard. A hold is a table lock, and a pinned state is an exported snapshot. The
- * server's idle timeouts end both if this node freezes. One thread executes the steps.
+ * server's idle timeouts end both if this node freezes. One thread executes the steps, and another
+ * expires cuts.
  */
 final class ShardCuts {
+  static final Duration HOLD_TIMEOUT = Duration.ofSeconds(1);
+
   private static final String HOLD_SQL =
-      "SET idle_in_transaction_session_timeout = '1s'; LOCK $shard.partitions IN SHARE MODE";
+      "SET idle_in_transaction_session_timeout = "
+          + HOLD_TIMEOUT.toMillis()
+          + "; LOCK $shard.partitions IN SHARE MODE";
+  private static final String LOCK_TIMEOUT_STATE = "55P03";
+
+  /** A restart of the server ends all pins, and it then uses the names of their snapshots again. */
+  private static final String LIVE_CUT_SQL =
+      "renewal_time > greatest(pg_postmaster_start_time(), now() - interval '5min')";
+
   private static final String PIN_SQL =
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET idle_in_transaction_session_timeout = '5min'";
   private static final long MAX_CUT_INDEX = 1L << 59;
@@ -36,7 +48,8 @@ final class ShardCuts {
     this.schema = schema;
   }
 
-  StoreResult.Builder executeStep(Connection connection, StoreOperation operation)
+  /** Returns null if the step must be sent again. */
+  StoreResult.@Nullable Builder executeStep(Connection connection, StoreOperation operation)
       throws SQLException {
     long cutIndex = operation.getCutIndex();
     boolean valid =
@@ -45,17 +58,22 @@ final class ShardCuts {
             cutIndex = holdWrites(connection);
             yield true;
           }
-          case RESUME -> {
-            try (Connection hold = holds.remove(cutIndex)) {
-              yield touchSession(hold);
-            }
-          }
-          case RENEW -> touchSession(pins.get(cutIndex));
+          case RESUME -> resumeWrites(connection, cutIndex);
+          case RENEW ->
+              !queryText(
+                      connection,
+                      schema.qualifySql(
+                          "UPDATE $shard.cuts SET renewal_time = now() WHERE cut_index = %s AND %s RETURNING 1"
+                              .formatted(cutIndex, LIVE_CUT_SQL)))
+                  .isEmpty();
           default -> {
             dropCut(connection, cutIndex);
             yield true;
           }
         };
+    if (operation.getCutStep() == StoreOperation.CutStep.HOLD && cutIndex == 0) {
+      return null;
+    }
     return valid ? StoreResult.newBuilder().setCutIndex(cutIndex) : createExpiredResult();
   }
 
@@ -64,7 +82,11 @@ final class ShardCuts {
     String snapshot =
         queryText(
             connection,
-            schema.qualifySql("SELECT snapshot FROM $shard.cuts WHERE cut_index = " + cutIndex));
+            schema.qualifySql(
+                "SELECT snapshot FROM $shard.cuts WHERE cut_index = "
+                    + cutIndex
+                    + " AND "
+                    + LIVE_CUT_SQL));
     if (snapshot.isEmpty()) {
       calls.forEach(expired -> expired.result = createExpiredResult());
       return;
@@ -87,24 +109,65 @@ final class ShardCuts {
     connection.setAutoCommit(true);
   }
 
-  private long holdWrites(Connection connection) throws SQLException {
-    for (long oldIndex : pins.keySet()) {
-      if (!touchSession(pins.get(oldIndex))) {
-        dropCut(connection, oldIndex);
+  /** Keeps this node's pins while any node renews their cuts, and ends the others. */
+  void expireCuts(Connection connection) throws SQLException {
+    for (long cutIndex : pins.keySet()) {
+      // A cut that was never resumed has no client that knows of it.
+      String condition =
+          holds.containsKey(cutIndex) ? "renewal_time > now() - interval '5s'" : LIVE_CUT_SQL;
+      if (queryText(
+                  connection,
+                  schema.qualifySql(
+                      "SELECT 1 FROM $shard.cuts WHERE cut_index = "
+                          + cutIndex
+                          + " AND "
+                          + condition))
+              .isEmpty()
+          || !touchSession(pins.get(cutIndex))) {
+        dropCut(connection, cutIndex);
       }
     }
+  }
+
+  /**
+   * Returns 0 if a commit keeps its locks for too long, as it does while it waits for a standby.
+   */
+  private long holdWrites(Connection connection) throws SQLException {
     long cutIndex = ThreadLocalRandom.current().nextLong(1, MAX_CUT_INDEX);
     Connection pin = schema.server().openTransaction();
-    pins.put(cutIndex, pin);
-    executeSql(pin, PIN_SQL);
-    Connection hold = schema.server().openTransaction();
-    holds.put(cutIndex, hold);
-    executeSql(hold, schema.qualifySql(HOLD_SQL));
-    String snapshot = queryText(pin, "SELECT pg_export_snapshot()");
-    executeSql(
-        connection,
-        schema.qualifySql("INSERT INTO $shard.cuts VALUES (" + cutIndex + ", '" + snapshot + "')"));
-    return cutIndex;
+    try {
+      executeSql(pin, PIN_SQL);
+      Connection hold = schema.server().openTransaction();
+      holds.put(cutIndex, hold);
+      executeSql(hold, schema.qualifySql(HOLD_SQL));
+      String snapshot = queryText(pin, "SELECT pg_export_snapshot()");
+      executeSql(
+          connection,
+          schema.qualifySql(
+              "INSERT INTO $shard.cuts VALUES (" + cutIndex + ", '" + snapshot + "', now())"));
+      pins.put(cutIndex, pin);
+      return cutIndex;
+    } catch (SQLException e) {
+      try (pin;
+          Connection _ = holds.remove(cutIndex)) {
+        if (LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
+          return 0;
+        }
+        throw e;
+      }
+    }
+  }
+
+  private boolean resumeWrites(Connection connection, long cutIndex) throws SQLException {
+    Connection pin = pins.get(cutIndex);
+    try (Connection hold = holds.remove(cutIndex)) {
+      if (pin == null || !touchSession(hold)) {
+        return false;
+      }
+    }
+    // A hold on a deposed primary has held nothing.
+    schema.server().getDurabilityCheck().confirmCut(connection, schema, pin);
+    return true;
   }
 
   private void dropCut(Connection connection, long cutIndex) throws SQLException {

@@ -3,6 +3,7 @@ package io.spatefs.store.postgres;
 import static io.spatefs.store.postgres.PostgresServer.executeSql;
 import static io.spatefs.store.postgres.PostgresServer.queryText;
 
+import com.google.common.base.Strings;
 import io.spatefs.store.ShardLayout;
 import io.spatefs.store.StoreException;
 import java.sql.Connection;
@@ -10,12 +11,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of one shard. */
 record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
-  /** Earlier versions have a subset of the rows, so an upgrade changes only the description. */
-  private static final int FORMAT_VERSION = 3;
+  /** Earlier versions have a subset of the rows, and lack some columns of the other tables. */
+  private static final int FORMAT_VERSION = 4;
 
   /** Replaces {@code $shard} by the name of this schema. */
   String qualifySql(String sql) {
@@ -25,10 +28,14 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
   /**
    * Checks the format of all shards, and creates the missing ones if the store has never been used.
    * A missing shard of a used store is lost data or a wrong URL, and must not read as empty.
+   *
+   * @param knownId null if this node is new, and empty if it has served only an earlier format
+   * @return the id of the store
    */
-  static void openSchemas(List<ShardSchema> schemas, boolean formattedBefore) throws SQLException {
+  static String openSchemas(List<ShardSchema> schemas, @Nullable String knownId)
+      throws SQLException {
     List<ShardSchema> missing = new ArrayList<>();
-    boolean used = formattedBefore;
+    boolean used = knownId != null;
     for (ShardSchema schema : schemas) {
       try (Connection connection = schema.server.borrowConnection()) {
         if (schema.checkFormat(connection)) {
@@ -46,26 +53,55 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     for (ShardSchema schema : missing) {
       schema.createTables(used);
     }
+    String storeId = Strings.nullToEmpty(knownId);
     for (ShardSchema schema : schemas) {
-      schema.upgradeFormat();
+      String actualId =
+          schema.upgradeFormat(storeId.isEmpty() ? UUID.randomUUID() : UUID.fromString(storeId));
+      if (!storeId.isEmpty() && !storeId.equals(actualId)) {
+        throw new StoreException(
+            schema.qualifySql(
+                "schema $shard belongs to another store: its id is %s; expected %s; check store.postgres.urls"
+                    .formatted(actualId, storeId)));
+      }
+      storeId = actualId;
     }
+    return storeId;
   }
 
-  /** Makes earlier versions refuse the schema, before it has rows that they would misread. */
-  private void upgradeFormat() throws SQLException {
+  /**
+   * Makes earlier versions refuse the schema, before it has rows that they would misread. Returns
+   * its store id, which is {@code proposedId} if it had none.
+   */
+  private String upgradeFormat(UUID proposedId) throws SQLException {
     try (Connection connection = server.openTransaction()) {
-      executeSql(
-          connection,
-          qualifySql("UPDATE $shard.format SET description = '%s' WHERE description <> '%<s'")
-              .formatted(describeFormat(FORMAT_VERSION)));
+      lockSchema(connection);
+      if (!queryText(connection, qualifySql("SELECT description FROM $shard.format"))
+          .equals(describeFormat(FORMAT_VERSION))) {
+        executeSql(
+            connection,
+            qualifySql(
+                """
+    ALTER TABLE $shard.format REPLICA IDENTITY FULL, ADD IF NOT EXISTS store_id uuid,
+      ADD IF NOT EXISTS key_ids text[], ADD IF NOT EXISTS addresses text[];
+    ALTER TABLE $shard.cuts ADD IF NOT EXISTS renewal_time timestamptz;
+    UPDATE $shard.format SET description = '%s', store_id = coalesce(store_id, '%s')"""
+                    .formatted(describeFormat(FORMAT_VERSION), proposedId)));
+      }
+      String storeId = queryText(connection, qualifySql("SELECT store_id FROM $shard.format"));
       connection.commit();
+      return storeId;
     }
   }
 
+  /** The nodes of a store start at the same time. */
+  private void lockSchema(Connection connection) throws SQLException {
+    executeSql(connection, qualifySql("SELECT pg_advisory_xact_lock(hashtext('$shard'))"));
+  }
+
+  /** Creates format 3, which {@link #upgradeFormat} completes. */
   private void createTables(boolean storeUsed) throws SQLException {
     try (Connection connection = server.openTransaction()) {
-      // The nodes of a new store start at the same time.
-      executeSql(connection, qualifySql("SELECT pg_advisory_xact_lock(hashtext('$shard'))"));
+      lockSchema(connection);
       if (checkFormat(connection)) {
         return;
       }
@@ -90,7 +126,7 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
         PRIMARY KEY (table_number, partition, key));
       CREATE UNLOGGED TABLE $shard.cuts (cut_index bigint PRIMARY KEY, snapshot text NOT NULL)
       """,
-                  describeFormat(FORMAT_VERSION),
+                  describeFormat(3),
                   layout.getFirstPartition(shard),
                   layout.getFirstPartition(shard + 1) - 1)));
       connection.commit();

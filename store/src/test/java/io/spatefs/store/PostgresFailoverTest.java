@@ -1,0 +1,144 @@
+package io.spatefs.store;
+
+import static io.spatefs.store.BlockingStore.createCommit;
+import static io.spatefs.store.BlockingStore.createPut;
+import static io.spatefs.store.MetadataStore.CommitResult.DURABLE;
+import static io.spatefs.store.TestPostgres.PRIMARY;
+import static io.spatefs.store.TestPostgres.SECOND_STANDBY;
+import static io.spatefs.store.TestPostgres.STANDBY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+class PostgresFailoverTest {
+  private static final String SESSIONS = " FROM pg_stat_activity WHERE application_name = 'spate'";
+
+  @TempDir Path directory = Path.of("");
+  private TestPostgres postgres;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    postgres = new TestPostgres();
+  }
+
+  @AfterEach
+  void stopServers() throws IOException {
+    postgres.close();
+  }
+
+  private TestCluster startCluster(String url) throws IOException {
+    var cluster =
+        new TestCluster(
+            directory, 3, "partition.count=1", "store.shard.count=1", "store.postgres.urls=" + url);
+    cluster.startInProcess(0);
+    return cluster;
+  }
+
+  @Test
+  void deposedPrimaryWithAnotherStandbyCannotCommit() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      TestCluster.pollUntil(
+          "the standby has the claim",
+          () ->
+              postgres.executeSql(
+                  PRIMARY,
+                  "SELECT FROM pg_stat_replication HAVING min(flush_lsn) >= pg_current_wal_flush_lsn()"));
+      postgres.promoteStandby();
+      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1, createPut("a", "1")));
+      PostgresFaultTest.assertRefused(cluster, commit, "no synchronous_standby_names");
+    }
+  }
+
+  @Test
+  void returnedPrimaryGetsNeitherCommitsNorCuts() throws IOException {
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      BlockingStore store = cluster.getStore();
+      store.claim(0, 0, 1);
+      postgres.stopServer(PRIMARY);
+      postgres.promoteStandby();
+      postgres.createStandby(SECOND_STANDBY, STANDBY);
+      assertThat(store.commit(0, 1, 1)).isEqualTo(DURABLE);
+
+      postgres.startServer(PRIMARY);
+      postgres.executeSql(STANDBY, "SELECT pg_terminate_backend(pid)" + SESSIONS);
+      try (StoreCut cut = cluster.getAdmin().openCut()) {
+        assertThat(cut.readState(0).getSequence()).isOne();
+      }
+      assertThat(store.commit(0, 1, 2)).isEqualTo(DURABLE);
+
+      cluster.stopNodes(0);
+      postgres.stopServer(STANDBY);
+      assertThatThrownBy(() -> cluster.startInProcess(0)).hasStackTraceContaining("timeline 2");
+    }
+  }
+
+  @Test
+  void silentHostStopsCommitsButNotTheStart() throws IOException {
+    var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    String address = "127.0.0.1:" + silent.getLocalPort();
+    try (silent;
+        TestCluster cluster = startCluster(postgres.getUrl().replace("//", "//" + address + ","))) {
+      var commit = cluster.getStore().submitCommit(createCommit(0, 0, 1));
+      PostgresFaultTest.assertRefused(cluster, commit, address + " does not answer");
+      silent.close();
+      assertThat(commit).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void standbyOutageIsReportedAndLeaksNoConnectionOfACut() throws IOException {
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      postgres.stopServer(STANDBY);
+      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
+      TestCluster.pollUntil(
+          "the commit waits",
+          () -> postgres.executeSql("SELECT" + SESSIONS + " AND wait_event = 'SyncRep'"));
+      var cut = CompletableFuture.runAsync(() -> cluster.getAdmin().openCut().close());
+      TestCluster.pollUntil(
+          "a second hold waits",
+          () ->
+              postgres.executeSql(
+                  "SELECT"
+                      + SESSIONS
+                      + " HAVING max(query_start) FILTER (WHERE wait_event = 'relation') - min(query_start) FILTER (WHERE wait_event = 'SyncRep') > '5s'"));
+      String problems = cluster.getAdmin().getStatus().describeProblems().toString();
+      postgres.startServer(STANDBY);
+      cut.join();
+      assertThat(commit.join()).isEqualTo(DURABLE);
+      TestCluster.pollUntil(
+          "no transaction stays open",
+          () -> !postgres.executeSql("SELECT" + SESSIONS + " AND state LIKE 'idle in%'"));
+      assertThat(problems).contains("no synchronous standby");
+    }
+  }
+
+  @Test
+  void silentFormerPrimaryStopsNoCommit() throws IOException {
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      cluster.stopNodes(0);
+      postgres.stopServer(PRIMARY);
+      try (var _ = postgres.listenSilently(PRIMARY)) {
+        postgres.promoteStandby();
+        postgres.createStandby(SECOND_STANDBY, STANDBY);
+        cluster.startInProcess(0);
+        assertThat(cluster.getStore().commit(0, 1, 1)).isEqualTo(DURABLE);
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.spatefs.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.ReplicaStatus;
+import io.spatefs.protocol.wire.StoreOperation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has a database of its own. */
+@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+class PostgresSetupTest {
+  private static TestPostgres postgres;
+
+  @TempDir Path directory = Path.of("");
+
+  @BeforeAll
+  static void startServers() throws IOException {
+    postgres = new TestPostgres();
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    postgres.close();
+  }
+
+  /** Returns its URL. */
+  private static String createDatabase(String name) {
+    postgres.executeSql("CREATE DATABASE " + name);
+    return postgres.getUrl().replace("/postgres?", "/" + name + "?");
+  }
+
+  private TestCluster createCluster(String name, String urls) throws IOException {
+    return new TestCluster(
+        Files.createDirectory(directory.resolve(name)),
+        3,
+        "partition.count=3",
+        "store.shard.count=3",
+        "store.postgres.urls=" + urls);
+  }
+
+  @Test
+  void refusesTheSchemasOfAnotherClusterAndAMixtureOfTwoStores() throws IOException {
+    String firstUrl = createDatabase("first");
+    String secondUrl = createDatabase("second");
+    try (TestCluster first = createCluster("first", firstUrl);
+        TestCluster second = createCluster("second", secondUrl);
+        TestCluster intruder = createCluster("intruder", firstUrl)) {
+      first.startInProcess(0);
+      second.startInProcess(0);
+      assertThatThrownBy(() -> intruder.startInProcess(0)).hasMessageContaining("another cluster");
+      Settings mixed = first.getSettings().with(Setting.POSTGRES_URLS, firstUrl + " " + secondUrl);
+      assertThatThrownBy(
+              () -> StoreNode.start(mixed, first.getAddress(1), directory.resolve("mixed")).close())
+          .hasMessageContaining("another store");
+    }
+  }
+
+  @Test
+  void readsThePasswordOfEachHostFromThePasswordFile() throws IOException {
+    String url = createDatabase("passwords").replace("user=spate", "user=ada");
+    postgres.executeSql("CREATE USER ada SUPERUSER PASSWORD 'example'");
+    postgres.requirePassword("ada");
+    Path file = Files.writeString(directory.resolve("pgpass"), "127.0.0.1:*:*:ada:example\n");
+    Files.setAttribute(file, "unix:mode", 0600);
+    System.setProperty("org.postgresql.pgpassfile", file.toString());
+    try (TestCluster cluster = createCluster("cluster", url)) {
+      cluster.startInProcess(0);
+      assertThat(cluster.getStore().readState(0).getEpoch()).isZero();
+    } finally {
+      System.clearProperty("org.postgresql.pgpassfile");
+    }
+  }
+
+  @Test
+  void startsInAPublishedDatabase() throws IOException {
+    String url = createDatabase("published");
+    TestPostgres.executeSql(url, "CREATE PUBLICATION everything FOR ALL TABLES");
+    try (TestCluster cluster = createCluster("cluster", url)) {
+      cluster.startInProcess(0, 1);
+      assertThat(cluster.getStore().readState(0).getEpoch()).isZero();
+    }
+  }
+
+  @Test
+  void nodesFormatTogetherUnderRepeatableRead() throws Exception {
+    String url = createDatabase("repeatable");
+    postgres.executeSql(
+        "ALTER DATABASE repeatable SET default_transaction_isolation = 'repeatable read'");
+    try (TestCluster cluster = createCluster("cluster", url);
+        var executor = Executors.newCachedThreadPool()) {
+      List<Future<StoreNode>> starts = new ArrayList<>();
+      try (var blocker = DriverManager.getConnection(url);
+          var statement = blocker.createStatement()) {
+        statement.execute("SELECT pg_advisory_lock(hashtext('spate_shard_0'))");
+        for (int node : List.of(0, 1)) {
+          starts.add(
+              executor.submit(
+                  () ->
+                      StoreNode.start(
+                          cluster.getSettings(),
+                          cluster.getAddress(node),
+                          directory.resolve("node-" + node))));
+        }
+        TestCluster.pollUntil(
+            "both nodes wait",
+            () ->
+                postgres.executeSql("SELECT FROM pg_locks WHERE NOT granted HAVING count(*) = 2"));
+      }
+      assertThat(starts).allSatisfy(start -> start.get().close());
+    }
+  }
+
+  @Test
+  void nodesWithDifferentAddressListsServeEveryShard() throws IOException {
+    try (TestCluster cluster = createCluster("cluster", createDatabase("addresses"))) {
+      cluster.startInProcess(2);
+      Settings changed =
+          cluster
+              .getSettings()
+              .with(
+                  Setting.STORE_ADDRESSES,
+                  String.join(
+                      ",", cluster.getAddress(1), cluster.getAddress(2), cluster.getAddress(3)));
+      try (StoreNode _ =
+          StoreNode.start(changed, cluster.getAddress(1), directory.resolve("changed"))) {
+        // A node that has not polled its peers yet defers to none, so one success proves nothing.
+        for (int epoch = 0; epoch < 100; epoch++) {
+          for (int partition = 0; partition < 3; partition++) {
+            cluster.getStore().claim(partition, epoch, 1);
+          }
+        }
+        assertThat(cluster.getAdmin().getStatus().isAvailable()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void cutOutlivesAChangeOfLeader() throws IOException {
+    try (TestCluster cluster = createCluster("cluster", createDatabase("cuts"))) {
+      cluster.startInProcess(1);
+      try (StoreCut cut = cluster.getAdmin().openCut()) {
+        cluster.startInProcess(0);
+        cluster.waitUntil(
+            status ->
+                status
+                        .shards()
+                        .getFirst()
+                        .getReplica(status.findMember(cluster.getAddress(1)).orElseThrow())
+                        .getRole()
+                    == ReplicaStatus.Role.FOLLOWER);
+        StoreOperation.Builder renewal =
+            StoreOperation.newBuilder()
+                .setCutStep(StoreOperation.CutStep.RENEW)
+                .setCutIndex(Long.parseLong(cut.getToken().replaceAll("-.*", "")));
+        assertThat(cluster.getAdmin().executeOperation(renewal).hasError()).isFalse();
+      }
+    }
+  }
+}
