@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.FileLock;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
+import io.spatefs.protocol.wire.StagedPublication;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -39,7 +40,14 @@ final class StoredTimes {
       case RecordKeys.MAINTENANCE_TAG -> mapLong(value, delayStartMapper);
       case RecordKeys.PIN_SET_TAG -> {
         PinSet pins = Messages.parse(PinSet.parser(), value);
-        yield pins.toBuilder()
+        PinSet.Builder mapped = pins.toBuilder();
+        if (pins.hasIncompleteSinceMicros()
+            && delayStartMapper.applyAsLong(pins.getIncompleteSinceMicros())
+                != pins.getIncompleteSinceMicros()) {
+          // The mapper gives an upper bound, and this time must stay a lower one.
+          mapped.setIncompleteSinceMicros(0);
+        }
+        yield mapped
             .setRenewalMicros(delayStartMapper.applyAsLong(pins.getRenewalMicros()))
             .build()
             .toByteString();
@@ -97,6 +105,10 @@ final class StoredTimes {
       for (ContentWriter.Builder writer : mapped.getContentBuilder().getWritersBuilderList()) {
         writer.setRenewalMicros(delayStartMapper.applyAsLong(writer.getRenewalMicros()));
       }
+    }
+    if (entry.getContent().hasStagedPublication()) {
+      StagedPublication.Builder staged = mapped.getContentBuilder().getStagedPublicationBuilder();
+      staged.setRenewalMicros(delayStartMapper.applyAsLong(staged.getRenewalMicros()));
     }
     if (entry.getLockRow().hasRenewalMicros()) {
       mapped

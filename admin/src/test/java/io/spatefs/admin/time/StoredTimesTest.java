@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.ContentWriter;
 import io.spatefs.protocol.wire.EntryRow;
@@ -14,6 +15,7 @@ import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.LockRow;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.PinSet;
+import io.spatefs.protocol.wire.StagedPublication;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,8 @@ class StoredTimesTest {
                     .addLocks(FileLock.newBuilder().setClosingMicros(delayStartMicros)))
             .setContent(
                 FileContent.newBuilder()
+                    .setStagedPublication(
+                        StagedPublication.newBuilder().setRenewalMicros(delayStartMicros))
                     .addWriters(
                         ContentWriter.newBuilder()
                             .setExpiryMicros(9)
@@ -67,5 +71,15 @@ class StoredTimesTest {
         Garbage.newBuilder().setTimestampMicros(delayStartMicros).build().toByteString(),
         RecordKeys.PIN_SET_TAG,
         PinSet.newBuilder().setRenewalMicros(delayStartMicros).build().toByteString());
+  }
+
+  @Test
+  void incompletePinSetStillCoversTheOpensAfterARepair() throws InvalidProtocolBufferException {
+    ByteString pins = PinSet.newBuilder().setIncompleteSinceMicros(9).build().toByteString();
+    ByteString key = ByteString.copyFrom(new byte[] {RecordKeys.PIN_SET_TAG});
+    assertThat(
+            PinSet.parseFrom(StoredTimes.mapRow(key, pins, _ -> 1, _ -> 2))
+                .getIncompleteSinceMicros())
+        .isLessThanOrEqualTo(1);
   }
 }
