@@ -128,4 +128,17 @@ class BackupRetentionTest {
     assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), contents, backup))
         .hasMessageContaining("belongs to the original cluster");
   }
+
+  @Test
+  void unreadableGenerationIsNeitherSkippedNorDeleted() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    Path manifest = backup.resolve("generation-000002/manifest.json");
+    // ELOOP stands for EACCES and EIO, which a test that runs as root cannot cause.
+    Files.delete(manifest);
+    Files.createSymbolicLink(manifest, manifest);
+    assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), "--verify-only", backup))
+        .hasMessageContaining("generation-000002");
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), backup))
+        .hasMessageContaining("generation-000002");
+  }
 }

@@ -98,7 +98,11 @@ record BackupDirectory(Path root) {
   NavigableMap<Integer, Path> listGenerations() throws IOException {
     NavigableMap<Integer, Path> generations = listNumberedDirectories();
     generations.put(0, root);
-    generations.values().removeIf(directory -> !Manifest.existsIn(directory));
+    for (var directories = generations.values().iterator(); directories.hasNext(); ) {
+      if (!Manifest.existsIn(directories.next())) {
+        directories.remove();
+      }
+    }
     return generations;
   }
 

@@ -3,6 +3,7 @@ package io.spatefs.admin.backup;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.content.ContentException;
+import io.spatefs.client.content.DataRuns;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,6 +27,7 @@ import java.util.zip.CheckedInputStream;
  */
 record BlobArchive(Path root) {
   private static final int TRAILER_BYTES = Integer.BYTES;
+  private static final byte[] ZEROS = new byte[DataRuns.BUFFER_BYTES];
   private static final int OBJECT_MODE = 0400;
   private static final int SUBDIRECTORY_COUNT = 1024;
 
@@ -33,26 +35,36 @@ record BlobArchive(Path root) {
     return fileId + "-" + HexFormat.of().formatHex(key.toByteArray());
   }
 
-  boolean hasObject(long fileId, ByteString key) {
-    return Files.exists(getPath(fileId, key));
+  boolean hasObject(long fileId, ByteString key) throws IOException {
+    return BackupFiles.isPresent(getPath(fileId, key));
   }
 
   /**
-   * Copies {@code source}, and returns its length.
+   * Copies {@code source}, which has {@code length} bytes.
    *
    * @throws IOException only if reading fails. A failure to write is unchecked.
    */
-  long addObject(long fileId, ByteString key, InputStream source, Path temporaryDirectory)
+  void addObject(long fileId, ByteString key, DataRuns source, long length, Path temporaryDirectory)
       throws IOException {
-    CheckedInputStream checked = new CheckedInputStream(source, new CRC32C());
+    CRC32C checksum = new CRC32C();
     try (StagedFile file =
         new StagedFile(
             temporaryDirectory.resolve(getObjectName(fileId, key)), getPath(fileId, key))) {
-      long length = file.appendAll(checked);
-      file.append(
-          ByteBuffer.allocate(TRAILER_BYTES).putInt((int) checked.getChecksum().getValue()).flip());
+      source.visitRuns(
+          (offset, bytes) -> {
+            appendHole(file, offset, checksum);
+            checksum.update(bytes.duplicate());
+            file.append(bytes);
+          });
+      appendHole(file, length, checksum);
+      file.append(ByteBuffer.allocate(TRAILER_BYTES).putInt((int) checksum.getValue()).flip());
       file.publish(OBJECT_MODE);
-      return length;
+    }
+  }
+
+  private static void appendHole(StagedFile file, long endOffset, CRC32C checksum) {
+    for (long count = file.extendTo(endOffset); count > 0; count -= ZEROS.length) {
+      checksum.update(ZEROS, 0, (int) Math.min(count, ZEROS.length));
     }
   }
 

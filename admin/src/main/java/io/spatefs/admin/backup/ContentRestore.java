@@ -98,6 +98,9 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   }
 
   void syncDirectories() throws IOException {
+    if (!replacements.isEmpty()) {
+      new DerivedBlobs(directory.getBlobStore(), keySeed).deleteTemporaryBlobs();
+    }
     for (Path changed : changedDirectories) {
       DurableFiles.syncPath(changed);
     }

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +58,8 @@ record Manifest(
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
-  static boolean existsIn(Path directory) {
-    return Files.exists(directory.resolve(FILE_NAME));
+  static boolean existsIn(Path directory) throws IOException {
+    return BackupFiles.isPresent(directory.resolve(FILE_NAME));
   }
 
   static Manifest readFrom(Path directory) throws IOException {

@@ -2,6 +2,8 @@ package io.spatefs.admin.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.CountingInputStream;
+import io.spatefs.client.content.DataRuns;
 import io.spatefs.protocol.config.FileErrors;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,15 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 
 /**
  * A copy that gets its name once it is complete and synced. Failures to write it are unchecked, so
  * that a full disk ends the command, while an unreadable source is only reported.
  */
 final class StagedFile implements AutoCloseable {
-  private static final int BUFFER_BYTES = 1 << 17;
-  private static final byte[] ZEROS = new byte[BUFFER_BYTES];
 
   private interface WriteStep {
     void run() throws IOException;
@@ -45,20 +44,23 @@ final class StagedFile implements AutoCloseable {
     }
   }
 
-  /** Appends the rest of {@code source}, with holes for runs of zeros. Returns the new length. */
-  long appendAll(InputStream source) throws IOException {
-    // Most files are small, and the first read allocates only what it needs.
-    byte[] buffer = source.readNBytes(BUFFER_BYTES);
-    for (int count = buffer.length;
-        count > 0;
-        count = source.readNBytes(buffer, 0, buffer.length)) {
-      if (Arrays.equals(buffer, 0, count, ZEROS, 0, count)) {
-        length += count;
-      } else {
-        append(ByteBuffer.wrap(buffer, 0, count));
-      }
-    }
-    return length;
+  /** Appends a hole up to {@code endOffset}, and returns its length. */
+  long extendTo(long endOffset) {
+    long holeLength = endOffset - length;
+    length = endOffset;
+    return holeLength;
+  }
+
+  /** Appends the rest of {@code source} to the empty file, with holes for blocks of zeros. */
+  void appendAll(InputStream source) throws IOException {
+    CountingInputStream counted = new CountingInputStream(source);
+    DataRuns.fromStream(counted)
+        .visitRuns(
+            (offset, bytes) -> {
+              extendTo(offset);
+              append(bytes);
+            });
+    extendTo(counted.getCount());
   }
 
   void append(ByteBuffer bytes) {

@@ -6,16 +6,13 @@ import io.spatefs.admin.storage.CutRows;
 import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.CollectionLock;
 import io.spatefs.client.content.DirectoryBlobStore;
-import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +44,6 @@ public final class ContentDirectory {
   /** Returns a store that can open {@code extent}. An adopted source needs no directory. */
   public DirectoryBlobStore getBlobStore(Extent extent) {
     return ExtentMap.isExternal(extent) ? store : getBlobStore();
-  }
-
-  /** Returns all bytes of {@code source}. Reading fails if it has changed. */
-  public InputStream openSource(ExternalSource source) throws IOException {
-    return StoredContents.openExtent(
-        store, 0, Extent.newBuilder().setLength(source.getSize()).setSource(source).build());
   }
 
   /** Returns a text that a copy of the directory does not share, or an empty one if unmounted. */

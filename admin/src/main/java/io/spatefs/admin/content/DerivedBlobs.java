@@ -3,13 +3,18 @@ package io.spatefs.admin.content;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.spatefs.client.content.BlobStore;
 import io.spatefs.client.content.DataRuns;
+import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -18,12 +23,13 @@ import java.util.List;
  */
 public final class DerivedBlobs {
   private static final int SEED_BYTES = 32;
+  private static final int PREFIX_BYTES = ExtentMap.KEY_BYTES / 2;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final BlobStore store;
+  private final DirectoryBlobStore store;
   private final HashFunction hmac;
 
-  public DerivedBlobs(BlobStore store, ByteString seed) {
+  public DerivedBlobs(DirectoryBlobStore store, ByteString seed) {
     this.store = store;
     hmac = Hashing.hmacSha256(seed.toByteArray());
   }
@@ -34,18 +40,48 @@ public final class DerivedBlobs {
     return ByteString.copyFrom(seed);
   }
 
-  /** Writes a durable blob, or none. A {@code label} must always come with the same bytes. */
+  /**
+   * Writes a durable blob, or changes nothing: a command that was paused may write a blob that its
+   * repeat has published. A {@code label} must always come with the same bytes.
+   */
   public List<Extent> writeBlob(long fileId, ByteString label, DataRuns bytes) throws IOException {
     ByteString material = deriveMaterial(label);
     ByteString key = material.substring(0, ExtentMap.KEY_BYTES);
-    store.deleteBlob(fileId, key);
+    ByteString temporaryKey =
+        getTemporaryPrefix()
+            .concat(generateSeed().substring(0, ExtentMap.KEY_BYTES - PREFIX_BYTES));
     try {
-      return StoredContents.writeBlob(
-          store, fileId, key, material.substring(ExtentMap.KEY_BYTES), bytes);
+      List<Extent> extents =
+          StoredContents.writeBlob(
+              store, fileId, temporaryKey, material.substring(ExtentMap.KEY_BYTES), bytes);
+      if (!extents.isEmpty()) {
+        Path path = store.getBlobPath(fileId, key);
+        Files.move(store.getBlobPath(fileId, temporaryKey), path, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(path.resolveSibling(""));
+      }
+      return extents.stream().map(extent -> extent.toBuilder().setBlobKey(key).build()).toList();
     } catch (IOException e) {
-      store.deleteBlob(fileId, key);
+      store.deleteBlob(fileId, temporaryKey);
       throw e;
     }
+  }
+
+  /** Deletes what killed commands left. A command that is still writing a blob then fails. */
+  public void deleteTemporaryBlobs() throws IOException {
+    ByteString prefix = getTemporaryPrefix();
+    // The first bytes of a key select its subdirectory.
+    try (var files =
+        Files.newDirectoryStream(
+            store.getBlobPath(0, prefix).resolveSibling(""),
+            "*-" + HexFormat.of().formatHex(prefix.toByteArray()) + "*")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private ByteString getTemporaryPrefix() {
+    return deriveMaterial(ByteString.copyFromUtf8("temporary")).substring(0, PREFIX_BYTES);
   }
 
   public void deleteBlob(long fileId, ByteString label) throws IOException {

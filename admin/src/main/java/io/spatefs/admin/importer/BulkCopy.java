@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ImportPlan;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 
@@ -44,7 +45,16 @@ final class BulkCopy {
     }
   }
 
+  void deleteTemporaryBlobs() {
+    try {
+      blobs.deleteTemporaryBlobs();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void deleteBlobs() {
+    deleteTemporaryBlobs();
     TaskForker.runRange(
         threadCount,
         0,

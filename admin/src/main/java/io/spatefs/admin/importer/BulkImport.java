@@ -17,6 +17,7 @@ import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.Timestamps;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
@@ -27,6 +28,7 @@ import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreCut;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -49,6 +51,7 @@ public final class BulkImport {
   private final ImportJob job;
   private final ImportDestination destination;
   private final ProgressMeter progress;
+  private final long startMicros = Timestamps.toMicros(Instant.now());
 
   public BulkImport(OfflineStore store, ImportJob job) {
     this.store = store;
@@ -99,6 +102,9 @@ public final class BulkImport {
           0,
           rows.getPartitionCount(),
           partition -> pollUntilPresent(partition, () -> rows.readRow(partition, markerKey)));
+      if (copy != null) {
+        copy.deleteTemporaryBlobs();
+      }
       publishTop(plan, clearRemovableFlags(plan.getTop()));
       progress.addCount(1);
     }
@@ -134,7 +140,7 @@ public final class BulkImport {
               .setGroupDepth(DirectoryPlacement.selectGroupDepth(source))
               .setKeySeed(job.copied() ? DerivedBlobs.generateSeed() : ByteString.EMPTY)
               .setTop(
-                  source.getTopAttributes().toBuilder()
+                  limitCtime(source.getTopAttributes().toBuilder())
                       // The hashes below continue this path, even if an ancestor was renamed.
                       .setPlacement(
                           Placement.newBuilder()
@@ -172,6 +178,7 @@ public final class BulkImport {
         source.visitChildren(
             directory,
             (index, name, attributes) -> {
+              limitCtime(attributes);
               byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
               if (attributes.getType() == EntryType.DIRECTORY) {
                 attributes.setChildPartition(childPartitions.applyAsInt(nameBytes));
@@ -254,6 +261,11 @@ public final class BulkImport {
               .build()
               .toByteString());
     }
+  }
+
+  /** The ctime of a source entry is its mtime, which may be in the future. */
+  private EntryRow.Builder limitCtime(EntryRow.Builder entry) {
+    return entry.setCtimeMicros(Math.min(entry.getCtimeMicros(), startMicros));
   }
 
   static void addPlanRow(PartitionLoader loader, ImportPlan plan) {

@@ -120,7 +120,7 @@ final class SourceOptions {
                 Objects.requireNonNull(listing),
                 listedDirectory == null
                     ? null
-                    : new ListedFiles(listedDirectory, adoption, progress::printMessage),
+                    : new ListedFiles(listedDirectory, adoption, copy, progress::printMessage),
                 progress::printMessage);
     Path directory = getSourceDirectory();
     if (directory == null) {

@@ -20,11 +20,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.UserPrincipal;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -47,8 +45,7 @@ public final class DirectoryReader implements EntryReader {
   private final TaskForker forker;
   private final SourcePermissions permissions;
 
-  /** A lookup in the account database costs several times as much as the lstat. */
-  private final Map<String, String> accountNames = new ConcurrentHashMap<>();
+  private final AccountNames accountNames = new AccountNames();
 
   public DirectoryReader(
       Path directory, Adoption adoption, int threadCount, Consumer<String> warnings) {
@@ -107,15 +104,14 @@ public final class DirectoryReader implements EntryReader {
   private EntryRow.Builder createAttributes(Path file, Map<String, Object> local)
       throws IOException {
     int mode = (Integer) requireNonNull(local.get("mode"));
-    EntryType type = requireNonNull(TYPES.get(mode & TYPE_MASK));
+    EntryType type = getType(mode);
     Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();
     EntryRow.Builder attributes =
         EntryRow.newBuilder()
             .setType(type)
             .setMode(mode & ~TYPE_MASK)
-            .setOwner(getAccountName(file, "uid", "owner", local))
-            .setGroup(getAccountName(file, "gid", "group", local))
             .setCtimeMicros(Timestamps.toMicros(mtime));
+    accountNames.setAccounts(attributes, file, local);
     Timestamps.setTimes(attributes, mtime, mtime);
     if (type == EntryType.SYMLINK) {
       return attributes.setSymlinkTarget(escapePath(Files.readSymbolicLink(file)));
@@ -134,6 +130,10 @@ public final class DirectoryReader implements EntryReader {
     return attributes;
   }
 
+  static EntryType getType(int mode) {
+    return requireNonNull(TYPES.get(mode & TYPE_MASK));
+  }
+
   private void addXattrs(Path file, EntryRow.Builder attributes) throws IOException {
     Map<Boolean, List<ExtendedAttribute>> xattrsByIsAcl =
         LocalXattrs.readAll(
@@ -149,19 +149,6 @@ public final class DirectoryReader implements EntryReader {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(Problems.escapeControls(file + ": " + e.getMessage()), e);
     }
-  }
-
-  private String getAccountName(Path file, String idKey, String nameKey, Map<String, Object> local)
-      throws IOException {
-    String name = accountNames.get(idKey + local.get(idKey));
-    if (name == null) {
-      // One call returns both, so a concurrent chown cannot pair an id with another's name.
-      Map<String, Object> account =
-          Files.readAttributes(file, "unix:" + idKey + "," + nameKey, NOFOLLOW_LINKS);
-      name = ((UserPrincipal) requireNonNull(account.get(nameKey))).getName();
-      accountNames.put(idKey + account.get(idKey), name);
-    }
-    return name;
   }
 
   private static String escapePath(Path path) {

@@ -18,6 +18,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,19 +35,26 @@ public final class ListedFiles {
   /** No file has this ctime, so a source that could not be examined is never read. */
   private static final long UNMATCHED_CTIME_NANOS = -1;
 
+  private static final int SET_ID_AND_SHARED_BITS = 06077;
+  private static final int STICKY_BIT = 01000;
+
   private final Path directory;
   private final ByteString prefix;
   private final Adoption adoption;
+  private final boolean copied;
+  private final AccountNames accountNames = new AccountNames();
   private final Consumer<String> warnings;
   private final SourcePermissions permissions;
   private @Nullable Path lastRealParent;
   private boolean anyFileMatches;
   private long fileCount;
   private long mismatchCount;
+  private long changedAccountCount;
   private String lastMismatch = "";
 
-  public ListedFiles(Path directory, Adoption adoption, Consumer<String> warnings)
+  public ListedFiles(Path directory, Adoption adoption, boolean copied, Consumer<String> warnings)
       throws IOException {
+    this.copied = copied;
     this.directory = directory.toRealPath();
     this.adoption = adoption;
     this.warnings = warnings;
@@ -82,6 +90,9 @@ public final class ListedFiles {
       source = source.toBuilder().setCtimeNanos(UNMATCHED_CTIME_NANOS).build();
       mismatchCount++;
       lastMismatch = Problems.escapeControls(file + ": " + FileErrors.getReason(e));
+      if (adopted && copied) {
+        throw new IOException("--copy needs a current listing, or --tree: " + lastMismatch, e);
+      }
     }
     if (path.isRoot()) {
       permissions.applyAncestors(directory, entry);
@@ -98,6 +109,11 @@ public final class ListedFiles {
   void finishListing() throws IOException {
     requireMatch();
     permissions.reportAcls();
+    if (changedAccountCount > 0) {
+      warnings.accept(
+          changedAccountCount
+              + " entries get the owner and group that they have in --source, which differ from the listed ones");
+    }
     if (mismatchCount > 0) {
       warnings.accept(
           "%d entries of the listing do not match --source; such a file cannot be read, and a missing entry becomes private. The last is %s"
@@ -110,12 +126,21 @@ public final class ListedFiles {
     try {
       requireRealParent(file);
       Map<String, Object> local =
-          Files.readAttributes(file, ExternalSources.ATTRIBUTES + ",mode", NOFOLLOW_LINKS);
-      entry.setMode(entry.getMode() & ((Integer) requireNonNull(local.get("mode")) | ~077));
+          Files.readAttributes(file, ExternalSources.ATTRIBUTES + ",mode,uid,gid", NOFOLLOW_LINKS);
+      int mode = (Integer) requireNonNull(local.get("mode"));
+      if (DirectoryReader.getType(mode) != entry.getType()) {
+        throw new FileSystemException(file.toString(), null, "its type differs");
+      }
+      entry.setMode((entry.getMode() & (mode | ~SET_ID_AND_SHARED_BITS)) | (mode & STICKY_BIT));
+      List<String> listedAccounts = List.of(entry.getOwner(), entry.getGroup());
+      accountNames.setAccounts(entry, file, local);
+      if (!listedAccounts.equals(List.of(entry.getOwner(), entry.getGroup()))) {
+        changedAccountCount++;
+      }
       permissions.applyAcls(LocalXattrs.readAll(file, SourcePermissions::isAcl), entry);
       return local;
     } catch (IOException e) {
-      entry.setMode(entry.getMode() & ~077);
+      entry.setMode(entry.getMode() & ~SET_ID_AND_SHARED_BITS);
       throw e;
     }
   }

@@ -159,10 +159,12 @@ public final class ListingReader implements EntryReader {
           values.get(index),
           column.expected);
     }
+    // Before 1970, find prints negative seconds and a fraction that counts forward from them.
     BigDecimal seconds = new BigDecimal(values.get(5));
     Instant mtime =
         Instant.ofEpochSecond(
-            seconds.longValue(), seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue());
+            seconds.longValue(),
+            seconds.remainder(BigDecimal.ONE).abs().movePointRight(9).longValue());
     EntryType type = TYPES.getOrDefault(values.getFirst(), EntryType.CHARACTER_DEVICE);
     EntryRow.Builder attributes =
         EntryRow.newBuilder()

@@ -1,0 +1,136 @@
+package io.spatefs.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.Timestamps;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
+import io.spatefs.store.StoreAdmin;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportedSourceTest {
+  private static TestStore store;
+
+  @TempDir Path directory = Path.of("");
+  private Path tree;
+  private Path file;
+
+  @BeforeAll
+  static void startStore(@TempDir Path storeDirectory) throws IOException {
+    store = new TestStore(storeDirectory);
+  }
+
+  @AfterAll
+  static void stopStore() {
+    store.close();
+  }
+
+  @BeforeEach
+  void createSource() throws IOException {
+    tree = Files.createDirectory(directory.resolve("tree"));
+    file = tree.resolve("file");
+    for (Path path : List.of(file, tree.resolve("unchanged"))) {
+      Files.setLastModifiedTime(Files.writeString(path, "bytes"), FileTime.fromMillis(1000));
+    }
+  }
+
+  /** Commas in {@code line} stand for tabs. */
+  private void importListing(String line, String destination) throws Exception {
+    Path listing =
+        Files.writeString(
+            directory.resolve("listing"),
+            ("f,644,ann,lab,5,1,unchanged\n" + line + "\n").replace(',', '\t'));
+    store.runCommand(
+        new ImportCommand(),
+        "--bulk",
+        "--copy",
+        "--listing",
+        listing,
+        "--source",
+        tree,
+        destination);
+  }
+
+  private static EntryRow readEntry(String path) {
+    return Objects.requireNonNull(store.readNamespace().get(path));
+  }
+
+  @Test
+  void listedFileGetsTheCurrentOwnerGroupAndSetIdBitsOfItsSource() throws Exception {
+    Files.setAttribute(file, "unix:mode", 0640);
+    importListing("f,6750,previous-owner,previous-group,5,1,file", "/chown");
+    PosixFileAttributes source = Files.readAttributes(file, PosixFileAttributes.class);
+    assertThat(readEntry("/chown/file"))
+        .returns(source.owner().getName(), EntryRow::getOwner)
+        .returns(source.group().getName(), EntryRow::getGroup)
+        .returns(0740, EntryRow::getMode);
+  }
+
+  @Test
+  void copyRefusesAChangedFileBeforeItWrites() {
+    assertThatThrownBy(() -> importListing("f,644,ann,lab,4,1,file", "/changed"))
+        .hasMessageContaining("its size is 5");
+    assertThat(Fsck.checkCluster(store.loadSettings()).unpublishedCount()).isZero();
+  }
+
+  @Test
+  void negativeTimeOfAListingHasAPositiveFraction() throws Exception {
+    importListing("f,644,ann,lab,0,-2.2500000000,empty", "/negative");
+    assertThat(readEntry("/negative/empty").getMtimeMicros()).isEqualTo(-1_750_000);
+  }
+
+  @Test
+  void futureMtimeDoesNotBecomeTheCtime() throws Exception {
+    Instant future = Instant.parse("2100-01-01T00:00:00Z");
+    Files.setLastModifiedTime(file, FileTime.from(future));
+    Files.setLastModifiedTime(tree, FileTime.from(future));
+    store.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/future");
+    for (String path : List.of("/future", "/future/file")) {
+      assertThat(Timestamps.getMtime(readEntry(path))).isEqualTo(future);
+      assertThat(readEntry(path).getCtimeMicros()).isLessThan(Timestamps.toMicros(Instant.now()));
+    }
+  }
+
+  @Test
+  void backupNamesASourceWhoseBytesChangedWithoutItsAttributes() throws Exception {
+    store.runCommand(new ImportCommand(), "--bulk", "--tree", tree, "/adopted");
+    // Only a disk can change bytes and keep the ctime, so the checksum is changed instead.
+    EntryRow top = readEntry("/adopted");
+    EntryRow.Builder entry = readEntry("/adopted/file").toBuilder();
+    entry
+        .getContentBuilder()
+        .getExtentsBuilder(0)
+        .getSourceBuilder()
+        .setChecksum(ByteString.copyFrom(new byte[32]));
+    try (StoreAdmin admin = new StoreAdmin(store.loadSettings());
+        PartitionLoader loader = PartitionLoader.open(admin, top.getChildPartition())) {
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodeEntryKey(top.getId(), "file".getBytes(StandardCharsets.UTF_8)),
+          entry.build().toByteString());
+      loader.commitHeader(loader.getHeader());
+    }
+    assertThat(store.runCommand(1, new BackupCommand(), directory.resolve("backup")))
+        .contains("/adopted/file: ", "its checksum differs");
+  }
+}
