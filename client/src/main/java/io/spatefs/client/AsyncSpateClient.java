@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
@@ -30,17 +31,25 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncSpateClient implements AutoCloseable {
   private final ClientSession session;
   private final Supplier<MountPoints> mountPoints;
+  private final LinkFollowing linkFollowing;
   private final boolean followsSymlinks;
   private final boolean fetchesDirectoryTimes;
+
+  private enum LinkFollowing {
+    NEVER,
+    IN_READS,
+    ALWAYS
+  }
 
   private AsyncSpateClient(
       ClientSession session,
       Supplier<MountPoints> mountPoints,
-      boolean followsSymlinks,
+      LinkFollowing linkFollowing,
       boolean fetchesDirectoryTimes) {
     this.session = session;
     this.mountPoints = mountPoints;
-    this.followsSymlinks = followsSymlinks;
+    this.linkFollowing = linkFollowing;
+    followsSymlinks = linkFollowing != LinkFollowing.NEVER;
     this.fetchesDirectoryTimes = fetchesDirectoryTimes;
   }
 
@@ -72,15 +81,28 @@ public final class AsyncSpateClient implements AutoCloseable {
       Supplier<Credentials> credentials) {
     Supplier<MountPoints> mountPoints = MountPoints.watch(settings);
     return new AsyncSpateClient(
-        new ClientSession(runtime, ownsRuntime, settings, credentials), mountPoints, false, true);
+        new ClientSession(runtime, ownsRuntime, settings, credentials),
+        mountPoints,
+        LinkFollowing.NEVER,
+        true);
   }
 
   public AsyncSpateClient withSymlinksFollowed() {
-    return new AsyncSpateClient(session, mountPoints, true, fetchesDirectoryTimes);
+    return new AsyncSpateClient(session, mountPoints, LinkFollowing.ALWAYS, fetchesDirectoryTimes);
+  }
+
+  public AsyncSpateClient withSymlinksFollowedByReads() {
+    return new AsyncSpateClient(
+        session, mountPoints, LinkFollowing.IN_READS, fetchesDirectoryTimes);
+  }
+
+  /** Returns the host paths that stand for paths of the namespace in the targets of links. */
+  public MountPoints getMountPoints() {
+    return mountPoints.get();
   }
 
   public AsyncSpateClient withoutDirectoryTimes() {
-    return new AsyncSpateClient(session, mountPoints, followsSymlinks, false);
+    return new AsyncSpateClient(session, mountPoints, linkFollowing, false);
   }
 
   /** Returns the identity that this client's credentials claim, without contacting a server. */
@@ -94,6 +116,15 @@ public final class AsyncSpateClient implements AutoCloseable {
 
   public CompletableFuture<Attributes> statLink(String path) {
     return executeOnPath(path, parsed -> statEntry(parsed, false));
+  }
+
+  public CompletableFuture<Attributes> statForWrite(String path) {
+    return executeOnPath(
+            path,
+            parsed ->
+                new SymlinkFollower(session, mountPoints, Requests.setAttributes(parsed).build())
+                    .execute(Requests.stat(parsed).setFollowSymlink(true).build(), false))
+        .thenApply(reply -> decodeAttributes(DirectoryTimes.omitTimes(reply.getAttributes())));
   }
 
   public CompletableFuture<ListingPage> listPage(
@@ -126,8 +157,9 @@ public final class AsyncSpateClient implements AutoCloseable {
     return executeOnPath(
         path,
         parsed ->
-            (followsSymlinks
-                    ? new SymlinkFollower(session, mountPoints).mkdirs(parsed, mode)
+            (linkFollowing == LinkFollowing.ALWAYS
+                    ? new SymlinkFollower(session, mountPoints, Requests.stat(parsed).build())
+                        .mkdirs(parsed, mode)
                     : session.mkdirs(parsed, mode))
                 .thenCompose(
                     reply ->
@@ -218,12 +250,12 @@ public final class AsyncSpateClient implements AutoCloseable {
     if (!followsSymlinks) {
       return resumed ? session.resume(request) : session.execute(request);
     }
-    return new SymlinkFollower(session, mountPoints)
-        .execute(
-            request.hasFollowSymlink()
-                ? request
-                : request.toBuilder().setFollowSymlink(true).build(),
-            resumed);
+    SymlinkFollower follower = new SymlinkFollower(session, mountPoints, request);
+    ClientRequest stopping =
+        request.hasFollowSymlink() ? request : request.toBuilder().setFollowSymlink(true).build();
+    return linkFollowing == LinkFollowing.IN_READS && ClientRequests.isMutation(request)
+        ? follower.executeWithoutLinks(stopping, resumed)
+        : follower.execute(stopping, resumed);
   }
 
   private CompletableFuture<Attributes> statEntry(SpatePath path, boolean followLastName) {

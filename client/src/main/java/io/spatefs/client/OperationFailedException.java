@@ -1,5 +1,6 @@
 package io.spatefs.client;
 
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Symlink;
 import org.jspecify.annotations.Nullable;
@@ -8,19 +9,24 @@ import org.jspecify.annotations.Nullable;
 public final class OperationFailedException extends SpateException {
   private static final long serialVersionUID = 1;
 
-  private final @Nullable Symlink symlink;
+  private final ClientReply reply;
 
   public OperationFailedException(Status status, String message) {
-    this(status, message, null);
+    this(message, ClientReply.newBuilder().setStatus(status).build());
   }
 
-  OperationFailedException(Status status, String message, @Nullable Symlink symlink) {
-    super(status, message);
-    this.symlink = symlink;
+  OperationFailedException(String message, ClientReply reply) {
+    super(reply.getStatus(), message);
+    this.reply = reply;
+  }
+
+  /** Returns the details of the error, such as the attributes of an entry that already exists. */
+  public ClientReply getReply() {
+    return reply;
   }
 
   /** Returns the symbolic link at which the operation stopped, if that is why it failed. */
   @Nullable Symlink getSymlink() {
-    return symlink;
+    return reply.hasSymlink() ? reply.getSymlink() : null;
   }
 }

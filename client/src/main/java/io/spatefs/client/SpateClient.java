@@ -47,6 +47,14 @@ public final class SpateClient implements AutoCloseable {
     return new SpateClient(async.withSymlinksFollowed());
   }
 
+  /**
+   * Like {@link #withSymlinksFollowed}, except that a mutation that would follow a link fails with
+   * {@code PERMISSION_DENIED}.
+   */
+  public SpateClient withSymlinksFollowedByReads() {
+    return new SpateClient(async.withSymlinksFollowedByReads());
+  }
+
   /** Returns a view that saves a request per directory by omitting its mtime and ctime as 0. */
   public SpateClient withoutDirectoryTimes() {
     return new SpateClient(async.withoutDirectoryTimes());
@@ -64,6 +72,11 @@ public final class SpateClient implements AutoCloseable {
   /** As {@code lstat}: in every view, a link at the last name is described and not followed. */
   public Attributes statLink(String path) throws SpateException {
     return waitFor(() -> async.statLink(path));
+  }
+
+  /** In every view, follows the links that a write of {@code path} may. Omits directory times. */
+  public Attributes statForWrite(String path) throws SpateException {
+    return waitFor(() -> async.statForWrite(path));
   }
 
   /** As {@link #stat}, except that a link that cannot be followed is described itself. */

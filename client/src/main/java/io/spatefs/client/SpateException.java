@@ -34,13 +34,11 @@ public abstract sealed class SpateException extends IOException
     }
     if (reply.hasSymlink()) {
       return new OperationFailedException(
-          status,
-          message + ": " + reply.getSymlink().getPath() + " is a symbolic link",
-          reply.getSymlink());
+          message + ": " + reply.getSymlink().getPath() + " is a symbolic link", reply);
     }
     return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
-        : new OperationFailedException(status, message);
+        : new OperationFailedException(message, reply);
   }
 
   static String formatConstant(Enum<?> constant) {

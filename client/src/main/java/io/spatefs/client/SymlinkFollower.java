@@ -1,11 +1,15 @@
 package io.spatefs.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ClientRequest.OperationCase;
@@ -28,13 +32,18 @@ final class SymlinkFollower {
   /** Makes a resumed mutation's next id a function of its last. Redirects use the bits above. */
   private static final long SEQUENCE_STEP = 1L << 40;
 
+  private static final int SHARED_STICKY_BITS = 01002;
+
   private final ClientSession session;
   private final Supplier<MountPoints> mountPoints;
+  private final ClientRequest purpose;
   private int linkCount;
 
-  SymlinkFollower(ClientSession session, Supplier<MountPoints> mountPoints) {
+  /** Follows only the links that {@code purpose} may follow, also in the reads that it needs. */
+  SymlinkFollower(ClientSession session, Supplier<MountPoints> mountPoints, ClientRequest purpose) {
     this.session = session;
     this.mountPoints = mountPoints;
+    this.purpose = purpose;
   }
 
   /** If a link was followed, the reply has {@code resolved_path}. */
@@ -44,7 +53,18 @@ final class SymlinkFollower {
         failure ->
             failure.getSymlink() == null
                 ? failedFuture(failure)
-                : followLink(request, resumed, failure.getSymlink()));
+                : requireTrustedLink(request, failure.getReply().getSymlink())
+                    .thenCompose(link -> followLink(request, resumed, link)));
+  }
+
+  /** Runs a mutation that a link fails with {@code PERMISSION_DENIED}, naming the link's target. */
+  CompletableFuture<ClientReply> executeWithoutLinks(ClientRequest request, boolean resumed) {
+    return Futures.recover(
+        resumed ? session.resume(request) : session.execute(request),
+        failure ->
+            failure.getSymlink() == null
+                ? failedFuture(failure)
+                : refuseLink(request, failure.getSymlink()));
   }
 
   /** As {@code mkdir -p}, which accepts a link to a directory but never creates a link's target. */
@@ -69,6 +89,53 @@ final class SymlinkFollower {
         });
   }
 
+  private CompletableFuture<ClientReply> refuseLink(ClientRequest request, Symlink link) {
+    SpatePath linkPath = SpatePath.parse(link.getPath());
+    ClientRequest stat = Requests.stat(linkPath).setFollowSymlink(true).build();
+    return new SymlinkFollower(session, mountPoints, stat)
+        .execute(stat, false)
+        .thenApply(reply -> Requests.getResolvedPath(linkPath, reply).toString())
+        .exceptionally(unresolved -> getEffectiveTarget(link))
+        .thenCompose(
+            target ->
+                failedFuture(
+                    new OperationFailedException(
+                        ("%s: nothing is changed through the symbolic link on the path: %s is a"
+                                + " symbolic link of %s, so name its target %s")
+                            .formatted(
+                                request.getPath().toStringUtf8(),
+                                linkPath,
+                                link.getOwner(),
+                                target),
+                        ClientReply.newBuilder()
+                            .setStatus(Status.PERMISSION_DENIED)
+                            .setSymlink(link)
+                            .build())));
+  }
+
+  /** A namenode applies the rule of sticky directories only if {@code request} is a mutation. */
+  private CompletableFuture<Symlink> requireTrustedLink(ClientRequest request, Symlink link) {
+    if (!ClientRequests.isMutation(purpose)
+        || ClientRequests.isMutation(request)
+        || !link.getPathBytes().equals(request.getPath())
+        || session.getPrincipal().hasName(link.getOwner())) {
+      return completedFuture(link);
+    }
+    return session
+        .execute(Requests.stat(SpatePath.parse(link.getPath()).getParent()).build())
+        .thenApply(reply -> Messages.parse(Attributes.parser(), reply.getAttributes()))
+        .thenCompose(
+            directory ->
+                (directory.getMode() & SHARED_STICKY_BITS) != SHARED_STICKY_BITS
+                        || directory.getOwner().equals(link.getOwner())
+                    ? completedFuture(link)
+                    : failedFuture(
+                        new OperationFailedException(
+                            Status.PERMISSION_DENIED,
+                            link.getPath()
+                                + " is another user's symbolic link in a sticky directory")));
+  }
+
   private CompletableFuture<ClientReply> followLink(
       ClientRequest request, boolean resumed, Symlink link) {
     if (++linkCount > MAX_LINK_COUNT) {
@@ -76,7 +143,7 @@ final class SymlinkFollower {
           new OperationFailedException(
               Status.INVALID_PATH, link.getPath() + ": too many levels of symbolic links"));
     }
-    if (!mayFollow(request, link)) {
+    if (!mayFollow(purpose, link)) {
       return failedFuture(
           new OperationFailedException(
               Status.PERMISSION_DENIED,
@@ -150,12 +217,19 @@ final class SymlinkFollower {
       next.setSequence(request.getSequence() + SEQUENCE_STEP).setAttempt(0);
     }
     ByteString resolvedPath = next.getPath();
-    return execute(next.build(), resumed)
-        .thenApply(
-            reply ->
-                reply.getResolvedPath().isEmpty()
-                    ? reply.toBuilder().setResolvedPath(resolvedPath).build()
-                    : reply);
+    UnaryOperator<ClientReply> addPath =
+        reply ->
+            reply.getResolvedPath().isEmpty()
+                ? reply.toBuilder().setResolvedPath(resolvedPath).build()
+                : reply;
+    return Futures.recover(
+        execute(next.build(), resumed).thenApply(addPath),
+        failure ->
+            failedFuture(
+                request.getOperationCase() == purpose.getOperationCase()
+                    ? new OperationFailedException(
+                        requireNonNull(failure.getMessage()), addPath.apply(failure.getReply()))
+                    : failure));
   }
 
   /**
@@ -204,8 +278,8 @@ final class SymlinkFollower {
       OperationFailedException failure, Symlink link) {
     return failedFuture(
         new OperationFailedException(
-            failure.getStatus(),
             "%s (followed the symbolic link %s -> %s)"
-                .formatted(failure.getMessage(), link.getPath(), link.getTarget())));
+                .formatted(failure.getMessage(), link.getPath(), link.getTarget()),
+            failure.getReply()));
   }
 }

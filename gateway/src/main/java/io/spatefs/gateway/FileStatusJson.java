@@ -31,7 +31,7 @@ record FileStatusJson(
 
   /** For {@code GETFILELINKSTATUS}, the one operation that reports the type of a link. */
   static FileStatusJson fromLink(Attributes attributes) {
-    ListedEntry entry = new ListedEntry("", attributes, false);
+    ListedEntry entry = new ListedEntry("", attributes);
     return attributes.getType() == EntryType.SYMLINK ? create(entry, "SYMLINK") : fromEntry(entry);
   }
 

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
@@ -20,6 +21,8 @@ public final class Gateway implements AutoCloseable {
 
   private final UserClients clients;
   private final HttpServer server;
+  private final String clientScheme;
+  private final IdleTimeout idleTimeout;
 
   static {
     // The headers and the body are separate writes, which Nagle's algorithm delays by 40 ms.
@@ -28,9 +31,19 @@ public final class Gateway implements AutoCloseable {
     System.getProperties().putIfAbsent("sun.net.httpserver.maxIdleConnections", "4096");
   }
 
-  /** Starts serving, over TLS unless {@code tlsContext} is null. */
-  public Gateway(Settings settings, InetSocketAddress address, @Nullable SSLContext tlsContext)
+  /**
+   * Starts serving, over TLS unless {@code tlsContext} is null.
+   *
+   * @param clientScheme the scheme of redirects, unless a proxy's header says https
+   */
+  public Gateway(
+      Settings settings,
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
+      String clientScheme)
       throws IOException {
+    this.clientScheme = clientScheme;
+    idleTimeout = new IdleTimeout(settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
     clients = new UserClients(settings);
     try {
       server =
@@ -60,9 +73,10 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
+    idleTimeout.guardBodies(exchange);
     WebHdfsResponse response = new WebHdfsResponse(exchange);
     try {
-      WebHdfsRequest request = new WebHdfsRequest(exchange);
+      WebHdfsRequest request = new WebHdfsRequest(exchange, clientScheme);
       String token = request.getToken();
       try (UserClients.UserClient client = clients.borrowClient(token)) {
         executeAsUser(request, response, client, IdempotencyKey.parseHeader(request, token));
@@ -80,9 +94,8 @@ public final class Gateway implements AutoCloseable {
       UserClients.UserClient client,
       @Nullable IdempotencyKey key)
       throws IOException {
-    if (!client.isVerified()) {
-      client.verifyToken();
-    }
+    // Some operations call no server, and under a key a refused token is an unknown outcome.
+    client.verifyToken();
     FileContents contents = client.getContents();
     if (key != null) {
       key.requireNotInFuture(contents.getClient());

@@ -38,8 +38,13 @@ public final class GatewayCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-http",
-      description = "Serves plain HTTP beyond loopback, where tokens and data can be intercepted.")
+      description = "Serves plain HTTP beyond loopback, for a proxy that ends TLS.")
   boolean allowHttp;
+
+  @Option(
+      names = "--redirect-to-http",
+      description = "With --allow-http: clients use plain HTTP too, which exposes tokens and data.")
+  boolean redirectToHttp;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -57,7 +62,9 @@ public final class GatewayCommand implements Callable<Integer> {
               + "', where plain HTTP would expose tokens; pass --key-store, or --allow-http behind a TLS proxy");
     }
     SSLContext tlsContext = keyStoreFile == null ? null : loadTlsContext(keyStoreFile);
-    try (Gateway gateway = new Gateway(config.loadSettings(), socketAddress, tlsContext)) {
+    String clientScheme = tlsContext != null || (allowHttp && !redirectToHttp) ? "https" : "http";
+    try (Gateway gateway =
+        new Gateway(config.loadSettings(), socketAddress, tlsContext, clientScheme)) {
       System.out.println(
           "serving "
               + (tlsContext == null ? "http://" : "https://")

@@ -12,6 +12,7 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Token;
 import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +42,10 @@ final class UserClients implements AutoCloseable {
       contents =
           new FileContents(
               new SpateClient(AsyncSpateClient.connect(settings, runtime, decoded))
-                  .withSymlinksFollowed(),
+                  .withSymlinksFollowedByReads(),
               blobStore,
               settings);
+      contents.setSourceOpener(new UserSourceOpener(contents.getClient().getPrincipal()));
     }
 
     FileContents getContents() {
@@ -59,12 +61,11 @@ final class UserClients implements AutoCloseable {
         verified = true;
       } catch (OperationFailedException e) {
         verified = false;
+        if (e.getStatus() != Status.PERMISSION_DENIED) {
+          throw e;
+        }
         throw new SecurityException("the token is invalid, expired or revoked", e);
       }
-    }
-
-    boolean isVerified() {
-      return verified;
     }
 
     @Override

@@ -14,7 +14,9 @@ import io.spatefs.client.hdfs.HdfsReader;
 import io.spatefs.client.hdfs.ListedEntry;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.security.Token;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Map;
@@ -23,6 +25,8 @@ import java.util.OptionalInt;
 
 /** Executes one authenticated request. */
 final class WebHdfsCall {
+  private static final int READ_AHEAD_BYTES = 128 << 10;
+
   private final WebHdfsRequest request;
   private final WebHdfsResponse response;
   private final FileContents contents;
@@ -49,13 +53,10 @@ final class WebHdfsCall {
       case "GET GETFILESTATUS" ->
           response.sendJson(
               "FileStatus",
-              FileStatusJson.fromEntry(new ListedEntry("", client.stat(path.toString()), false)));
+              FileStatusJson.fromEntry(new ListedEntry("", client.stat(path.toString()))));
       case "GET LISTSTATUS" ->
           response.streamJson(
-              "FileStatuses",
-              wrapStatuses(
-                  reader.list(
-                      path, /* followsDirectoryLinks= */ false, FileStatusJson::fromEntry)));
+              "FileStatuses", wrapStatuses(reader.list(path, FileStatusJson::fromEntry)));
       case "GET LISTSTATUS_BATCH" -> sendListingPage();
       case "GET GETCONTENTSUMMARY" -> sendContentSummary();
       case "GET GETHOMEDIRECTORY" ->
@@ -134,10 +135,16 @@ final class WebHdfsCall {
       sendDataUrl();
       return;
     }
-    String bytes = HexFormat.of().toHexDigits(reader.computeChecksum(path, Long.MAX_VALUE));
+    OptionalInt checksum = reader.computeChecksum(path, Long.MAX_VALUE);
+    // The digest follows the bytes per CRC and the CRCs per block, which are both 0.
+    String bytes =
+        checksum.isPresent()
+            ? HexFormat.of().toHexDigits(checksum.getAsInt())
+            : "00".repeat(Integer.BYTES + Long.BYTES) + HdfsReader.EMPTY_FILE_MD5;
+    String algorithm = checksum.isPresent() ? "COMPOSITE-CRC32C" : "MD5-of-0MD5-of-0CRC32";
     response.sendJson(
         "FileChecksum",
-        Map.of("algorithm", "COMPOSITE-CRC32C", "bytes", bytes, "length", Integer.BYTES));
+        Map.of("algorithm", algorithm, "bytes", bytes, "length", bytes.length() / 2));
   }
 
   private void renameEntry() throws IOException {
@@ -198,13 +205,22 @@ final class WebHdfsCall {
             "offset is " + offset + "; the file has " + file.getSize() + " bytes");
       }
       long length = Math.min(request.getLong("length", Long.MAX_VALUE, 0), file.getSize() - offset);
-      ContentStreams.copyRange(file, offset, offset + length, response.startDownload(length));
+      // Only an error before the headers can have a status code.
+      var head = new ByteArrayOutputStream();
+      ContentStreams.copyRange(file, offset, offset + Math.min(length, READ_AHEAD_BYTES), head);
+      OutputStream body = response.startDownload(length, head.size() < length);
+      head.writeTo(body);
+      ContentStreams.copyRange(file, offset + head.size(), offset + length, body);
     }
   }
 
   private void uploadFile(boolean create) throws IOException {
     if (!request.hasData()) {
       sendDataUrl();
+      return;
+    }
+    if (request.mayBeTruncated()) {
+      response.sendRedirect(request.getDataUrl());
       return;
     }
     if (create) {

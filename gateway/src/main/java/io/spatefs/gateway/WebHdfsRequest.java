@@ -2,7 +2,6 @@ package io.spatefs.gateway;
 
 import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import java.io.InputStream;
@@ -25,15 +24,18 @@ import org.jspecify.annotations.Nullable;
 final class WebHdfsRequest {
   private static final String PATH_PREFIX = "/webhdfs/v1";
   private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
+  private static final Pattern FORWARDED_HTTPS = Pattern.compile("(?i)(^|[;, ])proto=\"?https");
 
   private final HttpExchange exchange;
+  private final String clientScheme;
   private final SpatePath path;
   private final CRC32C bodyChecksum = new CRC32C();
 
   /** By lower-case name: WebHDFS ignores the case of names. */
   private final Map<String, String> parameters = new HashMap<>();
 
-  WebHdfsRequest(HttpExchange exchange) {
+  WebHdfsRequest(HttpExchange exchange, String clientScheme) {
+    this.clientScheme = clientScheme;
     this.exchange = exchange;
     String rawPath = exchange.getRequestURI().getRawPath() + "/";
     if (!rawPath.startsWith(PATH_PREFIX + "/")) {
@@ -78,7 +80,7 @@ final class WebHdfsRequest {
   /** Returns the operation, path and parameters, which are equal in both steps of an upload. */
   String getCanonicalForm() {
     Map<String, String> arguments = new TreeMap<>(parameters);
-    arguments.keySet().removeAll(Set.of("op", "data", "noredirect", "delegation"));
+    arguments.keySet().removeAll(Set.of("op", "data", "empty", "noredirect", "delegation"));
     return getOperation() + "\0" + path + "\0" + arguments;
   }
 
@@ -137,6 +139,17 @@ final class WebHdfsRequest {
         || (length != null && !length.equals("0"));
   }
 
+  /**
+   * Returns whether the headers may have been cut off before the body's length, which the JDK's
+   * server does not report. A client that has no body proves that by following another redirect.
+   */
+  boolean mayBeTruncated() {
+    return getBoolean("data")
+        && !getBoolean("empty")
+        && findHeader("Transfer-Encoding") == null
+        && findHeader("Content-Length") == null;
+  }
+
   /** Returns the URL of the second step. It keeps the escapes of this one unchanged. */
   String getDataUrl() {
     String host = findHeader("Host");
@@ -144,12 +157,14 @@ final class WebHdfsRequest {
       throw new IllegalArgumentException("the header Host is missing");
     }
     URI uri = exchange.getRequestURI();
-    return (exchange instanceof HttpsExchange ? "https://" : "http://")
+    String forwarded = findHeader("Forwarded") + ";proto=" + findHeader("X-Forwarded-Proto");
+    return (FORWARDED_HTTPS.matcher(forwarded).find() ? "https" : clientScheme)
+        + "://"
         + host
         + uri.getRawPath()
         + "?"
         + uri.getRawQuery()
-        + "&data=true";
+        + (mayBeTruncated() ? "&empty=true" : "&data=true");
   }
 
   String getMatching(String name, String defaultValue, String pattern, String expected) {

@@ -64,9 +64,11 @@ final class WebHdfsResponse {
         startBody(HttpURLConnection.HTTP_OK, "application/json", CHUNKED), Map.of(key, value));
   }
 
-  OutputStream startDownload(long length) throws IOException {
+  OutputStream startDownload(long length, boolean mayFail) throws IOException {
+    // urllib3 1.x accepts a body that is shorter than its Content-Length, but not a missing chunk.
+    long framing = mayFail && exchange.getProtocol().equals("HTTP/1.1") ? CHUNKED : length;
     return startBody(
-        HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : length);
+        HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : framing);
   }
 
   /** If the body has started, throws so that the connection ends without completing it. */

@@ -53,23 +53,16 @@ final class FileStatuses {
     return attributes.getType() == EntryType.SYMLINK ? new UnfollowedLink(status) : status;
   }
 
-  /**
-   * Returns the conversion of the entries of {@code directory}, which the caller named {@code
-   * origin}.
-   */
-  static Function<ListedEntry, FileStatus> createConverter(
-      URI fileSystem, SpatePath directory, Path origin) {
+  /** Returns the conversion of the entries of {@code directory}. */
+  static Function<ListedEntry, FileStatus> createConverter(URI fileSystem, SpatePath directory) {
     URI base =
         URI.create(toHadoopPath(fileSystem, directory).toUri() + (directory.isRoot() ? "" : "/"));
     // For a name that needs no escapes, resolving costs a third of building a path.
     return entry ->
         create(
-            LinkedPath.derivePath(
-                origin,
-                isPlainName(entry.name())
-                    ? new Path(base.resolve(entry.name()))
-                    : toHadoopPath(fileSystem, directory.resolve(entry.name())),
-                entry.followedLink()),
+            isPlainName(entry.name())
+                ? new Path(base.resolve(entry.name()))
+                : toHadoopPath(fileSystem, directory.resolve(entry.name())),
             entry.attributes());
   }
 

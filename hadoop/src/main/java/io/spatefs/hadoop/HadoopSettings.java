@@ -27,7 +27,12 @@ final class HadoopSettings {
     Settings settings = file == null ? Settings.DEFAULTS : Settings.load(Path.of(file));
     for (Setting setting : Setting.values()) {
       String value = configuration.getTrimmed(PREFIX + setting.getKey());
-      if (value != null) {
+      // These would make the name stand for another cluster.
+      boolean fixed =
+          named
+              && (setting == Setting.COORDINATOR_ADDRESSES
+                  || (setting == Setting.CONTENT_DIRECTORY && settings.isSet(setting)));
+      if (value != null && !fixed) {
         settings = settings.with(setting, value);
       }
     }

@@ -17,11 +17,14 @@ import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -42,12 +45,15 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsStatus;
 import org.apache.hadoop.fs.InvalidPathException;
 import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.MD5MD5CRC32GzipFileChecksum;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.io.MD5Hash;
+import org.apache.hadoop.io.MultipleIOException;
 import org.apache.hadoop.util.DataChecksum;
 import org.apache.hadoop.util.Progressable;
 import org.apache.hadoop.util.functional.FunctionRaisingIOE;
@@ -75,6 +81,8 @@ public final class SpateFileSystem extends FileSystem {
 
   /** The URI of the {@code FileContext} that this instance serves, if it serves one. */
   private final @Nullable URI contextUri;
+
+  private final Set<SpateOutputStream> outputStreams = ConcurrentHashMap.newKeySet();
 
   private URI uri;
   private Path workingDirectory;
@@ -104,7 +112,7 @@ public final class SpateFileSystem extends FileSystem {
           (contextUri != null
                   ? SHARED_CLIENTS.computeIfAbsent(settings, SpateClient::connect)
                   : SpateClient.connect(settings))
-              .withSymlinksFollowed();
+              .withSymlinksFollowedByReads();
       contents = new FileContents(client, blobStore, settings);
     } catch (ConfigurationException e) {
       throw new IOException(e.getMessage(), e);
@@ -173,12 +181,20 @@ public final class SpateFileSystem extends FileSystem {
     return fetchStatus(path, target -> client.stat(target.toString()));
   }
 
+  /** Hadoop's trash finds a free name with this, so a trashed link counts and is not followed. */
+  @Override
+  public boolean exists(Path path) throws IOException {
+    SpatePath entry = toSpatePath(path);
+    return operations.isTrashed(entry)
+        ? callTranslated(path, () -> operations.existsWithoutLinks(entry))
+        : super.exists(path);
+  }
+
   @Override
   public FileStatus getFileLinkStatus(Path path) throws IOException {
     SpatePath link = toSpatePath(path);
     Attributes attributes = callTranslated(path, () -> client.statLink(link.toString()));
-    FileStatus status =
-        FileStatuses.create(LinkedPath.derivePath(path, toHadoopPath(link), false), attributes);
+    FileStatus status = FileStatuses.create(toHadoopPath(link), attributes);
     if (attributes.getType() == EntryType.SYMLINK) {
       status.setSymlink(
           new Path(null, null, attributes.getSymlinkTarget())
@@ -214,17 +230,17 @@ public final class SpateFileSystem extends FileSystem {
     checkPath(target);
     runCreating(
         link,
-        () ->
-            operations.createSymlink(
-                toChangeableName(link), target.toUri().getPath(), createParent));
+        () -> operations.createSymlink(toSpatePath(link), target.toUri().getPath(), createParent));
   }
 
   @Override
   public FileChecksum getFileChecksum(Path path, long length) throws IOException {
-    return new CompositeCrcFileChecksum(
-        callTranslated(path, () -> reader.computeChecksum(toSpatePath(path), length)),
-        DataChecksum.Type.CRC32C,
-        BYTES_PER_CHECKSUM);
+    OptionalInt checksum =
+        callTranslated(path, () -> reader.computeChecksum(toSpatePath(path), length));
+    return checksum.isPresent()
+        ? new CompositeCrcFileChecksum(
+            checksum.getAsInt(), DataChecksum.Type.CRC32C, BYTES_PER_CHECKSUM)
+        : new MD5MD5CRC32GzipFileChecksum(0, 0, new MD5Hash(HdfsReader.EMPTY_FILE_MD5));
   }
 
   /** Does nothing: no metadata is cached. */
@@ -238,19 +254,14 @@ public final class SpateFileSystem extends FileSystem {
 
   @Override
   public RemoteIterator<FileStatus> listStatusIterator(Path path) throws IOException {
-    return ListingCursors.trackListing(toHadoopPath(toSpatePath(path)), listEntries(path));
+    return listEntries(path);
   }
 
   RemoteIterator<FileStatus> listEntries(Path path) throws IOException {
     SpatePath directory = toSpatePath(path);
     Iterator<FileStatus> statuses =
         callTranslated(
-            path,
-            () ->
-                reader.list(
-                    directory,
-                    /* followsDirectoryLinks= */ true,
-                    FileStatuses.createConverter(uri, directory, path)));
+            path, () -> reader.list(directory, FileStatuses.createConverter(uri, directory)));
     return new RemoteIterator<>() {
       @Override
       public boolean hasNext() throws IOException {
@@ -309,7 +320,13 @@ public final class SpateFileSystem extends FileSystem {
     OpenFile file = callTranslated(path, () -> contents.openForRead(toSpatePath(path).toString()));
     return new FSDataInputStream(
         new BufferedFSInputStream(
-            new SpateInputStream(file, statistics), Math.max(bufferSize, MIN_READ_BUFFER_BYTES)));
+            new SpateInputStream(file, statistics), Math.max(bufferSize, MIN_READ_BUFFER_BYTES)) {
+          // The inherited method seeks, which fails past the end.
+          @Override
+          public synchronized long skip(long byteCount) throws IOException {
+            return super.skip(Math.min(byteCount, file.getSize() - getPos()));
+          }
+        });
   }
 
   @Override
@@ -366,7 +383,7 @@ public final class SpateFileSystem extends FileSystem {
       return append(path);
     }
     boolean overwrite = !append && flags.contains(CreateFlag.OVERWRITE);
-    SpatePath file = toChangeableTarget(path);
+    SpatePath file = toSpatePath(path);
     OptionalInt ancestorMode =
         createParent ? OptionalInt.of(applyUmask(null, 0777)) : OptionalInt.empty();
     try {
@@ -388,13 +405,12 @@ public final class SpateFileSystem extends FileSystem {
   public FSDataOutputStream append(Path path, int bufferSize, Progressable progress)
       throws IOException {
     return createStream(
-        path,
-        callTranslated(path, () -> contents.openForWrite(toChangeableTarget(path).toString())));
+        path, callTranslated(path, () -> contents.openForWrite(toSpatePath(path).toString())));
   }
 
   @Override
   public boolean truncate(Path path, long newLength) throws IOException {
-    runTranslated(path, () -> operations.truncate(toChangeableTarget(path), newLength));
+    runTranslated(path, () -> operations.truncate(toSpatePath(path), newLength));
     return true;
   }
 
@@ -406,13 +422,13 @@ public final class SpateFileSystem extends FileSystem {
 
   /** No umask is applied to {@code mode}. */
   void createDirectory(Path path, int mode, boolean createParent) throws IOException {
-    runCreating(path, () -> operations.mkdirs(toChangeableName(path), mode, createParent));
+    runCreating(path, () -> operations.mkdirs(toSpatePath(path), mode, createParent));
   }
 
   @Override
   public boolean rename(Path source, Path destination) throws IOException {
     return callTranslated(
-        source, () -> operations.rename(toChangeableName(source), toChangeableName(destination)));
+        source, () -> operations.rename(toSpatePath(source), toSpatePath(destination)));
   }
 
   /** Renames to exactly {@code destination}. Overwriting is atomic. */
@@ -423,20 +439,17 @@ public final class SpateFileSystem extends FileSystem {
             && !toSpatePath(source).equals(toSpatePath(destination));
     runCreating(
         destination,
-        () ->
-            operations.renameExactly(
-                toChangeableName(source), toChangeableName(destination), overwrite));
+        () -> operations.renameExactly(toSpatePath(source), toSpatePath(destination), overwrite));
   }
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
-    return callTranslated(path, () -> operations.delete(toChangeableName(path), recursive));
+    return callTranslated(path, () -> operations.delete(toSpatePath(path), recursive));
   }
 
   @Override
   public void setPermission(Path path, FsPermission permission) throws IOException {
-    runTranslated(
-        path, () -> operations.setPermission(toPermissionTarget(path), permission.toShort()));
+    runTranslated(path, () -> operations.setPermission(toSpatePath(path), permission.toShort()));
   }
 
   /** Changes nothing: the file system that holds the contents replicates them. */
@@ -448,43 +461,41 @@ public final class SpateFileSystem extends FileSystem {
   @Override
   public void setOwner(Path path, @Nullable String owner, @Nullable String group)
       throws IOException {
-    runTranslated(path, () -> operations.setOwner(toPermissionTarget(path), owner, group));
+    runTranslated(path, () -> operations.setOwner(toSpatePath(path), owner, group));
   }
 
   @Override
   public void setTimes(Path path, long mtimeMillis, long atimeMillis) throws IOException {
-    runTranslated(
-        path, () -> operations.setTimes(toChangeableTarget(path), mtimeMillis, atimeMillis));
+    runTranslated(path, () -> operations.setTimes(toSpatePath(path), mtimeMillis, atimeMillis));
   }
 
   @Override
   public void close() throws IOException {
     // Either is null if initialize failed.
     try (SpateClient unusedClient = contextUri != null ? null : client;
-        FileContents unusedContents = contents) {
-      super.close();
+        FileContents unusedContents = contents;
+        Closeable unusedSuperclass = super::close) {
+      closeOutputStreams();
+    }
+  }
+
+  /** As in HDFS, closing the file system completes its files. */
+  private void closeOutputStreams() throws IOException {
+    List<IOException> failures = new ArrayList<>();
+    for (SpateOutputStream stream : outputStreams) {
+      try {
+        stream.close();
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw MultipleIOException.createIOException(failures);
     }
   }
 
   Path toHadoopPath(SpatePath path) {
     return FileStatuses.toHadoopPath(uri, path);
-  }
-
-  /** For a change that follows a link at the last name. */
-  private SpatePath toChangeableTarget(Path path) throws IOException {
-    LinkedPath.requireChangeable(path, /* followsLastName= */ true);
-    return toSpatePath(path);
-  }
-
-  /** For a change of mode or owner, which the shell applies recursively. */
-  private SpatePath toPermissionTarget(Path path) throws IOException {
-    return toChangeableTarget(ListingCursors.restoreLink(toHadoopPath(toChangeableTarget(path))));
-  }
-
-  /** For a change of the last name itself. */
-  private SpatePath toChangeableName(Path path) throws IOException {
-    LinkedPath.requireChangeable(path, /* followsLastName= */ false);
-    return toSpatePath(path);
   }
 
   private SpatePath toSpatePath(Path path) {
@@ -500,12 +511,13 @@ public final class SpateFileSystem extends FileSystem {
       throws IOException {
     SpatePath target = toSpatePath(path);
     return FileStatuses.create(
-        LinkedPath.derivePath(path, toHadoopPath(target), false),
-        callTranslated(path, () -> stat.apply(target)));
+        toHadoopPath(target), callTranslated(path, () -> stat.apply(target)));
   }
 
   private FSDataOutputStream createStream(Path path, OpenFile file) {
-    return new FSDataOutputStream(new SpateOutputStream(path, file), statistics, file.getSize());
+    SpateOutputStream stream = new SpateOutputStream(path, file, outputStreams::remove);
+    outputStreams.add(stream);
+    return new FSDataOutputStream(stream, statistics, file.getSize());
   }
 
   private int applyUmask(@Nullable FsPermission permission, int defaultMode) {

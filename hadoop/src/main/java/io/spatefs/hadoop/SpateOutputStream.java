@@ -1,9 +1,11 @@
 package io.spatefs.hadoop;
 
 import io.spatefs.client.content.OpenFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.apache.hadoop.fs.FSExceptionMessages;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
@@ -16,12 +18,14 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
 
   private final Path path;
   private final OpenFile file;
+  private final Consumer<SpateOutputStream> closeListener;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private boolean closed;
 
-  SpateOutputStream(Path path, OpenFile file) {
+  SpateOutputStream(Path path, OpenFile file, Consumer<SpateOutputStream> closeListener) {
     this.path = path;
     this.file = file;
+    this.closeListener = closeListener;
   }
 
   @Override
@@ -46,7 +50,7 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
 
   @Override
   public synchronized void flush() throws IOException {
-    if (!closed) {
+    if (!closed && buffer.position() > 0) {
       file.append(buffer.duplicate().flip());
       buffer.clear();
     }
@@ -70,7 +74,8 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
 
   @Override
   public synchronized void close() throws IOException {
-    try {
+    // The listener runs last, so that the file system waits for a close that is in progress.
+    try (Closeable unusedListener = () -> closeListener.accept(this)) {
       flush();
     } finally {
       closed = true;

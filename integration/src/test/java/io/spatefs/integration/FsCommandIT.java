@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -174,6 +176,101 @@ class FsCommandIT {
     runFs("mkdir -p ~/a/../b").assertError("'..'");
     runFs("mkdir -p ~/a/" + "x".repeat(256)).assertError("256 bytes");
     assertThat(readOutput("ls -a ~")).isEmpty();
+  }
+
+  @Test
+  void transfersNeverReplaceEarlierSource(@TempDir Path directory) throws IOException {
+    for (String lane : List.of("a", "b")) {
+      Files.writeString(Files.createDirectory(directory.resolve(lane)).resolve("f"), lane);
+      readOutput("mkdir ~/" + lane);
+      readOutput("put %s/%s/f ~/%s".formatted(directory, lane, lane));
+    }
+    runFs("put -f %s/a/f %s/b/f ~".formatted(directory, directory)).assertError("earlier source");
+    runFs("get -f ~/f ~/b/f " + directory).assertError("earlier source");
+    assertThat(directory.resolve("f")).hasContent("a");
+  }
+
+  @Test
+  void getSyncsCopyBeforeRenamingIt(@TempDir Path directory) throws IOException {
+    readOutput("touch ~/f");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      readOutput("get ~/f " + directory);
+      recording.dump(directory.resolve("events.jfr"));
+    }
+    assertThat(RecordingFile.readAllEvents(directory.resolve("events.jfr")))
+        .anyMatch(event -> event.getString("path").contains("/.spate-"));
+  }
+
+  @Test
+  void getKeepsExecuteBit(@TempDir Path directory) throws IOException {
+    readOutput("touch ~/f");
+    readOutput("chmod 700 ~/f");
+    readOutput("get ~/f " + directory);
+    assertThat(directory.resolve("f")).isExecutable();
+  }
+
+  @Test
+  void getKeepsAclOfReplacedFile(@TempDir Path directory) throws Exception {
+    readOutput("touch ~/f");
+    Path file = Files.createFile(directory.resolve("f"));
+    // user::rw- user:61001:rw- group::--- mask::rw- other::---
+    String acl =
+        "0200000001000600ffffffff0200060049ee000004000000ffffffff10000600ffffffff20000000ffffffff";
+    String arguments = "'" + file + "', 'system.posix_acl_access'";
+    runPython("os.setxattr(%s, bytes.fromhex('%s'))".formatted(arguments, acl));
+    readOutput("get -f ~/f " + directory);
+    runPython("assert os.getxattr(%s).hex() == '%s'".formatted(arguments, acl));
+  }
+
+  private static void runPython(String statement) throws Exception {
+    assertThat(new ProcessBuilder("python3", "-c", "import os; " + statement).start().waitFor())
+        .as(statement)
+        .isZero();
+  }
+
+  @Test
+  void walksDeepestTree() throws IOException {
+    try (SpateClient client = SharedCluster.connect()) {
+      client.mkdirs(root + "/d".repeat(995));
+      assertThat(Cli.run(SharedCluster.get(), "fs", "du", "-s", "--inodes", root).requireOutput())
+          .startsWith("996\t");
+      client.delete(root, true);
+    }
+  }
+
+  @Test
+  void trailingSlashNeedsDirectory() throws IOException {
+    readOutput("touch ~/f");
+    for (String command : List.of("touch ~/new/", "ln ~/f ~/missing/", "mv ~/f/ ~/g")) {
+      runFs(command).assertError("not a directory");
+    }
+    assertThat(readOutput("ls ~")).containsExactly("f");
+  }
+
+  @Test
+  void forcedRmIgnoresPathBelowFile() throws IOException {
+    readOutput("touch ~/f");
+    assertThat(readOutput("rm -f ~/f/x")).isEmpty();
+  }
+
+  @Test
+  void duCountsNestedOperandOnce() throws IOException {
+    readOutput("mkdir -p ~/a/b");
+    assertThat(readOutput("du -s --inodes ~/a ~/a/b")).containsExactly("2\t~/a");
+  }
+
+  @Test
+  void duReportsOverflow() throws IOException {
+    readOutput("touch ~/f ~/g");
+    try (SpateClient client = SharedCluster.connect()) {
+      for (String name : List.of("/f", "/g")) {
+        client.setAttributes(root + name, new AttributeChanges().setSize(Long.MAX_VALUE));
+      }
+      runFs("du -sb ~").assertError("total size exceeds");
+      client.delete(root, true);
+    }
   }
 
   private Cli.Result runFs(String arguments) throws IOException {

@@ -177,17 +177,7 @@ class ContentReclamationIT extends ContentsFixture {
   @Test
   void leavesNothingOfInterruptedOrKilledPut() throws Exception {
     for (boolean kill : List.of(false, true)) {
-      Process put =
-          new ProcessBuilder(
-                  TestCluster.REPOSITORY.resolve("bin/spate").toString(),
-                  "fs",
-                  "put",
-                  "-",
-                  path,
-                  "--config=" + cluster.getUserConfig("alice"))
-              .redirectErrorStream(true)
-              .redirectOutput(local.resolve("put.log").toFile())
-              .start();
+      Process put = startPut();
       try (OutputStream input = put.getOutputStream()) {
         // More than a pipe holds, so the blob exists when this returns.
         input.write(createBytes(1 << 20));
@@ -206,6 +196,38 @@ class ContentReclamationIT extends ContentsFixture {
         put.destroyForcibly();
       }
     }
+  }
+
+  /** Ctrl-C ends the producer too, so the end of the input can precede the signal. */
+  @Test
+  void keepsOldFileWhenSignalFollowsEndOfPipe() throws Exception {
+    alice.writeFile(path, "old".getBytes(UTF_8));
+    Process put = startPut();
+    try {
+      try (OutputStream input = put.getOutputStream()) {
+        input.write(createBytes(1 << 20));
+      }
+      Thread.sleep(20);
+      put.toHandle().destroy();
+      put.waitFor();
+    } finally {
+      put.destroyForcibly();
+    }
+    assertThat(alice.getSize(path)).isEqualTo(3);
+  }
+
+  private Process startPut() throws IOException {
+    return new ProcessBuilder(
+            TestCluster.SPATE,
+            "fs",
+            "put",
+            "-f",
+            "-",
+            path,
+            "--config=" + cluster.getUserConfig("alice"))
+        .redirectErrorStream(true)
+        .redirectOutput(local.resolve("put.log").toFile())
+        .start();
   }
 
   private void upload(long sessionId, long timestampMicros, InputStream source) throws IOException {

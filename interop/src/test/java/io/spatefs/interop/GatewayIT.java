@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +21,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -223,22 +229,109 @@ class GatewayIT {
         .endsWith("passed\n");
   }
 
-  private void interruptUpload(String method, String operation, String header) throws IOException {
-    URI root = URI.create(first.rootUrl());
-    try (Socket socket = new Socket(root.getHost(), root.getPort())) {
-      String request =
-          "%s %s?op=%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s\r\nContent-Length: 400000\r\n\r\n%s"
-              .formatted(
-                  method,
-                  root.getPath() + path,
-                  operation,
-                  first.token(),
-                  header,
-                  "b".repeat(300_000));
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-      socket.shutdownOutput();
-      socket.getInputStream().readAllBytes();
+  @ParameterizedTest
+  @ValueSource(strings = {"X-Forwarded-Proto: https", "Forwarded: for=a;proto=https"})
+  void keepsTlsOfProxyInRedirect(String header) throws IOException {
+    assertThat(sendRawRequest("PUT", "CREATE", "Host: localhost\r\n" + header + "\r\n\r\n"))
+        .contains("Location: https://localhost/");
+  }
+
+  @Test
+  void keepsOldFileWhenHeadersAreCutOff() throws IOException {
+    sendRawRequest("PUT", "CREATE&overwrite=true&data=true", "Host: localhost\r\n");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  @ExpectedFailure("the JDK's server reads a chunk size of 2^32 as 0, which ends the body")
+  void keepsOldFileWhenHugeChunkIsCutOff() throws IOException {
+    sendRawRequest(
+        "PUT", "CREATE&overwrite=true", "Transfer-Encoding: chunked\r\n\r\n100000000\r\n\r\n");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void endsUploadOfSilentClient() throws IOException {
+    String url = cluster.getGatewayUrl(2, "--set=content.lease.timeout=1s");
+    try (Socket socket =
+        startRawRequest(url, "PUT", "CREATE&overwrite=true", "Content-Length: 2\r\n\r\nb")) {
+      socket.setSoTimeout(20_000);
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
     }
+    while (first.listNames(directory).size() > 1) {
+      assertThat(Thread.interrupted()).isFalse();
+    }
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void repeatsOutcomesOfOperationsThatChangedNothing() throws IOException {
+    String mkdirs = directory + "?op=MKDIRS";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(first.sendRequest("PUT", mkdirs, key, new byte[0])).isEqualTo(TRUE_REPLY);
+      assertThat(sendWithKey(first, "PUT", "RENAME&destination=" + path, "")).isEqualTo(TRUE_REPLY);
+      first.sendRequest("DELETE", directory + "?op=DELETE&recursive=true");
+    }
+  }
+
+  @Test
+  void refusesExpiredTokenThatItHasServed() throws Exception {
+    String token =
+        ClusterSecret.read(Settings.load(cluster.getOperatorConfig()).getPath(Setting.SECRET_FILE))
+            .issueToken("alice", List.of(), false, Duration.ofSeconds(2))
+            .encode();
+    WebHdfsDriver expiring = new WebHdfsDriver(first.rootUrl(), token);
+    Instant deadline = Instant.now().plusSeconds(20);
+    while (!expiring.sendRequest("GET", "/?op=GETHOMEDIRECTORY").startsWith("401 ")) {
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(100);
+    }
+    assertThat(sendWithKey(expiring, "POST", "APPEND", "b")).startsWith("401 ");
+  }
+
+  @Test
+  void servesAdoptedSourceOnlyToItsReaders(@TempDir Path sources) throws IOException {
+    Files.setAttribute(sources, "unix:mode", 0755);
+    Files.setAttribute(Files.writeString(sources.resolve("f"), "secret"), "unix:mode", 0644);
+    TestCluster.runSpate(
+        cluster.getOperatorConfig(), "import", "--tree=" + sources, directory + "/imported");
+    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).isEqualTo("200 secret");
+    Files.setAttribute(sources, "unix:mode", 0700);
+    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).startsWith("403 ");
+  }
+
+  /** Some clients accept a body that is shorter than its {@code Content-Length}. */
+  @Test
+  void sendsLongDownloadInChunks() throws IOException {
+    sendWithKey(first, "POST", "APPEND", "b".repeat(200_000));
+    assertThat(sendRawRequest("GET", "OPEN", "\r\n").substring(0, 300))
+        .containsIgnoringCase("Transfer-Encoding: chunked");
+  }
+
+  private void interruptUpload(String method, String operation, String header) throws IOException {
+    sendRawRequest(
+        method, operation, header + "\r\nContent-Length: 400000\r\n\r\n" + "b".repeat(300_000));
+  }
+
+  /** Ends the connection after {@code remainder}, and returns the response. */
+  private String sendRawRequest(String method, String operation, String remainder)
+      throws IOException {
+    try (Socket socket = startRawRequest(first.rootUrl(), method, operation, remainder)) {
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Sends the request line, the token's header and {@code remainder}. */
+  private Socket startRawRequest(String rootUrl, String method, String operation, String remainder)
+      throws IOException {
+    URI root = URI.create(rootUrl);
+    Socket socket = new Socket(root.getHost(), root.getPort());
+    String request =
+        "%s %s?op=%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s"
+            .formatted(method, root.getPath() + path, operation, first.token(), remainder);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
   }
 
   private String sendWithKey(WebHdfsDriver gateway, String method, String operation, String body)

@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.hdfs.HdfsOperations;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -22,7 +26,9 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.FsShell;
 import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Trash;
 import org.apache.hadoop.util.functional.RemoteIterators;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,8 +101,9 @@ class SymlinkIT {
         .containsExactly(6L, 9L);
     for (String operation : List.of("LISTSTATUS", "LISTSTATUS_BATCH")) {
       assertThat(gateway.sendRequest("GET", root + "/staged?op=" + operation))
-          .containsSubsequence("\"length\":6", "\"length\":4", "\"length\":9")
-          .doesNotContain("SYMLINK", "DIRECTORY");
+          .containsSubsequence("DIRECTORY", "\"length\":6", "\"length\":4", "\"length\":9")
+          .containsOnlyOnce("DIRECTORY")
+          .doesNotContain("SYMLINK");
     }
     assertThat(gateway.sendRequest("GET", root + "/staged/file?op=GETFILELINKSTATUS"))
         .contains("SYMLINK", "../data/rows");
@@ -126,25 +133,120 @@ class SymlinkIT {
   }
 
   @Test
-  void writesThroughLinksButRenamesAndDeletesThem() throws IOException {
-    for (NamespaceDriver driver : List.of(hadoop, gateway)) {
-      driver.writeFile(root + "/staged/directory/a/new", ROWS);
-      driver.renameEntry(root + "/staged/directory/a/new", root + "/staged/directory/moved");
-      assertThat(java.readFile(root + "/data/sub/moved")).isEqualTo(ROWS);
-      driver.deleteEntry(root + "/staged/directory/moved");
+  void changesNothingThroughLinks() throws IOException {
+    java.writeFile(root + "/data/sub/rows", ROWS);
+    List<Attributes> expected = statLinkTargets();
+    String behind = root + "/staged/directory/rows";
+    // DistCp makes these calls, with paths that it builds from strings.
+    for (ThrowingCallable change :
+        List.<ThrowingCallable>of(
+            () -> hadoop.deleteEntry(behind),
+            () -> hadoop.writeFile(behind, new byte[1]),
+            () -> hadoop.writeFile(root + "/staged/directory/a/new", ROWS),
+            () -> hadoop.renameEntry(behind, root + "/moved"),
+            () -> hadoop.renameEntry(root + "/data/rows", behind + "2"))) {
+      assertThatThrownBy(change).hasMessageContaining("name its target " + root + "/data/sub");
+    }
+    for (String path : List.of(behind, root + "/staged/file")) {
+      for (String operation :
+          List.of(
+              "POST APPEND",
+              "POST TRUNCATE&newlength=1",
+              "PUT CREATE&overwrite=true",
+              "PUT SETPERMISSION&permission=700")) {
+        String[] words = operation.split(" ", 2);
+        assertThat(gateway.sendRequest(words[0], path + "?op=" + words[1], null, new byte[1]))
+            .startsWith("403 ")
+            .contains("name its target " + root + "/data/");
+      }
+    }
+    assertThat(statLinkTargets()).isEqualTo(expected);
+  }
 
+  @Test
+  void trashFollowsNoTrashedLink() throws IOException {
+    var current = new org.apache.hadoop.fs.Path(root + "/staged/directory");
+    assertThat(createTrash().moveToTrash(current)).isTrue();
+    for (String name : List.of("/rejected", "/nested/rejected")) {
+      hadoop.writeFile(current + name, ROWS);
+      assertThat(createTrash().moveToTrash(current.suffix(name))).isTrue();
+    }
+    assertThat(java.listNames(root + "/data/sub")).isEmpty();
+  }
+
+  @Test
+  void trashesRelativeLinkTwice() throws IOException {
+    for (int round = 0; round < 2; round++) {
+      client.createSymlink(root + "/latest", "data");
+      assertThat(createTrash().moveToTrash(new org.apache.hadoop.fs.Path(root + "/latest")))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void refusesSuperuserChmodThroughForeignLinkBehindOwnLink() throws IOException {
+    try (SpateClient superuser =
+        SpateClient.connect(cluster.getOperatorConfig()).withSymlinksFollowed()) {
+      superuser.createSymlink(root + "/current", "staged/directory/");
+      assertThatThrownBy(
+              () ->
+                  superuser.setAttributes(root + "/current", new AttributeChanges().setMode(0777)))
+          .hasMessageContaining("symbolic link of alice");
+    }
+  }
+
+  @Test
+  void recursiveChownChangesOperandLinkItself() throws IOException {
+    TestCluster.runSpate(config, "fs", "chown", "-R", ":lab", root + "/staged/directory");
+    assertThat(client.stat(root + "/data/sub").getGroup()).isEqualTo("alice");
+    assertThat(client.stat(root + "/staged/directory").getGroup()).isEqualTo("lab");
+  }
+
+  @Test
+  void commandsRefuseForeignDirectoryLinkInStickyDirectory() throws IOException {
+    java.writeFile(root + "/data/sub/rows", ROWS);
+    client.setAttributes(root, new AttributeChanges().setMode(01777));
+    try (SpateClient bob = SpateClient.connect(cluster.getUserConfig("bob"))) {
+      bob.createSymlink(root + "/out", "data/sub");
+    }
+    List<Attributes> expected = statLinkTargets();
+    for (String command : List.of("fs chmod -R 777 ~/out", "fs mv ~/data/rows ~/out")) {
+      assertThatThrownBy(() -> TestCluster.runSpate(config, command.replace("~", root).split(" ")))
+          .hasMessageContaining("sticky directory");
+      assertThat(statLinkTargets()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void mvKeepsLinkToUnreachableDirectory() throws IOException {
+    client.create(root + "/file");
+    client.setAttributes(root + "/data", new AttributeChanges().setMode(0));
+    assertThatThrownBy(
+            () ->
+                TestCluster.runSpate(
+                    config, "fs", "mv", root + "/file", root + "/staged/directory"))
+        .hasMessageContaining("permission denied");
+  }
+
+  @Test
+  void hdfsLinkRecordsTargetBelowMountPoint() throws IOException {
+    Settings settings = Settings.load(config).with(Setting.MOUNT_POINTS, "/mnt/spate");
+    try (JavaDriver driver = new JavaDriver(SpateClient.connect(settings), config)) {
+      new HdfsOperations(driver.contents)
+          .createSymlink(SpatePath.parse(root + "/link"), "/mnt/spate/runs", false);
+    }
+    assertThat(client.stat(root + "/link").getNamespaceTarget()).isEqualTo("/runs");
+  }
+
+  @Test
+  void renamesAndDeletesLinksThemselves() throws IOException {
+    client.mkdir(root + "/data/sub/a");
+    for (NamespaceDriver driver : List.of(hadoop, gateway)) {
       client.createSymlink(root + "/link", "data/rows");
       driver.renameEntry(root + "/link", root + "/renamed");
       assertThat(client.readSymlink(root + "/renamed")).isEqualTo("data/rows");
       driver.deleteEntry(root + "/renamed");
     }
-    hadoop.writeFile(root + "/staged/file", new byte[2]);
-    gateway.sendRequest("POST", root + "/staged/file?op=APPEND", null, new byte[1]);
-    gateway.sendRequest("PUT", root + "/staged/directory/a?op=SETPERMISSION&permission=700");
-    assertThat(java.readFile(root + "/data/rows")).hasSize(3);
-    assertThat(client.stat(root + "/data/sub/a").getMode()).isEqualTo(0700);
-    gateway.sendRequest("PUT", root + "/staged/file?op=CREATE&overwrite=true", null, new byte[5]);
-    assertThat(java.readFile(root + "/data/rows")).hasSize(5);
     gateway.sendRequest("DELETE", root + "/staged/directory?op=DELETE&recursive=true");
     assertThat(java.listNames(root + "/staged")).containsExactly("file");
     assertThat(java.listNames(root + "/data/sub")).containsExactly("a");
@@ -188,12 +290,12 @@ class SymlinkIT {
   void repeatsFirstOutcomeAfterLinkHasChanged() throws IOException {
     String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
     String target = root + "/staged/file?op=APPEND";
-    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).startsWith("403 ");
     java.writeFile(root + "/staged/other", new byte[0]);
     client.delete(root + "/staged/file");
-    client.createSymlink(root + "/staged/file", "other");
-    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
-    assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length + 1);
+    client.link(root + "/staged/other", root + "/staged/file");
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).startsWith("403 ");
+    assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length);
     assertThat(java.getSize(root + "/staged/other")).isZero();
   }
 
@@ -215,8 +317,8 @@ class SymlinkIT {
     TestCluster.runSpate(config, "fs", "mv", root + "/data/rows", root + "/staged/directory");
     assertThat(TestCluster.runSpate(config, "fs", "ls", root + "/staged/directory"))
         .isEqualTo("a\nrows\n");
-    assertThatThrownBy(() -> TestCluster.runSpate(config, "fs", "touch", root + "/staged/file"))
-        .hasMessageContaining("/staged/file -> ../data/rows");
+    TestCluster.runSpate(config, "fs", "touch", root + "/staged/file");
+    assertThat(java.getSize(root + "/data/rows")).isZero();
     TestCluster.runSpate(config, "fs", "rm", root + "/staged/directory", root + "/staged/file");
     assertThat(java.listNames(root + "/staged")).isEmpty();
     assertThat(java.listNames(root + "/data/sub/a")).containsExactly("b");
@@ -234,7 +336,7 @@ class SymlinkIT {
             gateway.sendRequest(
                 "PUT", root + "/data/rows?op=RENAME&renameoptions=OVERWRITE&destination=" + second))
         .contains("are the same file");
-    gateway.sendRequest("POST", root + "/staged/file?op=APPEND", null, new byte[1]);
+    gateway.sendRequest("POST", root + "/data/rows?op=APPEND", null, new byte[1]);
     assertThat(hadoop.fileSystem.listStatus(new org.apache.hadoop.fs.Path(root + "/data/sub")))
         .extracting(status -> status.getLen())
         .containsExactly(7L);
@@ -270,6 +372,12 @@ class SymlinkIT {
     assertThat(client.readSymlink(root + "/recorded")).isEqualTo(target.toString());
     assertThat(hadoop.readFile(root + "/recorded")).isEqualTo(ROWS);
     assertThat(hadoop.readFile(root + "/plain")).isEqualTo(ROWS);
+  }
+
+  private Trash createTrash() throws IOException {
+    Configuration configuration = new Configuration(hadoop.fileSystem.getConf());
+    configuration.setLong("fs.trash.interval", 60);
+    return new Trash(hadoop.fileSystem, configuration);
   }
 
   private List<Attributes> statLinkTargets() throws IOException {

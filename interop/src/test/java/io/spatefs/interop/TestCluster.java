@@ -118,14 +118,13 @@ public final class TestCluster {
   }
 
   /** Returns the URL of the root directory on gateway {@code index}, without a trailing slash. */
-  String getGatewayUrl(int index) throws IOException {
+  String getGatewayUrl(int index, String... options) throws IOException {
     if (!gatewayUrls.containsKey(index)) {
-      gatewayUrls.put(
-          index,
-          startServer(
-                  List.of(
-                      SPATE, "gateway", "--config=" + getOperatorConfig(), "--listen=127.0.0.1:0"))
-              .replace("serving ", ""));
+      List<String> command =
+          new ArrayList<>(
+              List.of(SPATE, "gateway", "--config=" + getOperatorConfig(), "--listen=127.0.0.1:0"));
+      Collections.addAll(command, options);
+      gatewayUrls.put(index, startServer(command).replace("serving ", ""));
     }
     return gatewayUrls.get(index);
   }

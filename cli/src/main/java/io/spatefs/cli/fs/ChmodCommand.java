@@ -43,7 +43,7 @@ final class ChmodCommand extends OperandCommand {
     visitTree(
         client,
         root,
-        client.stat(root),
+        client.statForWrite(root),
         recursive,
         (path, attributes) -> {
           if (attributes.getType() != EntryType.SYMLINK) {

@@ -45,7 +45,9 @@ final class ChownCommand extends OperandCommand {
     visitTree(
         client,
         root,
-        noDereference ? client.statLink(root) : client.stat(root),
+        (noDereference || recursive) && !root.endsWith("/")
+            ? client.statLink(root)
+            : client.statForWrite(root),
         recursive,
         (path, attributes) ->
             // A link below the operand is changed itself. The id stops a link that replaces a

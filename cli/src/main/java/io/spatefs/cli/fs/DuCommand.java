@@ -49,8 +49,8 @@ final class DuCommand extends OperandCommand {
   /** The sum over all entries so far; a subtree's total is its increase. */
   private long runningTotal;
 
-  /** A file with several names counts once, under the first. */
-  private final Set<Long> linkedFileIds = new HashSet<>();
+  /** An entry with several names, or below several operands, counts only the first time. */
+  private final Set<Long> countedIds = new HashSet<>();
 
   @Override
   List<String> getOperands() {
@@ -67,11 +67,15 @@ final class DuCommand extends OperandCommand {
 
   private void sumTree(SpateClient client, String path, Attributes attributes, int depth)
       throws IOException {
-    if (HardLinks.getLinkCount(attributes) > 1 && !linkedFileIds.add(attributes.getId())) {
+    if ((paths.size() > 1 || HardLinks.getLinkCount(attributes) > 1)
+        && !countedIds.add(attributes.getId())) {
       return;
     }
     long startTotal = runningTotal;
     runningTotal += inodes ? 1 : attributes.getSize();
+    if (runningTotal < 0) {
+      throw new IOException(path + ": the total size exceeds " + Long.MAX_VALUE + " bytes");
+    }
     boolean directory = Entries.isDirectory(attributes);
     if (directory) {
       visitChildren(

@@ -35,6 +35,13 @@ final class Entries {
     }
   }
 
+  /** As in POSIX, a trailing slash is valid only for a directory. */
+  static void rejectTrailingSlash(String path) {
+    if (path.endsWith("/")) {
+      throw new IllegalArgumentException(path + " is not a directory");
+    }
+  }
+
   /** Rethrows {@code failure} unless its status is {@code ignored}. */
   static void ignoreStatus(SpateException failure, Status ignored) throws SpateException {
     if (failure.getStatus() != ignored) {
@@ -45,7 +52,15 @@ final class Entries {
   /** Returns {@code destination}, or the last name of {@code source} in it if it is a directory. */
   static String resolveDestination(SpateClient client, String source, String destination)
       throws SpateException {
-    if (findEntry(client, destination).filter(Entries::isDirectory).isEmpty()) {
+    try {
+      // With a name appended, a link is no longer last, so it has to be checked here.
+      if (!isDirectory(client.statForWrite(destination))) {
+        return destination;
+      }
+    } catch (OperationFailedException e) {
+      if (e.getStatus() == Status.PERMISSION_DENIED) {
+        throw e;
+      }
       return destination;
     }
     String trimmed = source.replaceFirst("/+$", "");

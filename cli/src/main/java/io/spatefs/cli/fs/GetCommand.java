@@ -1,5 +1,6 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.admin.source.LocalAcls;
 import io.spatefs.client.content.ContentStreams;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
@@ -7,8 +8,8 @@ import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Command;
 @Command(name = "get", description = "Copies files from the namespace to the local file system.")
 final class GetCommand extends TransferCommand {
   @Override
-  void copyFile(FileContents contents, String source) throws IOException {
+  String copyFile(FileContents contents, String source) throws IOException {
     Path target = FileNames.toLocalPath(paths.getLast());
     boolean inDirectory = Files.isDirectory(target);
     Path destination =
@@ -48,25 +49,26 @@ final class GetCommand extends TransferCommand {
     } finally {
       Files.deleteIfExists(temporary);
     }
+    return destination.toString();
   }
 
   private void downloadFile(OpenFile file, Path temporary, Path destination) throws IOException {
     boolean replacing = Files.exists(destination);
     // As cp does: the copy of a private file is private. The umask applies too.
-    int mode = replacing ? 0600 : file.getSnapshot().attributes().getMode() & 0666;
+    int mode = replacing ? 0600 : file.getSnapshot().attributes().getMode() & PERMISSION_BITS;
     String permissions =
         Modes.formatMode(Attributes.newBuilder().setMode(mode).build()).substring(1);
-    try (OutputStream output =
-        Channels.newOutputStream(
-            Files.newByteChannel(
-                temporary,
-                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(
-                    PosixFilePermissions.fromString(permissions))))) {
-      ContentStreams.copyRange(file, 0, file.getSize(), output);
-    }
-    if (replacing) {
-      copyIdentity(destination, temporary);
+    try (FileChannel channel =
+        FileChannel.open(
+            temporary,
+            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)))) {
+      ContentStreams.copyRange(file, 0, file.getSize(), Channels.newOutputStream(channel));
+      if (replacing) {
+        copyIdentity(destination, temporary);
+      }
+      // Otherwise a power loss can keep the rename and lose the bytes.
+      channel.force(true);
     }
     Files.move(
         temporary,
@@ -78,6 +80,10 @@ final class GetCommand extends TransferCommand {
   private static void copyIdentity(Path original, Path copy) throws IOException {
     int mode = (int) Files.getAttribute(original, MODE_ATTRIBUTE) & PERMISSION_BITS;
     boolean sameGroup = copyAttribute(original, copy, "unix:gid");
+    // With an ACL, the group's bits are its mask.
+    if (sameGroup && System.getProperty("os.name").equals("Linux")) {
+      LocalAcls.copyAcl(original, copy);
+    }
     Files.setAttribute(
         copy, MODE_ATTRIBUTE, sameGroup ? mode : mode & ~GROUP_BITS, LinkOption.NOFOLLOW_LINKS);
     copyAttribute(original, copy, "unix:uid");

@@ -28,6 +28,7 @@ final class LnCommand extends OperandCommand {
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
     String destination = Entries.resolveDestination(client, target, path);
+    Entries.rejectTrailingSlash(destination);
     if (symbolic) {
       client.createSymlink(destination, target);
     } else {

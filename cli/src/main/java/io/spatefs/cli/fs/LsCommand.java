@@ -69,7 +69,7 @@ final class LsCommand extends OperandCommand {
     List<String> subdirectories = new ArrayList<>();
     for (DirectoryEntry child : client.list(path)) {
       if (all || !child.name().startsWith(".")) {
-        printEntry(child.name(), child.attributes());
+        printEntry(child.name(), longFormat ? child.requireAttributes(path) : child.attributes());
         if (recursive && Entries.isDirectory(child.attributes())) {
           subdirectories.add(Entries.joinPath(path, child.name()));
         }

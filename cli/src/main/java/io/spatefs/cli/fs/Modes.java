@@ -10,14 +10,17 @@ final class Modes {
   private static final Pattern SYMBOLIC = Pattern.compile(CLAUSE + "(," + CLAUSE + ")*");
   private static final Pattern ACTION = Pattern.compile("([-+=])([^-+=]*)");
   private static final int ALL_BITS = 07777;
+  private static final int SET_ID_BITS = 06000;
   private static final int UMASK = 022;
 
   private Modes() {}
 
   /** Returns {@code mode} after an octal or symbolic {@code expression}. */
   static int applyExpression(String expression, int mode, boolean directory) {
+    // As in coreutils, a directory loses these bits only by "-s" or by five octal digits.
+    int keptMask = directory ? SET_ID_BITS : 0;
     if (expression.matches("0*[0-7]{1,4}")) {
-      return Integer.parseInt(expression, 8);
+      return Integer.parseInt(expression, 8) | (expression.length() < 5 ? mode & keptMask : 0);
     }
     if (!SYMBOLIC.matcher(expression).matches()) {
       throw new IllegalArgumentException(
@@ -43,7 +46,7 @@ final class Modes {
             switch (action.group(1)) {
               case "+" -> result | bits;
               case "-" -> result & ~bits;
-              default -> (classBits == 0 ? 0 : result & ~classBits) | bits;
+              default -> (classBits == 0 ? 0 : result & ~classBits) | bits | (result & keptMask);
             };
       }
     }
@@ -65,7 +68,7 @@ final class Modes {
       case 'w' -> 0222;
       case 'x' -> 0111;
       case 'X' -> directory || (mode & 0111) != 0 ? 0111 : 0;
-      case 's' -> 06000;
+      case 's' -> SET_ID_BITS;
       case 't' -> 01000;
       default -> ((mode >> (3 * "ogu".indexOf(letter))) & 7) * 0111;
     };

@@ -47,6 +47,9 @@ final class MvCommand extends OperandCommand {
 
   @Override
   void processOperand(SpateClient client, String source) throws IOException {
+    if (source.endsWith("/") && !Entries.isDirectory(client.statLink(source))) {
+      Entries.rejectTrailingSlash(source);
+    }
     String target = paths.getLast();
     String destination =
         noTargetDirectory ? target : Entries.resolveDestination(client, source, target);

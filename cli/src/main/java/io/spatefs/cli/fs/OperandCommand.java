@@ -1,5 +1,7 @@
 package io.spatefs.cli.fs;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.cli.ErrorReporter;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.OperationFailedException;
@@ -17,7 +19,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +30,9 @@ import picocli.CommandLine.Spec;
 
 /** A command that, as in coreutils, continues after a failed entry and then exits with 1. */
 abstract class OperandCommand implements Callable<Integer> {
+  /** A walk recurses once for each of the up to 1,000 names of a path. */
+  private static final long STACK_BYTES = 32 << 20;
+
   @Mixin ConfigOptions config = new ConfigOptions();
   @Spec CommandSpec spec = CommandSpec.create();
 
@@ -46,6 +54,18 @@ abstract class OperandCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    FutureTask<Integer> task = new FutureTask<>(this::processOperands);
+    Thread.ofPlatform().name("spate-fs").stackSize(STACK_BYTES).start(task);
+    try {
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfUnchecked(cause);
+      throw (IOException) cause;
+    }
+  }
+
+  private int processOperands() throws IOException {
     List<String> operands = getOperands();
     Settings settings = config.loadSettings();
     if (!settings.isSet(Setting.CLIENT_DEADLINE)) {
@@ -98,7 +118,8 @@ abstract class OperandCommand implements Callable<Integer> {
             ListingPage page = ListingPage.parseFrom(client.execute(request).getPage());
             for (int index = 0; index < page.getNamesCount(); index++) {
               DirectoryEntry child = DirectoryEntry.decode(page, index);
-              visitor.visitEntry(Entries.joinPath(directory, child.name()), child.attributes());
+              visitor.visitEntry(
+                  Entries.joinPath(directory, child.name()), child.requireAttributes(directory));
             }
             if (!page.getHasMore()) {
               return;

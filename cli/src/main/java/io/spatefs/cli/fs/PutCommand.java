@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 
@@ -24,7 +25,7 @@ import picocli.CommandLine.Command;
     description = "Copies local files, or the standard input for '-', into the namespace.")
 final class PutCommand extends TransferCommand {
   @Override
-  void copyFile(FileContents contents, String source) throws IOException {
+  String copyFile(FileContents contents, String source) throws IOException {
     SpateClient client = contents.getClient();
     String destination = Entries.resolveDestination(client, source, paths.getLast());
     Optional<Attributes> existing = Entries.findEntry(client, destination);
@@ -35,8 +36,7 @@ final class PutCommand extends TransferCommand {
     SpatePath path = SpatePath.parse(destination);
     // Reports a missing parent under its own name.
     client.stat(path.getParent().toString());
-    try (InputStream input =
-        source.equals("-") ? System.in : Files.newInputStream(FileNames.toLocalPath(source))) {
+    try (InputStream input = openSource(source)) {
       if (existing.isPresent() && existing.get().getType() == EntryType.FILE) {
         overwriteFile(contents, path, existing.get(), input);
       } else {
@@ -48,6 +48,13 @@ final class PutCommand extends TransferCommand {
         runWithCleanup(contents, () -> upload.complete(input), upload::abort);
       }
     }
+    return destination;
+  }
+
+  private static InputStream openSource(String source) throws IOException {
+    Path file = FileNames.toLocalPath(source.equals("-") ? "/dev/stdin" : source);
+    InputStream input = source.equals("-") ? System.in : Files.newInputStream(file);
+    return Files.isRegularFile(file) ? input : new PipeInput(input);
   }
 
   /** As cp does, keeps the file with its owner and mode. Its bytes change in one commit. */

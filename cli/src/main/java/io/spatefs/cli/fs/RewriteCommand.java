@@ -23,7 +23,7 @@ final class RewriteCommand extends PathsCommand {
 
   @Override
   void processOperand(SpateClient client, String root) throws IOException {
-    Attributes top = client.stat(root);
+    Attributes top = client.statForWrite(root);
     if (Entries.isDirectory(top) && !recursive) {
       throw new IllegalArgumentException(root + " is a directory; -R rewrites the files below it");
     }

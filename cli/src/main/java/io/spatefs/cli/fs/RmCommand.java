@@ -31,12 +31,12 @@ final class RmCommand extends PathsCommand {
       if (directory && !recursive && !emptyDirectory) {
         throw new IllegalArgumentException(path + " is a directory; pass -r or -d");
       }
-      if (!directory && path.endsWith("/")) {
-        throw new IllegalArgumentException(path + " is not a directory");
+      if (!directory) {
+        Entries.rejectTrailingSlash(path);
       }
       client.withoutDirectoryTimes().delete(path, recursive);
     } catch (OperationFailedException e) {
-      if (!force || e.getStatus() != Status.NOT_FOUND) {
+      if (!force || (e.getStatus() != Status.NOT_FOUND && e.getStatus() != Status.NOT_DIRECTORY)) {
         throw e;
       }
     }

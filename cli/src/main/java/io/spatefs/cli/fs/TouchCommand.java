@@ -2,8 +2,10 @@ package io.spatefs.cli.fs;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -23,7 +25,10 @@ final class TouchCommand extends PathsCommand {
     } catch (OperationFailedException e) {
       Entries.ignoreStatus(e, Status.NOT_FOUND);
       if (!noCreate) {
-        createFile(client, path);
+        Entries.rejectTrailingSlash(path);
+        // The target of a dangling link is created.
+        createFile(
+            client, Requests.getResolvedPath(SpatePath.parse(path), e.getReply()).toString());
       }
     }
   }
@@ -33,7 +38,7 @@ final class TouchCommand extends PathsCommand {
       client.create(path);
     } catch (OperationFailedException e) {
       Entries.ignoreStatus(e, Status.ALREADY_EXISTS);
-      // Either another client has just created the file, or this reports a dangling link.
+      // Another client has just created the file.
       client.setAttributes(path, new AttributeChanges().setTimesToNow());
     }
   }

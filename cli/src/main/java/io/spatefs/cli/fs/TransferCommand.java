@@ -5,7 +5,9 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.FileContents;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,7 +25,10 @@ abstract class TransferCommand extends OperandCommand {
   @Parameters(arity = "2..*", paramLabel = "SOURCE... DESTINATION", hideParamSyntax = true)
   List<String> paths = new ArrayList<>();
 
-  abstract void copyFile(FileContents contents, String source) throws IOException;
+  private final Set<String> writtenDestinations = new HashSet<>();
+
+  /** Returns the destination, as it was passed to {@link #validateDestination}. */
+  abstract String copyFile(FileContents contents, String source) throws IOException;
 
   @Override
   final List<String> getOperands() {
@@ -33,7 +38,7 @@ abstract class TransferCommand extends OperandCommand {
   @Override
   final void processOperand(SpateClient client, String source) throws IOException {
     try (FileContents contents = new FileContents(client, config.loadSettings())) {
-      copyFile(contents, source);
+      writtenDestinations.add(copyFile(contents, source));
     }
   }
 
@@ -67,6 +72,9 @@ abstract class TransferCommand extends OperandCommand {
   final void validateDestination(String destination, boolean inDirectory, boolean exists) {
     if (!inDirectory && (paths.size() > 2 || paths.getLast().endsWith("/"))) {
       throw new IllegalArgumentException(paths.getLast() + " is not a directory");
+    }
+    if (writtenDestinations.contains(destination)) {
+      throw new IllegalArgumentException("an earlier source was copied to " + destination);
     }
     if (exists && !force) {
       throw new IllegalArgumentException(destination + " already exists; -f replaces it");

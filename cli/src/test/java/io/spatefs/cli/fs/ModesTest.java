@@ -43,6 +43,13 @@ class ModesTest {
         .hasMessageContaining("mode is '" + expression + "'");
   }
 
+  @ParameterizedTest
+  @CsvSource({"770,2770", "0770,2770", "00770,770", "g=rx,2755", "=rx,2555", "g-s,775"})
+  void keepsSetgidBitOfDirectory(String expression, String expected) {
+    assertThat(Integer.toOctalString(Modes.applyExpression(expression, 02775, true)))
+        .isEqualTo(expected);
+  }
+
   @Test
   void formatsSpecialBits() {
     Attributes.Builder attributes = Attributes.newBuilder();

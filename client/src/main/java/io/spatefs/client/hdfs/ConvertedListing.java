@@ -23,27 +23,19 @@ final class ConvertedListing<T> implements Iterator<T> {
 
   private final SpateClient client;
   private final String directory;
-  private final boolean followsDirectoryLinks;
   private final Function<ListedEntry, T> converter;
   private final Deque<CompletableFuture<List<T>>> pendingPages = new ArrayDeque<>();
   private ListingPage lastPage;
   private Iterator<T> entries;
 
-  ConvertedListing(
-      SpateClient client,
-      String directory,
-      boolean followsDirectoryLinks,
-      Function<ListedEntry, T> converter)
+  ConvertedListing(SpateClient client, String directory, Function<ListedEntry, T> converter)
       throws SpateException {
     this.client = client;
     this.directory = directory;
-    this.followsDirectoryLinks = followsDirectoryLinks;
     this.converter = converter;
     lastPage = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, null);
     entries =
-        convertEntries(
-                Futures.join(
-                    ListedLinks.decodePage(client, directory, followsDirectoryLinks, lastPage)))
+        convertEntries(Futures.join(ListedLinks.decodePage(client, directory, lastPage)))
             .iterator();
   }
 
@@ -75,9 +67,7 @@ final class ConvertedListing<T> implements Iterator<T> {
       ListingPage page = client.listPage(directory, Requests.DEFAULT_PAGE_SIZE, lastPage);
       pendingPages.add(
           CompletableFuture.completedFuture(page)
-              .thenComposeAsync(
-                  fetched ->
-                      ListedLinks.decodePage(client, directory, followsDirectoryLinks, fetched))
+              .thenComposeAsync(fetched -> ListedLinks.decodePage(client, directory, fetched))
               .thenApplyAsync(this::convertEntries));
       lastPage = page;
     }

@@ -7,6 +7,7 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
@@ -29,12 +30,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HdfsOperations {
   private static final int OWNER_ONLY_MODE = 0700;
+  private static final int STICKY = 01000;
   private static final int SET_GROUP_ID = 02000;
 
   private final FileContents contents;
   private final SpateClient client;
 
-  /** The client of {@code contents} must follow symbolic links. */
+  /**
+   * The client of {@code contents} must follow symbolic links only in reads: a recursive tool
+   * cannot tell a link from its target, which may be outside its operand.
+   */
   public HdfsOperations(FileContents contents) {
     this.contents = contents;
     this.client = contents.getClient().withoutDirectoryTimes();
@@ -65,7 +70,8 @@ public final class HdfsOperations {
       return creator.createFile(request.clone());
     } catch (OperationFailedException e) {
       requireStatus(e, Status.NOT_FOUND);
-      createAncestors(path, ancestorMode.orElseThrow(() -> e));
+      SpatePath existing = path.getPrefix(Math.max(0, e.getReply().getMissingDepth() - 1));
+      createAncestors(path, fetchInheritedMode(existing, ancestorMode.orElseThrow(() -> e)));
       return creator.createFile(request);
     }
   }
@@ -77,20 +83,53 @@ public final class HdfsOperations {
     }
     contents.executeMutation(
         Requests.withNewEntry(
-            Requests.createSymlink(path, target), newEntry -> newEntry.setInheritGroup(true)));
+            Requests.createSymlink(path, target, client.getAsyncClient().getMountPoints()),
+            newEntry -> newEntry.setInheritGroup(true)));
   }
 
   /** Succeeds if the directory exists. Without {@code createParent}, its parent must. */
   public void mkdirs(SpatePath path, int mode, boolean createParent) throws SpateException {
-    if (createParent && path.startsWith(getTrashRoot())) {
+    boolean inTrash = path.startsWith(getTrashRoot());
+    if (createParent && inTrash) {
       createTrashRoot();
     }
-    if (!(createParent
-            ? createDirectories(path, mode, false)
-            : executeUnlessExists(createMkdirRequest(path, mode, false)))
-        && client.stat(path.toString()).getType() != EntryType.DIRECTORY) {
-      throw new OperationFailedException(
-          Status.ALREADY_EXISTS, path + " exists and is not a directory");
+    try {
+      if (createParent) {
+        createDirectories(path, mode, false);
+      } else {
+        contents.executeMutation(createMkdirRequest(path, mode, false));
+      }
+    } catch (OperationFailedException e) {
+      if (inTrash && e.getReply().hasSymlink()) {
+        // Hadoop's trash then picks another name, as it does for a trashed file.
+        throw new OperationFailedException(
+            Status.NOT_DIRECTORY, e.getReply().getSymlink().getPath() + " is not a directory");
+      }
+      requireStatus(e, Status.ALREADY_EXISTS);
+      if (!EntryRows.isDirectory(e.getReply().getAttributes())) {
+        throw new OperationFailedException(
+            Status.ALREADY_EXISTS, path + " is a file or a symbolic link, and not a directory");
+      }
+    }
+  }
+
+  /** Returns whether {@code path} is below the trash's root, where a link is just a name in use. */
+  public boolean isTrashed(SpatePath path) {
+    return !path.isRoot() && path.getParent().startsWith(getTrashRoot());
+  }
+
+  /** Returns whether {@code path} names an entry without passing through a symbolic link. */
+  public boolean existsWithoutLinks(SpatePath path) throws SpateException {
+    try {
+      return client
+          .execute(Requests.stat(path).setFollowSymlink(false))
+          .getResolvedPath()
+          .isEmpty();
+    } catch (OperationFailedException e) {
+      if (e.getReply().getResolvedPath().isEmpty()) {
+        requireStatus(e, Status.NOT_FOUND, Status.NOT_DIRECTORY, Status.INVALID_PATH);
+      }
+      return false;
     }
   }
 
@@ -101,8 +140,9 @@ public final class HdfsOperations {
     }
     try {
       if (source.equals(destination) || source.getParent().equals(destination)) {
-        return client.statLink(source.toString()).getType() != EntryType.DIRECTORY
-            || !source.equals(destination);
+        // This changes nothing, but unlike a stat it has a stored outcome.
+        ClientReply reply = contents.executeMutation(Requests.rename(source, source, true));
+        return !EntryRows.isDirectory(reply.getAttributes()) || !source.equals(destination);
       }
       return (!destination.isRoot()
               && executeUnlessExists(Requests.rename(source, destination, false)))
@@ -120,7 +160,9 @@ public final class HdfsOperations {
     ClientReply reply = contents.executeMutation(Requests.rename(source, destination, overwrite));
     Attributes moved = Messages.parse(Attributes.parser(), reply.getAttributes());
     // POSIX reports success, and keeps both names, if they are hard links to one file.
-    if (overwrite && HardLinks.getLinkCount(moved) > 1 && hasId(source, moved.getId())) {
+    if (overwrite
+        && HardLinks.getLinkCount(moved) > 1
+        && findAttributes(source).getId() == moved.getId()) {
       throw new OperationFailedException(
           Status.ALREADY_EXISTS, source + " and " + destination + " are the same file");
     }
@@ -167,8 +209,7 @@ public final class HdfsOperations {
     if (!request.getSetAttributes().hasOwner() && !request.getSetAttributes().hasGroup()) {
       throw new IllegalArgumentException("owner and group are both empty");
     }
-    requireNoSymlink(path);
-    contents.executeMutation(request.setFollowSymlink(false));
+    contents.executeMutation(request);
   }
 
   /** A time of -1 is left unchanged. */
@@ -189,37 +230,32 @@ public final class HdfsOperations {
 
   /** HDFS has no setgid bit, so a directory keeps its own, as with {@code chmod} of coreutils. */
   public void setPermission(SpatePath path, int mode) throws SpateException {
-    Attributes current = requireNoSymlink(path);
+    Attributes current = findAttributes(path);
     int keptBits = current.getType() == EntryType.DIRECTORY ? current.getMode() & SET_GROUP_ID : 0;
     contents.executeMutation(
-        Requests.setAttributes(path, update -> update.setMode(mode | keptBits))
-            .setFollowSymlink(false));
+        Requests.setAttributes(path, update -> update.setMode(mode | keptBits)));
   }
 
-  /**
-   * Returns the attributes of {@code path}, or empty ones if it cannot be found. A recursive chmod
-   * or chown cannot tell a link from its target, which may be outside the operand.
-   */
-  private Attributes requireNoSymlink(SpatePath path) throws SpateException {
-    Attributes entry;
+  /** Returns empty attributes on an error, which the following mutation reports if it holds. */
+  private Attributes findAttributes(SpatePath path) throws SpateException {
     try {
-      entry = client.statLink(path.toString());
-    } catch (OperationFailedException ignored) {
-      // The mutation reports the error, or the outcome of its first execution.
+      return client.statLink(path.toString());
+    } catch (OperationFailedException e) {
       return Attributes.getDefaultInstance();
     }
-    if (entry.getType() == EntryType.SYMLINK) {
-      throw new OperationFailedException(
-          Status.PERMISSION_DENIED,
-          "%s is a symbolic link of %s; to change a mode or owner, name its target %s"
-              .formatted(path, entry.getOwner(), entry.getSymlinkTarget()));
-    }
-    return entry;
+  }
+
+  /** As in HDFS, except that a sticky directory's mode would let others delete the new files. */
+  private int fetchInheritedMode(SpatePath directory, int defaultMode) throws SpateException {
+    Attributes parent = findAttributes(directory);
+    return parent.getType() == EntryType.DIRECTORY && (parent.getMode() & STICKY) == 0
+        ? parent.getMode() & 0777
+        : defaultMode;
   }
 
   /** A file in the trash has lost the protection of its directories, so the trash is private. */
   private void createTrashRoot() throws SpateException {
-    createDirectories(getTrashRoot(), OWNER_ONLY_MODE, false);
+    createMissingDirectories(getTrashRoot(), OWNER_ONLY_MODE, false);
     String owner = client.statLink(getTrashRoot().toString()).getOwner();
     if (!owner.equals(client.getPrincipal().user())) {
       throw new OperationFailedException(
@@ -227,37 +263,27 @@ public final class HdfsOperations {
     }
   }
 
-  private boolean hasId(SpatePath path, long id) throws SpateException {
+  private void createAncestors(SpatePath path, int mode) throws SpateException {
+    createMissingDirectories(path.getParent(), mode | 0300, true);
+  }
+
+  private void createMissingDirectories(SpatePath path, int mode, boolean ancestor)
+      throws SpateException {
     try {
-      return client.statLink(path.toString()).getId() == id;
+      createDirectories(path, mode, ancestor);
     } catch (OperationFailedException e) {
-      return false;
+      requireStatus(e, Status.ALREADY_EXISTS);
     }
   }
 
-  private void createAncestors(SpatePath path, int mode) throws SpateException {
-    createDirectories(path.getParent(), mode | 0300, true);
-  }
-
-  /** Returns false if {@code path} exists. Unlike the client's mkdirs, it uses this view's ids. */
-  private boolean createDirectories(SpatePath path, int mode, boolean ancestor)
-      throws SpateException {
+  /** Fails if {@code path} exists. Unlike the client's mkdirs, it uses this view's ids. */
+  private void createDirectories(SpatePath path, int mode, boolean ancestor) throws SpateException {
     ClientRequest.Builder request = createMkdirRequest(path, mode, ancestor);
     request.getMkdirBuilder().setRecursive(true);
-    try {
-      for (ClientReply reply = contents.executeMutation(request.clone());
-          reply.getMissingDepth() != 0;
-          reply = contents.executeMutation(request.clone())) {
-        request
-            .setPath(Requests.getResolvedPath(SpatePath.decode(request.getPath()), reply).encode())
-            .getMkdirBuilder()
-            .clearHomeRoot()
-            .setRequiredDepth(reply.getMissingDepth() - 1);
-      }
-      return true;
-    } catch (OperationFailedException e) {
-      requireStatus(e, Status.ALREADY_EXISTS);
-      return false;
+    for (ClientReply reply = contents.executeMutation(request.clone());
+        reply.getMissingDepth() != 0;
+        reply = contents.executeMutation(request.clone())) {
+      request.getMkdirBuilder().clearHomeRoot().setRequiredDepth(reply.getMissingDepth() - 1);
     }
   }
 

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -35,6 +36,9 @@ import java.util.zip.CheckedOutputStream;
 public final class HdfsReader {
   /** Spate has no blocks, but readers derive their split size from this. */
   public static final long BLOCK_SIZE = 128 << 20;
+
+  /** The digest that HDFS reports for a file without blocks, in any checksum mode. */
+  public static final String EMPTY_FILE_MD5 = "70bc8f4b72a86921468bf8e8441dce51";
 
   private final FileContents contents;
   private final SpateClient client;
@@ -53,35 +57,23 @@ public final class HdfsReader {
     untimedClient = client.withoutDirectoryTimes();
   }
 
-  /**
-   * Lists a directory, or a file as one entry with an empty name.
-   *
-   * @param followsDirectoryLinks lists a link to a directory as a directory. The caller must then
-   *     keep recursive tools from changing the entries behind it.
-   */
-  public <T> Iterator<T> list(
-      SpatePath path, boolean followsDirectoryLinks, Function<ListedEntry, T> converter)
+  /** Lists a directory, or a file as one entry with an empty name. */
+  public <T> Iterator<T> list(SpatePath path, Function<ListedEntry, T> converter)
       throws SpateException {
     try {
-      return new ConvertedListing<>(client, path.toString(), followsDirectoryLinks, converter);
+      return new ConvertedListing<>(client, path.toString(), converter);
     } catch (OperationFailedException e) {
       return List.of(converter.apply(getFileEntry(path, e))).iterator();
     }
   }
 
-  /**
-   * Like {@link #list}, for one page of the names after {@code previousName}. It follows no link to
-   * a directory.
-   */
+  /** Like {@link #list}, for one page of the names after {@code previousName}. */
   public Page listPage(SpatePath path, String previousName) throws SpateException {
     try {
       ListingPage page =
           client.listPageAfter(path.toString(), Requests.DEFAULT_PAGE_SIZE, previousName);
       return new Page(
-          Futures.join(
-              ListedLinks.decodePage(
-                  client, path.toString(), /* followsDirectoryLinks= */ false, page)),
-          page.getHasMore());
+          Futures.join(ListedLinks.decodePage(client, path.toString(), page)), page.getHasMore());
     } catch (OperationFailedException e) {
       return new Page(List.of(getFileEntry(path, e)), false);
     }
@@ -104,8 +96,11 @@ public final class HdfsReader {
     }
   }
 
-  /** Returns the CRC-32C of up to {@code maxLength} bytes: the composite checksum of HDFS. */
-  public int computeChecksum(SpatePath path, long maxLength) throws IOException {
+  /**
+   * Returns the CRC-32C of up to {@code maxLength} bytes: the composite checksum of HDFS, which an
+   * empty file lacks.
+   */
+  public OptionalInt computeChecksum(SpatePath path, long maxLength) throws IOException {
     CRC32C checksum = new CRC32C();
     try (OpenFile file = contents.openForRead(path.toString())) {
       ContentStreams.copyRange(
@@ -113,8 +108,8 @@ public final class HdfsReader {
           0,
           Math.min(maxLength, file.getSize()),
           new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+      return file.getSize() == 0 ? OptionalInt.empty() : OptionalInt.of((int) checksum.getValue());
     }
-    return (int) checksum.getValue();
   }
 
   /**
@@ -135,12 +130,7 @@ public final class HdfsReader {
     }
     Summary total = new Summary(1, 0, 0);
     try {
-      var entries =
-          new ConvertedListing<>(
-              untimedClient,
-              path.toString(),
-              /* followsDirectoryLinks= */ true,
-              Function.identity());
+      var entries = new ConvertedListing<>(untimedClient, path.toString(), Function.identity());
       while (entries.hasNext()) {
         ListedEntry entry = entries.next();
         Summary child = summarize(path.resolve(entry.name()), entry.attributes(), visitedIds);
@@ -148,7 +138,7 @@ public final class HdfsReader {
             new Summary(
                 total.directoryCount + child.directoryCount,
                 total.fileCount + child.fileCount,
-                total.length + child.length);
+                addLengths(total.length, child.length));
       }
     } catch (UncheckedIOException e) {
       requireRemoved((SpateException) requireNonNull(e.getCause()));
@@ -156,6 +146,14 @@ public final class HdfsReader {
       requireRemoved(e);
     }
     return total;
+  }
+
+  private static long addLengths(long first, long second) throws SpateException {
+    if (first + second < 0) {
+      throw new OperationFailedException(
+          Status.INVALID_ARGUMENT, "the total length exceeds " + Long.MAX_VALUE);
+    }
+    return first + second;
   }
 
   /** A directory that is removed during a walk does not fail it. */
@@ -172,6 +170,6 @@ public final class HdfsReader {
       throw new OperationFailedException(
           Status.ID_MISMATCH, path + " was replaced during the listing");
     }
-    return new ListedEntry("", attributes, false);
+    return new ListedEntry("", attributes);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Futures;
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
@@ -20,38 +21,35 @@ import org.jspecify.annotations.Nullable;
  * Gives each symbolic link in a page its target's attributes, in parallel. A link that cannot be
  * followed keeps its own, so that it does not hide the rest of its directory. So does a link to a
  * directory on the listed path, because no recursive listing of Hadoop or fsspec detects a cycle.
- * Without {@code followsDirectoryLinks}, every link to a directory does.
  */
 final class ListedLinks {
   private final AsyncSpateClient client;
   private final String directory;
-  private final boolean followsDirectoryLinks;
   private @Nullable CompletableFuture<List<Long>> pathIds;
 
-  private ListedLinks(AsyncSpateClient client, String directory, boolean followsDirectoryLinks) {
-    this.followsDirectoryLinks = followsDirectoryLinks;
+  private ListedLinks(AsyncSpateClient client, String directory) {
     this.client = client;
     this.directory = directory;
   }
 
   static CompletableFuture<List<ListedEntry>> decodePage(
-      SpateClient client, String directory, boolean followsDirectoryLinks, ListingPage page) {
-    ListedLinks links = new ListedLinks(client.getAsyncClient(), directory, followsDirectoryLinks);
+      SpateClient client, String directory, ListingPage page) {
+    ListedLinks links = new ListedLinks(client.getAsyncClient(), directory);
     ListedEntry[] entries = new ListedEntry[page.getNamesCount()];
     List<CompletableFuture<Void>> lookups = new ArrayList<>();
     for (int index = 0; index < entries.length; index++) {
       DirectoryEntry entry = DirectoryEntry.decode(page, index);
-      entries[index] = new ListedEntry(entry.name(), entry.attributes(), false);
+      try {
+        entries[index] = new ListedEntry(entry.name(), entry.requireAttributes(directory));
+      } catch (OperationFailedException e) {
+        return CompletableFuture.failedFuture(e);
+      }
       if (entry.attributes().getType() == EntryType.SYMLINK) {
         int linkIndex = index;
         lookups.add(
             links
                 .followLink(entry)
-                .thenAccept(
-                    target ->
-                        entries[linkIndex] =
-                            new ListedEntry(
-                                entry.name(), target, target.getType() != EntryType.SYMLINK)));
+                .thenAccept(target -> entries[linkIndex] = new ListedEntry(entry.name(), target)));
       }
     }
     return Futures.collectResults(lookups).thenApply(unused -> List.of(entries));
@@ -64,16 +62,11 @@ final class ListedLinks {
             .thenCompose(
                 target ->
                     target.getType() == EntryType.DIRECTORY
-                        ? mayEnterDirectory(target.getId())
-                            .thenApply(allowed -> allowed ? target : link.attributes())
+                        ? fetchPathIds()
+                            .thenApply(
+                                ids -> ids.contains(target.getId()) ? link.attributes() : target)
                         : completedFuture(target)),
         failure -> completedFuture(link.attributes()));
-  }
-
-  private CompletableFuture<Boolean> mayEnterDirectory(long id) {
-    return followsDirectoryLinks
-        ? fetchPathIds().thenApply(ids -> !ids.contains(id))
-        : completedFuture(false);
   }
 
   /** Returns the ids of the directories that the prefixes of the listed path lead to. */

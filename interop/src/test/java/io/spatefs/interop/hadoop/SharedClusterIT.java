@@ -166,6 +166,54 @@ class SharedClusterIT {
     assertThat(alice.getFileChecksum(file)).hasToString("COMPOSITE-CRC32C:0xe3069283");
   }
 
+  @Test
+  void completesOpenStreamsAtClose() throws IOException {
+    alice.create(file).write(new byte[100]);
+    alice.close();
+    opened.remove(alice);
+    assertThat(bob.getFileStatus(file).getLen()).isEqualTo(100);
+  }
+
+  @Test
+  void skipsAtMostToEnd() throws IOException {
+    try (var output = alice.create(file)) {
+      output.writeBytes("123");
+    }
+    try (var input = alice.open(file)) {
+      assertThat(input.read()).isEqualTo('1');
+      assertThat(input.skip(100)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void reportsHdfsChecksumOfEmptyFile() throws IOException {
+    alice.create(file).close();
+    assertThat(alice.getFileChecksum(file))
+        .hasToString("MD5-of-0MD5-of-0CRC32:70bc8f4b72a86921468bf8e8441dce51");
+  }
+
+  @Test
+  void givesImplicitAncestorsTheModeOfNonStickyParent() throws IOException {
+    for (String mode : List.of("770", "1777")) {
+      operator.setPermission(directory, new FsPermission(mode));
+      Path nested = new Path(directory, mode + "/day/file");
+      operator.create(nested).close();
+      assertThat(operator.getFileStatus(nested.getParent()).getPermission())
+          .isEqualTo(new FsPermission(mode.equals("770") ? mode : "755"));
+    }
+  }
+
+  @Test
+  void ignoresDefaultCoordinatorsForNamedCluster() throws IOException {
+    Configuration configuration = new Configuration(bob.getConf());
+    configuration.set(
+        "fs.spate.coordinator.addresses",
+        Settings.load(TestCluster.getShared().getOperatorConfig())
+            .getAddress(Setting.COORDINATOR_ADDRESSES, 0));
+    assertThatThrownBy(() -> FileSystem.newInstance(URI.create("spate://archive/"), configuration))
+        .hasMessageContaining("fs.spate.config.archive");
+  }
+
   private static long countClientThreads() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("spate-loop"))
