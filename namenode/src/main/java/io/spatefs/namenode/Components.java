@@ -26,6 +26,7 @@ import io.spatefs.namenode.twophase.TransactionCoordinator;
 import io.spatefs.namenode.twophase.TransactionParticipant;
 import io.spatefs.namenode.txn.DirectorySplitter;
 import io.spatefs.namenode.txn.FragmentTimes;
+import io.spatefs.namenode.txn.ListingScheduler;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -79,6 +80,7 @@ final class Components implements PeerClient, Ownership.Listener {
             new SubtreeWatches(loop, this),
             new DirectorySplitter(environment, storeReader, this),
             new FragmentTimes(loop, this),
+            new ListingScheduler(),
             TransactionServices.createRowCache());
     procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
     executor = new OperationExecutor(services, fleet, ownership);

@@ -14,12 +14,30 @@ public final class AttributeRules {
   private static final int SET_GROUP_ID = 02000;
   private static final int GROUP_EXECUTE = 010;
 
+  /** Exceeds the difference between two owners' clocks, plus the timeout of a step. */
+  private static final long MAX_CTIME_LEAD_MICROS = 3_000_000;
+
   private AttributeRules() {}
+
+  /**
+   * Returns the earliest ctime that a change of {@code entry} may store. A ctime far ahead of
+   * {@code nowMicros}, which a bulk import can have stored, is no bound.
+   */
+  private static long getMinCtime(EntryRowOrBuilder entry, long nowMicros) {
+    return entry.getCtimeMicros() > nowMicros + MAX_CTIME_LEAD_MICROS
+        ? nowMicros
+        : entry.getCtimeMicros() + 1;
+  }
+
+  /** Returns the ctime of {@code entry} after a change at {@code nowMicros}. It is a new value. */
+  public static long advanceCtime(EntryRowOrBuilder entry, long nowMicros) {
+    return Math.max(nowMicros, getMinCtime(entry, nowMicros));
+  }
 
   /** Returns {@code current} after {@code request}. */
   public static EntryRow.Builder applyChanges(
       EntryRow current, SetAttributesRequest request, Principal caller, long clockMicros) {
-    long nowMicros = Math.max(clockMicros, current.getCtimeMicros());
+    long nowMicros = advanceCtime(current, clockMicros);
     Instant now = Timestamps.toInstant(nowMicros, 0);
     EntryRow.Builder updated = current.toBuilder().setCtimeMicros(nowMicros);
     boolean directory = current.getType() == EntryType.DIRECTORY;
@@ -66,7 +84,7 @@ public final class AttributeRules {
       EntryRow.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
     long writeMicros =
         edit.hasWriteTimeMicros() ? Math.min(edit.getWriteTimeMicros(), nowMicros) : nowMicros;
-    return recordModification(file, writer, Math.max(writeMicros, file.getCtimeMicros() + 1));
+    return recordModification(file, writer, Math.max(writeMicros, getMinCtime(file, nowMicros)));
   }
 
   /** Stops a caller from creating a setgid program for a group that it inherited but is not in. */

@@ -225,4 +225,47 @@ class RecursiveDeleteScenarioTest {
     scenario.waitUntil(() -> !statuses.isEmpty());
     assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
   }
+
+  /**
+   * Returns a file of Alice outside {@code TOP}, with a link in Bob's sticky directory below it.
+   */
+  private SpatePath linkIntoStickyDirectory() {
+    SpatePath file = SpatePath.parse("/file");
+    SpatePath sticky = TOP.resolve("sticky");
+    runSuccessfully(bob, Requests.mkdir(sticky, 01777));
+    runSuccessfully(alice, createFile(file));
+    runSuccessfully(alice, Requests.link(file, sticky.resolve("link")));
+    return file;
+  }
+
+  private void changeOwner(SpatePath path, String owner) {
+    runSuccessfully(superuser, Requests.setAttributes(path, update -> update.setOwner(owner)));
+  }
+
+  @Test
+  void judgesALinkUnderAStickyBitByTheOwnerOfItsFile() {
+    runSuccessfully(alice, Requests.mkdir(TOP, 0777));
+    SpatePath file = linkIntoStickyDirectory();
+
+    changeOwner(file, "bob");
+    assertThat(deleteTree()).isEqualTo(Status.PERMISSION_DENIED);
+    changeOwner(file, "alice");
+    assertThat(deleteTree()).isEqualTo(Status.OK);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  @Test
+  void noticesALinkedFileThatChangesItsOwnerBehindTheVisit() {
+    createTree(bob, 0777);
+    SpatePath file = linkIntoStickyDirectory();
+    List<Status> statuses = new ArrayList<>();
+    AtomicInteger inspectionCount = countInspections();
+    alice.startOperation(Requests.delete(TOP, true), reply -> statuses.add(reply.getStatus()));
+    scenario.waitUntil(() -> inspectionCount.get() > 10 * FAN_OUT);
+
+    changeOwner(file, "bob");
+
+    scenario.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
+  }
 }

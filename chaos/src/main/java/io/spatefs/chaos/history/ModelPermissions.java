@@ -42,14 +42,7 @@ record ModelPermissions(Principal caller) {
     return node.children().isEmpty()
         || (mayAccess(node, READ | WRITE | EXECUTE)
             && node.children().values().stream()
-                .allMatch(child -> mayRemoveDescendant(node, child) && mayDeleteSubtree(child)));
-  }
-
-  /** Under the sticky bit, a file that has been linked counts as another user's. */
-  private boolean mayRemoveDescendant(ModelNode parent, ModelNode child) {
-    return mayChangeChild(
-        parent,
-        child.getLinkKey() == 0 ? child : child.withAttributes(EntryRow.getDefaultInstance()));
+                .allMatch(child -> mayChangeChild(node, child) && mayDeleteSubtree(child)));
   }
 
   boolean mayLink(ModelNode file) {

@@ -189,11 +189,28 @@ final class ModelStep {
       requireMatch(child.getKey().equals(page.getNames(index)));
       EntryRow observed = Messages.parse(EntryRow.parser(), page.getAttributes(index));
       List<ByteString> childPath = Stream.concat(path.stream(), Stream.of(child.getKey())).toList();
-      putNode(childPath, matchAttributes(getNode(childPath), observed));
+      if (permissions.mayAccess(directory, ModelPermissions.EXECUTE)) {
+        putNode(childPath, matchAttributes(getNode(childPath), observed));
+      } else {
+        putNode(childPath, matchIdAndType(getNode(childPath), observed));
+      }
     }
     requireMatch(page.getHasMore() ? nameCount > 0 : !remaining.hasNext());
     EntryRow observed = directory.attributes().toBuilder().setId(page.getDirectoryId()).build();
     putNode(path, matchAttributes(getNode(path), observed));
+  }
+
+  /** Like {@link #matchAttributes}, for a {@code reported} entry that must have no other field. */
+  private ModelNode matchIdAndType(ModelNode node, EntryRow reported) throws StepFailure {
+    EntryRow known = node.attributes();
+    requireMatch(
+        reported.equals(
+            EntryRow.newBuilder().setId(reported.getId()).setType(known.getType()).build()));
+    requireMatch(
+        known.getId() == UNKNOWN
+            ? !acknowledgedIds.contains(reported.getId())
+            : known.getId() == reported.getId());
+    return node.withAttributes(known.toBuilder().setId(reported.getId()).build());
   }
 
   /** A recursive mkdir creates, at one instant, the missing names before its missing_depth. */

@@ -219,7 +219,7 @@ public final class CachedDirectory {
         pageEntries.add(entry);
       }
     }
-    return new Page(id, pageEntries, end);
+    return new Page(id, pageEntries, end).limitBytes(CachedEntry::getByteCount);
   }
 
   /** Returns the encoded whole listing if it is cached and fits {@code limit}; else no bytes. */

@@ -4,10 +4,13 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of an entry, or the knowledge that a name is absent. */
@@ -52,6 +55,22 @@ public final class CachedEntry implements NameOrderedList.Named {
   /** Creates a version that commit {@code sequence} stores, but that recovery would also derive. */
   public static CachedEntry createRecoverable(Name name, ByteString encoded, long sequence) {
     return new CachedEntry(name, encoded, -sequence);
+  }
+
+  /** Returns whether the entries of {@code earlier} were unchanged until {@code later} was read. */
+  public static boolean areSameVersions(List<CachedEntry> earlier, List<CachedEntry> later) {
+    return earlier.size() == later.size()
+        && IntStream.range(0, earlier.size())
+            .allMatch(index -> earlier.get(index).isSameVersion(later.get(index)));
+  }
+
+  /**
+   * A copy can be invalidated with no change, as by a failed rmdir. A directory's value never
+   * recurs, because each rename or change of its attributes gives it a new ctime.
+   */
+  private boolean isSameVersion(CachedEntry other) {
+    return this == other
+        || (EntryRows.isDirectory(getEncoded()) && Arrays.equals(bytes, other.bytes));
   }
 
   @Override
@@ -130,7 +149,7 @@ public final class CachedEntry implements NameOrderedList.Named {
     return Math.abs(sequence);
   }
 
-  int getByteCount() {
+  public int getByteCount() {
     return bytes.length;
   }
 }

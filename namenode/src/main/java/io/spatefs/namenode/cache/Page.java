@@ -4,11 +4,35 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryRows;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 
 /** All existing entries of a range of names that ends before {@code end}. */
 public record Page(long directoryId, List<CachedEntry> entries, Name end) {
   public static final int MAX_ENTRY_COUNT = 1000;
+
+  /** A page ends with the entry that brings it to this size, so that it fits a frame. */
+  static final int MAX_BYTES = 4 << 20;
+
+  /** Returns whether the page can take no further entry, if {@code limit} were requested. */
+  public boolean isFull(int limit) {
+    return entries.size() >= limit || computeByteCount() >= MAX_BYTES;
+  }
+
+  /** Returns the part of the page that is within the byte limit, by {@code byteCounter}. */
+  public Page limitBytes(ToIntFunction<CachedEntry> byteCounter) {
+    long byteCount = 0;
+    for (int index = 0; index < entries.size() - 1; index++) {
+      byteCount += byteCounter.applyAsInt(entries.get(index));
+      if (byteCount >= MAX_BYTES) {
+        return new Page(
+            directoryId,
+            entries.subList(0, index + 1),
+            entries.get(index).getName().getSuccessor());
+      }
+    }
+    return this;
+  }
 
   public boolean hasMore() {
     return !end.equals(Name.MAX);

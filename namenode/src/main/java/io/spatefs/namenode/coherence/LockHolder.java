@@ -11,6 +11,11 @@ public interface LockHolder {
   /** Asks the holder to abort, unless it is decided, and so release its locks. */
   void wound();
 
+  /** Returns the priority of an operation that began at {@code timeMicros}. */
+  static long computePriority(long timeMicros, long tieBreaker) {
+    return timeMicros << 10 | (tieBreaker & 1023);
+  }
+
   /** Creates a holder that waits for no lock itself, and is therefore never aborted. */
   static LockHolder createUnabortable() {
     return new LockHolder() {

@@ -167,11 +167,18 @@ public final class LockTable {
 
   /**
    * Returns the list in which an intent must wait before it puts an entry in doubt, or null. A
-   * stream of renames into a directory would otherwise starve its listings.
+   * stream of renames into a directory would otherwise starve its listings. The listings wait for
+   * the entries in doubt, so the intent waits only if all of those are of older transactions. It
+   * could otherwise wait for its own earlier step, directly or in a cycle.
    */
-  public @Nullable WaitList findIntentQueue(long directoryId) {
+  public @Nullable WaitList findIntentQueue(long directoryId, long priority) {
     DirectoryLocks directory = directories.get(directoryId);
-    return directory == null || directory.listers.isEmpty() ? null : directory.laterIntents;
+    return directory == null
+            || directory.listers.isEmpty()
+            || directory.inDoubt.reversed().values().stream()
+                .anyMatch(lock -> lock.holder.getPriority() >= priority)
+        ? null
+        : directory.laterIntents;
   }
 
   /** Returns the locked names of a directory. */

@@ -31,6 +31,7 @@ public final class RangeReads {
     private final long sequence;
     private final long directoryId;
     private final Name start;
+    private final long priority;
     private final EventLoop loop;
     private final WaitList writers = new WaitList();
     private final List<EventLoop.Timer> timers = new ArrayList<>(2);
@@ -38,7 +39,8 @@ public final class RangeReads {
     private Name firstChangedName = Name.MAX;
     private boolean locked = true;
 
-    private RangeRead(long sequence, long directoryId, Name start, EventLoop loop) {
+    private RangeRead(long sequence, long directoryId, Name start, long priority, EventLoop loop) {
+      this.priority = priority;
       this.sequence = sequence;
       this.directoryId = directoryId;
       this.start = start;
@@ -74,18 +76,22 @@ public final class RangeReads {
     return readerQueues.get(directoryId);
   }
 
-  /** Returns the list in which a writer of {@code name} must wait, or null. */
-  public @Nullable WaitList findWriterQueue(long directoryId, Name name) {
+  /**
+   * Returns the list in which a writer of {@code name} must wait, or null. A writer that holds
+   * locks waits only for older listings, since a listing may be waiting for those locks.
+   */
+  public @Nullable WaitList findWriterQueue(long directoryId, Name name, long waitPriority) {
     for (RangeRead read : reads) {
-      if (read.locked && read.contains(directoryId, name)) {
+      if (read.locked && read.priority <= waitPriority && read.contains(directoryId, name)) {
         return read.writers;
       }
     }
     return null;
   }
 
-  public RangeRead beginRead(EventLoop loop, long directoryId, Name start, Duration lockDuration) {
-    RangeRead read = new RangeRead(++lastSequence, directoryId, start, loop);
+  public RangeRead beginRead(
+      EventLoop loop, long directoryId, Name start, long priority, Duration lockDuration) {
+    RangeRead read = new RangeRead(++lastSequence, directoryId, start, priority, loop);
     reads.add(read);
     read.timers.add(loop.schedule(lockDuration, () -> unlockRange(read)));
     read.timers.add(loop.schedule(READ_TIMEOUT, () -> endRead(read.sequence, Name.MAX)));

@@ -157,7 +157,10 @@ public final class Admission {
 
   /** These requests are cheap, and queued requests may be waiting for them. */
   private static boolean releasesLocks(PartitionRequest request) {
-    return request.hasResolve() || request.hasQueryOutcome() || request.hasWound();
+    return request.hasResolve()
+        || request.hasQueryOutcome()
+        || request.hasWound()
+        || request.hasValidateFragment();
   }
 
   private void submitQueuedStep(

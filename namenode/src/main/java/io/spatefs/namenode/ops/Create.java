@@ -95,6 +95,10 @@ final class Create extends UnlinkingOperation {
     Arguments.require(
         symlink.getNamespaceTargetBytes().size() <= SpatePath.MAX_PATH_BYTES,
         "namespace_target is longer than a path");
+    Arguments.require(
+        symlink.getNamespaceTarget().isEmpty() || symlink.getNamespaceTarget().startsWith("/"),
+        "namespace_target must be an absolute path");
+    Arguments.validate(() -> FileNames.unescape(symlink.getNamespaceTarget()));
   }
 
   @Override

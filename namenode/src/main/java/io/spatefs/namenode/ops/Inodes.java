@@ -6,6 +6,7 @@ import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
@@ -139,7 +140,9 @@ final class Inodes {
       } else {
         EntryRow.Builder updated = inode.toBuilder().setLinkCount(inode.getLinkCount() - 1);
         if (step.hasChangeMicros()) {
-          updated.setCtimeMicros(Math.max(step.getChangeMicros(), inode.getCtimeMicros() + 1));
+          updated.setCtimeMicros(
+              AttributeRules.advanceCtime(
+                  inode, Math.max(step.getChangeMicros(), transaction.readClockMicros())));
         }
         location.putEntry(writes, updated.build());
       }

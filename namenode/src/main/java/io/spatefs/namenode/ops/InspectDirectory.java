@@ -1,13 +1,15 @@
 package io.spatefs.namenode.ops;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
@@ -38,6 +40,7 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
     PartitionReply.Builder summary =
         start.equals(Name.MIN)
             ? summarizePage(
+                transaction,
                 transaction.readPage(request.getDirectory(), start, request.getLimit()),
                 request.getRequiredOwner())
             : scanStore(transaction, start);
@@ -61,34 +64,53 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
     List<Name> names =
         Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
     Name end = names.size() < request.getLimit() ? Name.MAX : names.getLast().getSuccessor();
-    return summarizeEntries(names, rows.getValuesList(), request.getRequiredOwner(), end);
+    Page page =
+        new Page(
+            request.getDirectory().getId(),
+            Streams.zip(names.stream(), rows.getValuesList().stream(), CachedEntry::createDurable)
+                .toList(),
+            end);
+    // The proof of an obstacle reads the same range as one page.
+    return summarizePage(
+        transaction, page.limitBytes(CachedEntry::getByteCount), request.getRequiredOwner());
   }
 
-  static PartitionReply.Builder summarizePage(Page page, String requiredOwner) {
-    return summarizeEntries(
-        Lists.transform(page.entries(), CachedEntry::getName),
-        Lists.transform(page.entries(), CachedEntry::getEncoded),
-        requiredOwner,
-        page.end());
-  }
-
-  private static PartitionReply.Builder summarizeEntries(
-      List<Name> names, List<ByteString> entries, String requiredOwner, Name end) {
+  static PartitionReply.Builder summarizePage(
+      Transaction transaction, Page page, String requiredOwner) {
     PartitionReply.Builder summary =
         PartitionReply.newBuilder()
             .setStatus(Status.OK)
-            .setEndName(end.encode())
-            .setEntryCount(entries.size());
-    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(!end.equals(Name.MAX));
-    for (int index = 0; index < entries.size(); index++) {
-      EntryRow attributes = Messages.parse(EntryRow.parser(), entries.get(index));
-      if (!requiredOwner.isEmpty() && !requiredOwner.equals(attributes.getOwner())) {
-        summary.setHasForeignEntry(true);
-      }
-      if (attributes.getType() == EntryType.DIRECTORY) {
-        subdirectories.addNames(names.get(index).encode()).addAttributes(entries.get(index));
+            .setEndName(page.end().encode())
+            .setEntryCount(page.entries().size());
+    ListingPage.Builder subdirectories = summary.getPageBuilder().setHasMore(page.hasMore());
+    for (CachedEntry entry : page.entries()) {
+      if (EntryRows.isDirectory(entry.getEncoded())) {
+        subdirectories.addNames(entry.getName().encode()).addAttributes(entry.getEncoded());
       }
     }
+    if (!requiredOwner.isEmpty()) {
+      transaction.forEachInParallel(
+          page.entries(),
+          entry -> checkOwner(transaction, entry.getAttributes(), requiredOwner, summary));
+    }
     return summary;
+  }
+
+  private static void checkOwner(
+      Transaction transaction,
+      EntryRow entry,
+      String requiredOwner,
+      PartitionReply.Builder summary) {
+    EntryRow file =
+        HardLinks.isLink(entry) ? Inodes.locateInode(entry).findEntry(transaction) : entry;
+    if (file == null) {
+      // The link was removed after the store had scanned it.
+      return;
+    }
+    if (!file.getOwner().equals(requiredOwner)) {
+      summary.setHasForeignEntry(true);
+    } else if (HardLinks.isLink(entry)) {
+      summary.addOwnedLinks(entry);
+    }
   }
 }

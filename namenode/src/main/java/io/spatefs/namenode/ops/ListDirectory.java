@@ -5,11 +5,14 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 
 /** Returns one atomic page of a directory. */
@@ -39,16 +42,36 @@ final class ListDirectory extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     EntryRow directory = resolveDirectory(transaction);
     Permissions.requireAccess(principal, directory, Permissions.READ);
+    ByteString encoded =
+        transaction.readEncodedPage(directory, start, limit, page -> encodePage(transaction, page));
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
         .setPage(
-            transaction.readEncodedPage(
-                directory, start, limit, page -> encodePage(transaction, page)));
+            principal.hasAccess(directory, Permissions.EXECUTE)
+                ? encoded
+                : omitAttributes(encoded));
   }
 
   private static ByteString encodePage(Transaction transaction, Page page) {
     Inodes.loadInodes(transaction, page);
-    return page.encode(entry -> EntryRows.toAttributes(Inodes.readFile(transaction, entry)))
+    return page.limitBytes(entry -> Inodes.readFile(transaction, entry.getEncoded()).size())
+        .encode(entry -> EntryRows.toAttributes(Inodes.readFile(transaction, entry)))
         .toByteString();
+  }
+
+  /** Keeps what readdir(3) shows to a caller who may not stat the entries. */
+  private static ByteString omitAttributes(ByteString encodedPage) {
+    ListingPage.Builder page = Messages.parse(ListingPage.parser(), encodedPage).toBuilder();
+    for (int index = 0; index < page.getAttributesCount(); index++) {
+      Attributes entry = Messages.parse(Attributes.parser(), page.getAttributes(index));
+      page.setAttributes(
+          index,
+          Attributes.newBuilder()
+              .setId(entry.getId())
+              .setType(entry.getType())
+              .build()
+              .toByteString());
+    }
+    return page.build().toByteString();
   }
 }

@@ -39,7 +39,7 @@ record ProveObstacle(PartitionRequest request) implements Operation<PartitionRep
             Fragments.getFragment(directory, transaction.getPartitionIndex()),
             Name.decode(request.getName()),
             Page.MAX_ENTRY_COUNT);
-    return InspectDirectory.summarizePage(page, request.getRequiredOwner())
+    return InspectDirectory.summarizePage(transaction, page, request.getRequiredOwner())
         .clearPage()
         .setAttributes(directory.toByteString());
   }

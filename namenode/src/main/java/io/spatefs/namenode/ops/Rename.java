@@ -3,6 +3,7 @@ package io.spatefs.namenode.ops;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.AttributeRules;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
@@ -76,7 +77,7 @@ final class Rename extends UnlinkingOperation {
             ? entry
             : PlacementPolicy.keepChecksum(transaction, path, Writers.countMove(entry))
                 .clearWatchId()
-                .setCtimeMicros(Math.max(transaction.getTimeMicros(), entry.getCtimeMicros() + 1))
+                .setCtimeMicros(AttributeRules.advanceCtime(entry, transaction.getTimeMicros()))
                 .build();
     SubtreeGuard.prepareMove(transaction, path, destination, target.directory(), moved);
     if (HardLinks.isLink(entry)) {
@@ -113,6 +114,12 @@ final class Rename extends UnlinkingOperation {
     } catch (OperationException e) {
       if (e.getStatus() != Status.SAME_FILE || !source.isLocal(transaction)) {
         throw e;
+      }
+      // The reply has the inode as of this run, so the step's finding must hold in this run too.
+      EntryRow current = target.findEntry(transaction);
+      if (current == null || current.getId() != entry.getId()) {
+        throw new OperationException(
+            Status.UNAVAILABLE, "the destination was just replaced or removed");
       }
       // POSIX: both names stay.
       transaction.discardWrites();

@@ -64,7 +64,7 @@ final class SetAttributes extends ClientOperation {
     if (changes.hasXattrChange()) {
       Xattrs.applyChange(current, changes.getXattrChange(), principal, updated);
     }
-    // To a recursive delete, a link has no owner.
+    // A recursive delete reads the owners of inodes when it decides.
     if (current.getLinkCount() == 0
         && (changes.hasMode() || changes.hasOwner() || changes.hasGroup())) {
       updateRemovableFlag(transaction, location, current, updated);

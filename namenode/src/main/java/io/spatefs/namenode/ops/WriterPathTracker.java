@@ -21,6 +21,9 @@ import io.spatefs.protocol.wire.LocateReply;
  */
 public record WriterPathTracker(Operation<ClientReply.Builder> operation, ClientRequest request)
     implements Operation<ClientReply.Builder> {
+  /** Leaves room in a request's 64 KiB for its path and its edit. */
+  private static final int MAX_PATH_BYTES = 8 << 10;
+
   /** Returns whether the path of {@code request} leads to the file that it expects. */
   public static boolean isPathCurrent(Transaction transaction, ClientRequest request) {
     SpatePath path = SpatePath.decode(request.getPath());
@@ -58,7 +61,7 @@ public record WriterPathTracker(Operation<ClientReply.Builder> operation, Client
       if (!temporaryName.isEmpty()) {
         path.getLocatorsBuilder(path.getLocatorsCount() - 1).setName(temporaryName);
       }
-      reply.getContentBuilder().setPath(path);
+      addPath(reply, path.build());
     }
     return reply;
   }
@@ -75,8 +78,16 @@ public record WriterPathTracker(Operation<ClientReply.Builder> operation, Client
     ClientReply.Builder reply = operation.run(transaction);
     // Any other result shows that the caller is a writer of expected_id.
     if (found && reply.getContent().getResult() != ContentReply.Result.MOVED) {
-      reply.getContentBuilder().setPath(search.getPath());
+      addPath(reply, search.getPath());
     }
     return reply;
+  }
+
+  /** Omits a {@code path} that would make the writer's next commit invalid. */
+  private static void addPath(ClientReply.Builder reply, EntryPath path) {
+    if (path.getLocatorsCount() <= SpatePath.MAX_DEPTH
+        && path.getSerializedSize() <= MAX_PATH_BYTES) {
+      reply.getContentBuilder().setPath(path);
+    }
   }
 }

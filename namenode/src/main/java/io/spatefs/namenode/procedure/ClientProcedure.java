@@ -1,5 +1,6 @@
 package io.spatefs.namenode.procedure;
 
+import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.Operation;
@@ -75,8 +76,8 @@ class ClientProcedure implements Procedure<ClientReply.Builder> {
 
   @Override
   public final long getPriority() {
-    return request.getTimestampMicros() << 10
-        | ((request.getSessionId() + request.getSequence()) & 1023);
+    return LockHolder.computePriority(
+        request.getTimestampMicros(), request.getSessionId() + request.getSequence());
   }
 
   @Override

@@ -38,7 +38,11 @@ final class ReadFragment implements PeerProcedure.Body {
           partition
               .getRangeReads()
               .beginRead(
-                  loop, page.directoryId(), start, Duration.ofMillis(request.getHoldMillis()));
+                  loop,
+                  page.directoryId(),
+                  start,
+                  request.getPriority(),
+                  Duration.ofMillis(request.getHoldMillis()));
     }
     read.recordPage(page.end());
     // The lock does not stop an intent that is already stored, which would fail the validation.

@@ -62,6 +62,16 @@ public final class RemovalCheck {
     return visit.findObstacle();
   }
 
+  /** Returns the links whose inodes must still be the user's. A chown of those is not announced. */
+  public List<EntryRow> listOwnedLinks() {
+    return visit.listOwnedLinks();
+  }
+
+  /** Continues after the inode of {@code link} has turned out to be another user's. */
+  public void revisitLink(EntryRow link) {
+    visit.revisitLink(link);
+  }
+
   /** Returns the request that proves {@code obstacle}, less the top's path and ids. */
   public PartitionRequest.Builder createProofRequest(Obstacle obstacle) {
     ObstacleProof.Builder proof = ObstacleProof.newBuilder();

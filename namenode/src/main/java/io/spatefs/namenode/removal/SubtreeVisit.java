@@ -16,7 +16,12 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects directories and all that is below them, at their owners, and locks nothing. */
@@ -29,6 +34,9 @@ final class SubtreeVisit {
   /** A range after a directory's first page is a long scan in the store. */
   private static final int SCAN_WEIGHT = 32;
 
+  /** The deciding run needs copies of the inodes of all these links at once. */
+  private static final int MAX_OWNED_LINK_COUNT = 4096;
+
   private final EventLoop loop;
   private final PeerClient peers;
   private final RemovalRules rules;
@@ -39,6 +47,9 @@ final class SubtreeVisit {
 
   /** The visit pauses while there are any. */
   private final Deque<Obstacle> obstacles = new ArrayDeque<>();
+
+  /** The links that a sticky bit lets the user remove because of their inodes' owner. */
+  private final Map<EntryRow, Set<SubtreeNode>> ownedLinks = new LinkedHashMap<>();
 
   /** Per partition, an epoch that was proven to be the latest in the current round (L7). */
   private Int2LongMap fencedEpochs = new Int2LongOpenHashMap();
@@ -79,6 +90,15 @@ final class SubtreeVisit {
   void replaceObstacle(List<SubtreeNode> replacements) {
     obstacles.removeFirst();
     addAll(replacements);
+  }
+
+  List<EntryRow> listOwnedLinks() {
+    return List.copyOf(ownedLinks.keySet());
+  }
+
+  /** Visits the directories in which {@code link} was found again. */
+  void revisitLink(EntryRow link) {
+    addAll(Objects.requireNonNull(ownedLinks.remove(link)));
   }
 
   void cancel() {
@@ -125,6 +145,11 @@ final class SubtreeVisit {
     if (rules.isObstacle(range.node.directory, summary)) {
       obstacles.add(new Obstacle(range.node, range.fragment, range.start));
     } else {
+      for (EntryRow link : summary.getOwnedLinksList()) {
+        if (ownedLinks.size() < MAX_OWNED_LINK_COUNT) {
+          ownedLinks.computeIfAbsent(link, _ -> new LinkedHashSet<>()).add(range.node);
+        }
+      }
       ListingPage page = summary.getPage();
       if (page.getHasMore()) {
         unvisited.push(new Range(range.node, range.fragment, Name.decode(summary.getEndName())));

@@ -65,7 +65,9 @@ public final class InodeSnapshots {
   ByteString awaitSnapshot(Reader reader, int partition, Name name) {
     List<CachedEntry> versions = reader.getReadSet().copyVersions();
     Subscription earlier = reader.getReadSet().getSubscription();
-    if (earlier != null && earlier.snapshot.value != null && earlier.versions.equals(versions)) {
+    if (earlier != null
+        && earlier.snapshot.value != null
+        && CachedEntry.areSameVersions(earlier.versions, versions)) {
       return earlier.snapshot.value;
     }
     InodeKey key = new InodeKey(partition, name);

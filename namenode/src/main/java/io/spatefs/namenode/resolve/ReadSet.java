@@ -102,7 +102,7 @@ public final class ReadSet {
   }
 
   /** Like {@link #getEntries}, for a client's read that has resolved at most one path. */
-  List<CachedEntry> copyVersions() {
+  public List<CachedEntry> copyVersions() {
     List<CachedEntry> versions = new ArrayList<>();
     if (memoizedPath != null) {
       Collections.addAll(versions, memoizedPath);

@@ -278,11 +278,14 @@ public final class Resolver {
     throw new Suspension();
   }
 
-  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
+  /**
+   * Returns {@code limit} entries from {@code start}, or fewer at the end of the directory or at
+   * the byte limit of a {@link Page}.
+   */
   public Page readPage(Reader reader, EntryRow directory, Name start, int limit) {
     CachedDirectory cached = open(reader, directory);
     Page page = cached.readPage(start, limit);
-    if (page.hasMore() && page.entries().size() < limit) {
+    if (page.hasMore() && !page.isFull(limit)) {
       // One more than is missing, to learn whether the listing ends there.
       throw loader.load(
           reader, directory, cached, new Fetch.Key(page.end(), limit - page.entries().size() + 1));

@@ -97,7 +97,7 @@ public final class StoredIntent implements LockHolder {
   /** Returns the list in which to wait for listings that would otherwise starve, or null. */
   public @Nullable WaitList findListingQueue() {
     for (WriteSet.EntryWrite write : writes.getEntries()) {
-      WaitList queue = partition.getLocks().findIntentQueue(write.directory().getId());
+      WaitList queue = partition.getLocks().findIntentQueue(write.directory().getId(), priority);
       if (queue != null) {
         return queue;
       }

@@ -5,8 +5,11 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.cache.Page;
+import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.txn.ListingScheduler.PageKey;
+import io.spatefs.namenode.txn.ListingScheduler.SharedPage;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
@@ -28,15 +31,18 @@ final class FragmentListing {
   private static final int MIN_LOCK_MILLIS = 32;
   private static final int MAX_LOCK_DOUBLING_COUNT = 4;
 
+  private final ListingScheduler scheduler;
   private final OwnerTransaction transaction;
   private final long directoryId;
   private int failureCount;
+  private long priority;
+  private ListingScheduler.@Nullable Permit permit;
   private @Nullable Candidate candidate;
 
-  private record Candidate(
-      ByteString encoded, long requiredSequence, List<PartitionRequest> validations) {}
+  private record Candidate(SharedPage page, List<PartitionRequest> validations) {}
 
-  FragmentListing(OwnerTransaction transaction, long directoryId) {
+  FragmentListing(ListingScheduler scheduler, OwnerTransaction transaction, long directoryId) {
+    this.scheduler = scheduler;
     this.transaction = transaction;
     this.directoryId = directoryId;
   }
@@ -45,16 +51,53 @@ final class FragmentListing {
     return directoryId;
   }
 
+  /** Must be called when the transaction no longer needs the page. */
+  void releasePermit() {
+    if (permit != null) {
+      permit.release();
+      permit = null;
+    }
+  }
+
   ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
+    SharedPage page = permit == null ? null : permit.findSharedPage();
+    // With the same path, this listing would have returned the same page at the other's instant.
+    if (page == null
+        || !CachedEntry.areSameVersions(
+            page.pathVersions(), transaction.getReadSet().copyVersions())) {
+      if (permit == null || page != null) {
+        permit =
+            scheduler.requestPermit(
+                new PageKey(transaction.findPartition(), directoryId, start, limit));
+      }
+      ListingScheduler.Permit requested = permit;
+      transaction.awaitIfPresent(requested.findWaiters());
+      page = readFragments(directory, start, limit, encoder);
+      requested.sharePage(page);
+    }
+    transaction.getReadSet().requireDurable(page.requiredSequence());
+    return page.encoded();
+  }
+
+  private SharedPage readFragments(
+      EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
+    if (priority == 0) {
+      // A read's request has no timestamp.
+      priority = LockHolder.computePriority(transaction.getTimeMicros(), 0);
+    }
     List<PartitionRequest> reads = createReads(directory, start, limit);
     if (candidate == null) {
       List<PartitionReply> replies = transaction.callAll(reads);
       Page page = mergePages(replies, limit);
+      List<CachedEntry> pathVersions = transaction.getReadSet().copyVersions();
       candidate =
           new Candidate(
-              encodePage(page, encoder),
-              transaction.getReadSet().getRequiredSequence(),
+              new SharedPage(
+                  encodePage(page, encoder),
+                  transaction.getReadSet().getRequiredSequence(),
+                  pathVersions,
+                  scheduler.getLastSequence()),
               IntStream.range(0, reads.size())
                   .mapToObj(
                       index ->
@@ -66,9 +109,8 @@ final class FragmentListing {
     }
     if (transaction.callAll(candidate.validations).stream()
             .allMatch(reply -> reply.getStatus() == Status.OK)
-        && !candidate.encoded.isEmpty()) {
-      transaction.getReadSet().requireDurable(candidate.requiredSequence);
-      return candidate.encoded;
+        && !candidate.page.encoded().isEmpty()) {
+      return candidate.page;
     }
     reads.forEach(transaction.getResults()::discardCall);
     candidate.validations.forEach(transaction.getResults()::discardCall);
@@ -101,7 +143,7 @@ final class FragmentListing {
                         fragment.getChildPartition() == directory.getChildPartition()
                             ? limit
                             : fragmentLimit)
-                    .setPriority(transaction.getPriority())
+                    .setPriority(priority)
                     .setHoldMillis(
                         MIN_LOCK_MILLIS << Math.min(failureCount, MAX_LOCK_DOUBLING_COUNT))
                     .setReadFragment(true)

@@ -23,8 +23,11 @@ final class LockSet {
   private final OwnedPartition partition;
   private final List<EntryKey> keys = new ArrayList<>();
 
-  /** The entry whose other writers wait for the end of this transaction's next run. */
-  private @Nullable EntryKey wokenKey;
+  /**
+   * The entries whose other writers wait for the end of this transaction's next run. A run that
+   * wounds the holder of a second entry is woken for that too.
+   */
+  private final List<EntryKey> wokenKeys = new ArrayList<>();
 
   LockSet(Reader holder, OwnedPartition partition) {
     this.holder = holder;
@@ -68,10 +71,10 @@ final class LockSet {
 
   /** Must be called after each run, and when the transaction leaves its partition. */
   void endRun() {
-    EntryKey key = wokenKey;
-    if (key != null) {
-      wokenKey = null;
-      partition.getLocks().endWriterRun(key);
+    if (!wokenKeys.isEmpty()) {
+      List<EntryKey> ended = List.copyOf(wokenKeys);
+      wokenKeys.clear();
+      ended.forEach(partition.getLocks()::endWriterRun);
     }
   }
 
@@ -124,7 +127,7 @@ final class LockSet {
     partition
         .getLocks()
         .awaitWritable(
-            key, holder.getPriority(), wounds, holder.createWaiter(), () -> wokenKey = key);
+            key, holder.getPriority(), wounds, holder.createWaiter(), () -> wokenKeys.add(key));
     return new Suspension();
   }
 }

@@ -102,7 +102,7 @@ public final class OwnerTransaction implements Transaction, Reader {
     partition = next;
     locks = null;
     results = null;
-    fragmentListing = null;
+    releaseFragmentListing();
     intentBarrier = null;
     ids = LongArrays.EMPTY_ARRAY;
   }
@@ -173,7 +173,9 @@ public final class OwnerTransaction implements Transaction, Reader {
   private void awaitRangeLocks(WriteSet buffered) {
     for (WriteSet.EntryWrite write : buffered.getEntries()) {
       WaitList queue =
-          getPartition().getRangeReads().findWriterQueue(write.directory().getId(), write.name());
+          getPartition()
+              .getRangeReads()
+              .findWriterQueue(write.directory().getId(), write.name(), getWaitPriority());
       if (queue != null) {
         releaseLocks();
         throw suspendOn(queue);
@@ -259,6 +261,13 @@ public final class OwnerTransaction implements Transaction, Reader {
       locks = new LockSet(this, getPartition());
     }
     return locks;
+  }
+
+  private void releaseFragmentListing() {
+    if (fragmentListing != null) {
+      fragmentListing.releasePermit();
+      fragmentListing = null;
+    }
   }
 
   private void endRun() {
@@ -347,6 +356,11 @@ public final class OwnerTransaction implements Transaction, Reader {
       timeMicros = services.environment().clock().issueMicros();
     }
     return timeMicros;
+  }
+
+  @Override
+  public long readClockMicros() {
+    return services.environment().clock().readMicros();
   }
 
   @Override
@@ -447,7 +461,8 @@ public final class OwnerTransaction implements Transaction, Reader {
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     if (Fragments.isSplit(directory)) {
       if (fragmentListing == null || fragmentListing.getDirectoryId() != directory.getId()) {
-        fragmentListing = new FragmentListing(this, directory.getId());
+        releaseFragmentListing();
+        fragmentListing = new FragmentListing(services.listingScheduler(), this, directory.getId());
       }
       return fragmentListing.readEncodedPage(directory, start, limit, encoder);
     }

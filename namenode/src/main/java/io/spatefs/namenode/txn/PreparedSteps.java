@@ -66,7 +66,8 @@ final class PreparedSteps {
       throw new OperationException(reply.getClientReply().toBuilder());
     }
     // The error holds only if all that led to the step was valid at the moment that it was found.
-    if (!Statuses.isRetryable(reply.getStatus()) && current.readEntries.equals(readEntries)) {
+    if (!Statuses.isRetryable(reply.getStatus())
+        && CachedEntry.areSameVersions(current.readEntries, readEntries)) {
       throw new OperationException(reply.getStatus());
     }
     errorDiscarded |= !Statuses.isRetryable(reply.getStatus());

@@ -7,6 +7,7 @@ import io.spatefs.namenode.removal.RemovalCheck;
 import io.spatefs.namenode.removal.RemovalRules;
 import io.spatefs.namenode.removal.SubtreeWatches;
 import io.spatefs.namenode.removal.WatchedSubtree;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
@@ -43,7 +44,7 @@ final class SubtreePermission {
       WatchedSubtree subtree =
           watches.open(transaction.getPartition(), parent, Name.ofEntry(path), entry);
       RemovalCheck check = subtree.joinCheck(remover);
-      if (check.hasPassed()) {
+      if (check.hasPassed() && verifyLinkOwners(check, remover)) {
         return;
       }
       // The next round has to write the entry.
@@ -60,6 +61,22 @@ final class SubtreePermission {
           .setTopId(entry.getId());
       proof = new Proof(subtree, check, obstacle, request.build());
     }
+  }
+
+  /** Returns false, and resumes {@code check}, if a linked file is no longer {@code remover}'s. */
+  private boolean verifyLinkOwners(RemovalCheck check, Principal remover) {
+    transaction.forEachInParallel(
+        check.listOwnedLinks(),
+        link -> {
+          EntryRow inode =
+              transaction.findEntry(
+                  HardLinks.getInodeDirectory(link.getInodePartition()),
+                  new Name(HardLinks.getInodeName(link.getId())));
+          if (inode != null && !inode.getOwner().equals(remover.user())) {
+            check.revisitLink(link);
+          }
+        });
+    return check.hasPassed();
   }
 
   private void requireRefuted(Proof awaited, RemovalRules rules) {

@@ -42,6 +42,13 @@ public interface Transaction {
   /** Returns the time of this run. It stays the same while a step is prepared. */
   long getTimeMicros();
 
+  /**
+   * Returns the present time, for a write of an entry that may have changed since the first step.
+   */
+  default long readClockMicros() {
+    return getTimeMicros();
+  }
+
   /** Returns an id that no other transaction gets. The n-th call of each run returns the same. */
   long allocateId();
 
@@ -96,7 +103,10 @@ public interface Transaction {
   /** Returns whether a step's error was discarded because an entry that led to it had changed. */
   boolean hasDiscardedStepError();
 
-  /** Returns {@code limit} entries from {@code start}, or fewer at the end of the directory. */
+  /**
+   * Returns {@code limit} entries from {@code start}, or fewer at the end of the directory or at
+   * the byte limit of a {@link Page}.
+   */
   Page readPage(EntryRow directory, Name start, int limit);
 
   /**

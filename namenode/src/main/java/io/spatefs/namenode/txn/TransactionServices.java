@@ -23,6 +23,7 @@ public record TransactionServices(
     SubtreeWatches watches,
     DirectorySplitter splitter,
     FragmentTimes fragmentTimes,
+    ListingScheduler listingScheduler,
     Cache<ByteString, ByteString> immutableRows) {
   private static final long MAX_IMMUTABLE_ROW_BYTES = 4 << 20;
 

@@ -33,8 +33,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** One partition in a sorted map, on which operations run one at a time and never wait. */
 final class InMemoryNamespace {
@@ -69,6 +67,12 @@ final class InMemoryNamespace {
   EntryRow getRow(SpatePath path) {
     return transaction.getEntry(
         transaction.resolveParent(Principal.SERVER, path), Name.ofEntry(path));
+  }
+
+  /** Stores {@code row} without an operation, as a bulk import does. */
+  void putRow(SpatePath path, EntryRow row) {
+    getChildren(transaction.resolveParent(Principal.SERVER, path))
+        .put(Name.ofEntry(path), row.toByteString());
   }
 
   Transaction getTransaction() {
@@ -162,9 +166,14 @@ final class InMemoryNamespace {
 
     @Override
     public List<EntryRow> resolveAncestors(SpatePath path) {
-      return IntStream.range(0, path.getDepth())
-          .mapToObj(depth -> resolveDirectory(Principal.SERVER, path.getPrefix(depth)))
-          .collect(Collectors.toCollection(ArrayList::new));
+      List<EntryRow> ancestors = new ArrayList<>();
+      for (int depth = 0; depth < path.getDepth(); depth++) {
+        ancestors.add(
+            depth == 0
+                ? getEntry(ROOT_PARENT, Name.MIN)
+                : getEntry(ancestors.getLast(), new Name(path.getNameBytes(depth - 1))));
+      }
+      return ancestors;
     }
 
     @Override

@@ -4,17 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.CommitContentRequest;
+import io.spatefs.protocol.wire.ContentWriter;
+import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.FileLock;
+import io.spatefs.protocol.wire.ListRequest;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.LockSessionRequest;
+import io.spatefs.protocol.wire.MkdirRequest;
+import io.spatefs.protocol.wire.RenameRequest;
+import io.spatefs.protocol.wire.SetAttributesRequest;
 import io.spatefs.protocol.wire.Status;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which fields of a request reach a stored row. */
+/** Which values reach a stored row, and which leave it. */
 class StoredFieldRulesTest {
+  private static final SpatePath FILE = SpatePath.parse("/file");
+  private static final ContentWriter WRITER =
+      ContentWriter.newBuilder().setToken(ByteString.copyFrom(new byte[16])).build();
+
   private final InMemoryNamespace namespace = new InMemoryNamespace();
 
   @Test
@@ -37,5 +57,109 @@ class StoredFieldRulesTest {
 
     assertThat(namespace.execute(Principal.SERVER, request).getStatus()).isEqualTo(Status.OK);
     assertThat(namespace.getLastWrites().getEntries().getFirst().value().size()).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"relative", "/a\0b"})
+  void refusesAMalformedNamespaceTarget(String target) {
+    ClientRequest.Builder request = createRequest(FILE);
+    request.getCreateSymlinkBuilder().setTarget(FILE.encode()).setNamespaceTarget(target);
+
+    assertThat(namespace.execute(Principal.SERVER, request).getStatus())
+        .isEqualTo(Status.INVALID_ARGUMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"touch", "truncate", "rename", "link"})
+  void changeReplacesACtimeInTheFuture(String change) {
+    long futureMicros = TimeUnit.DAYS.toMicros(365);
+    runSuccessfully(createRequest(FILE).setCreate(CreateRequest.getDefaultInstance()));
+    namespace.putRow(FILE, namespace.getRow(FILE).toBuilder().setCtimeMicros(futureMicros).build());
+    ClientRequest.Builder request = createRequest(FILE);
+    ByteString destination = ByteString.copyFromUtf8("/other");
+    switch (change) {
+      case "touch" -> request.getSetAttributesBuilder().setMtimeNow(true);
+      case "truncate" ->
+          request.getOpenForWriteBuilder().setWriter(WRITER).getEditBuilder().setTruncatedSize(0);
+      case "rename" -> request.getRenameBuilder().setDestination(destination);
+      default -> request.getLinkBuilder().setDestination(destination);
+    }
+
+    Attributes changed =
+        Messages.parse(Attributes.parser(), runSuccessfully(request).getAttributes());
+
+    assertThat(changed.getCtimeMicros()).isLessThan(futureMicros);
+    assertThat(changed.getMtimeMicros()).isLessThan(futureMicros);
+  }
+
+  @Test
+  void listingWithoutSearchPermissionHasOnlyIdsAndTypes() {
+    ClientRequest.Builder request = createRequest(FILE);
+    request.getCreateSymlinkBuilder().setTarget(ByteString.copyFromUtf8("private"));
+    runSuccessfully(request);
+    runSuccessfully(
+        createRequest(SpatePath.ROOT)
+            .setSetAttributes(SetAttributesRequest.newBuilder().setMode(0744)));
+
+    ClientReply reply =
+        namespace.execute(
+            new Principal("bob", List.of(), false, false),
+            createRequest(SpatePath.ROOT).setList(ListRequest.getDefaultInstance()));
+
+    assertThat(Messages.parse(ListingPage.parser(), reply.getPage()).getAttributesList())
+        .containsExactly(
+            Attributes.newBuilder()
+                .setId(namespace.getRow(FILE).getId())
+                .setType(EntryType.SYMLINK)
+                .build()
+                .toByteString());
+  }
+
+  @Test
+  void writerGetsNoPathThatItsNextCommitCannotSend() {
+    SpatePath file = makeDirectoryChain("a").resolve("file");
+    SpatePath destination = makeDirectoryChain("b").resolve("a");
+    ClientReply opened =
+        runSuccessfully(
+            createRequest(file).setCreate(CreateRequest.newBuilder().setWriter(WRITER)));
+    ClientRequest commit =
+        createRequest(file)
+            .setExpectedId(namespace.getRow(file).getId())
+            .setLocator(opened.getContent().getLocator())
+            .setCommitContent(
+                CommitContentRequest.newBuilder()
+                    .setWriter(WRITER)
+                    .setLastPath(Departures.resolvePath(namespace.getTransaction(), file)))
+            .build();
+    runSuccessfully(
+        createRequest(file.getPrefix(1))
+            .setRename(RenameRequest.newBuilder().setDestination(destination.encode())));
+
+    ClientReply.Builder reply =
+        new WriterPathTracker(Operations.createOperation(commit, Principal.SERVER), commit)
+            .run(namespace.getTransaction());
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    assertThat(reply.getContent().getPath().getLocatorsCount())
+        .isLessThanOrEqualTo(SpatePath.MAX_DEPTH);
+  }
+
+  private SpatePath makeDirectoryChain(String name) {
+    SpatePath path = SpatePath.ROOT;
+    while (path.getDepth() <= SpatePath.MAX_DEPTH / 2) {
+      path = path.resolve(name);
+      runSuccessfully(createRequest(path).setMkdir(MkdirRequest.getDefaultInstance()));
+    }
+    return path;
+  }
+
+  private ClientReply runSuccessfully(ClientRequest.Builder request) {
+    ClientReply reply = namespace.execute(Principal.SERVER, request);
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    return reply;
+  }
+
+  private static ClientRequest.Builder createRequest(SpatePath path) {
+    return ClientRequest.newBuilder().setPath(path.encode());
   }
 }

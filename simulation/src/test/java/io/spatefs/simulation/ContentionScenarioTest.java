@@ -1,0 +1,249 @@
+package io.spatefs.simulation;
+
+import static io.spatefs.simulation.Scenario.createFile;
+import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spatefs.client.Requests;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
+import io.spatefs.simulation.check.ClusterChecker;
+import io.spatefs.simulation.check.StoredNamespace;
+import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Renames and listings finish while other operations keep contending for their entries. */
+class ContentionScenarioTest {
+  private static final int FILE_COUNT = 20;
+
+  private final Scenario scenario =
+      new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, 25));
+  private final SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+  private boolean loopsStopped;
+
+  @Test
+  void renameOverAHardLinkDoesNotDeadlockWithListings() {
+    SpatePath cached = SpatePath.parse("/cached");
+    SpatePath result = directory.resolve("result");
+    SpatePath temporary = directory.resolve("temporary");
+    runSuccessfully(scenario.first, createFile(cached));
+    runSuccessfully(scenario.first, createFile(temporary));
+    runSuccessfully(scenario.first, Requests.link(cached, result));
+    startLoops(8, _ -> Requests.list(directory, 10));
+
+    assertThat(measureRename(temporary, result)).isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  void listingsAndRenamesOfASplitDirectoryBothProgress() {
+    splitDirectory();
+    AtomicInteger listingCount = startLoops(32, index -> Requests.list(directory, 200 + index));
+
+    for (int index = 0; index < FILE_COUNT; index++) {
+      assertThat(measureRename(directory.resolve("f" + index), directory.resolve("g" + index)))
+          .isLessThan(Duration.ofMillis(500));
+    }
+    assertThat(listingCount).hasValueGreaterThan(FILE_COUNT);
+  }
+
+  @Test
+  void concurrentListingsOfOnePageShareTheirFragmentReads() {
+    splitDirectory();
+    AtomicInteger readCount = new AtomicInteger();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              readCount.addAndGet(envelope.getPeer().getRequest().hasReadFragment() ? 1 : 0);
+              return false;
+            });
+
+    assertThat(
+            scenario.runConcurrently(
+                IntStream.range(0, 2_000).mapToObj(_ -> Requests.list(directory, 10)).toList()))
+        .containsOnly(Status.OK);
+    assertThat(readCount).hasValueLessThan(2_000);
+  }
+
+  @Test
+  void boundsTheFragmentReadsOfListingsOfDifferentPages() {
+    splitDirectory();
+    List<Scenario.Intercepted> reads = new ArrayList<>();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) ->
+                envelope.getPeer().getRequest().hasReadFragment()
+                    && reads.add(new Scenario.Intercepted(sender, envelope)));
+
+    var outcomes =
+        IntStream.range(1, 200)
+            .mapToObj(limit -> scenario.startOperation(Requests.list(directory, limit)))
+            .toList();
+    scenario.scheduler.runFor(Scheduler.SECOND / 4);
+
+    assertThat(reads.size()).isBetween(1, 300);
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    reads.forEach(Scenario.Intercepted::deliverMessage);
+    assertThat(outcomes).allMatch(outcome -> outcome.get().getStatus() == Status.OK);
+  }
+
+  @Test
+  void listingDoesNotShareAPageFromBeforeItsArrival() {
+    splitDirectory();
+    List<Scenario.Intercepted> validations = new ArrayList<>();
+    var earlier = scenario.startOperation(Requests.list(directory, 1));
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (sender, envelope) ->
+                validations.isEmpty()
+                    && envelope.getPeer().getRequest().hasValidateFragment()
+                    && validations.add(new Scenario.Intercepted(sender, envelope)));
+    scenario.waitUntil(() -> !validations.isEmpty());
+    runSuccessfully(scenario.second, createFile(directory.resolve("a")));
+
+    var later =
+        IntStream.range(0, 32)
+            .mapToObj(_ -> scenario.startOperation(Requests.list(directory, 1)))
+            .toList();
+    scenario.scheduler.runFor(20 * Scheduler.MILLISECOND);
+    validations.getFirst().deliverMessage();
+
+    assertThat(getFirstName(earlier.get())).isEqualTo("f0");
+    assertThat(later).allMatch(outcome -> getFirstName(outcome.get()).equals("a"));
+  }
+
+  @Test
+  void renameToATakenNameFailsWhileRemovalsOfAnAncestorKeepFailing() {
+    List<SpatePath> parents = scenario.makeDirectories(directory, "d", 6);
+    parents.forEach(parent -> runSuccessfully(scenario.first, createFile(parent.resolve("f"))));
+    startLoops(64, _ -> Requests.delete(directory, false));
+
+    for (int index = 1; index < parents.size(); index++) {
+      ClientRequest.Builder rename =
+          Requests.rename(
+              parents.get(index - 1).resolve("f"), parents.get(index).resolve("f"), false);
+      assertThat(
+              scenario.measureDuration(
+                  () ->
+                      assertThat(scenario.startOperation(rename).get().getStatus())
+                          .isEqualTo(Status.ALREADY_EXISTS)))
+          .isLessThan(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void lockWakesItsWritersAfterARaceOfDirectoryRenames() {
+    SpatePath job = SpatePath.parse("/job");
+    runSuccessfully(scenario.first, Requests.mkdir(job, 0755));
+    runSuccessfully(scenario.first, Requests.mkdir(job.resolve("done"), 0755));
+    SpatePath source = scenario.makeDirectoryOnOtherInstance(job);
+    SpatePath destination = scenario.makeDirectoryOnOtherInstance(job.resolve("done"));
+    SpatePath taken = scenario.makeDirectory(directory.resolve("taken"));
+    runSuccessfully(scenario.first, createFile(destination.resolve("file")));
+    List<ClientRequest.Builder> renames =
+        List.of(
+            Requests.rename(source, taken, false),
+            Requests.rename(destination, taken, false),
+            Requests.rename(source, destination, true));
+    startLoops(renames.size(), index -> renames.get(index).clone());
+    scenario.scheduler.runFor(5 * Scheduler.SECOND);
+    loopsStopped = true;
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+
+    Duration duration =
+        scenario.measureDuration(
+            () ->
+                assertThat(
+                        scenario.runConcurrently(
+                            List.of(renames.getFirst().clone(), renames.getFirst().clone())))
+                    .containsOnly(Status.ALREADY_EXISTS));
+
+    assertThat(duration).isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  void renameBetweenNamesOfOneFileReturnsTheCountOfItsOwnInstant() {
+    SpatePath source = SpatePath.parse("/source");
+    SpatePath destination = directory.resolve("destination");
+    runSuccessfully(scenario.first, createFile(source));
+    runSuccessfully(scenario.first, Requests.link(source, destination));
+    var outcome = scenario.startOperation(Requests.rename(source, destination, true));
+    var stepReply =
+        scenario.interceptNext(
+            envelope -> envelope.getPeer().getReply().getStatus() == Status.SAME_FILE);
+
+    runSuccessfully(scenario.second, Requests.create(destination, 0644, true));
+    stepReply.deliverMessage();
+
+    assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  private void splitDirectory() {
+    assertThat(
+            scenario.runConcurrently(
+                IntStream.range(0, 100)
+                    .mapToObj(index -> createFile(directory.resolve("f" + index)))
+                    .toList()))
+        .containsOnly(Status.OK);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    assertThat(
+            new StoredNamespace(scenario.cluster.getStore().getContents(), 16)
+                .getSplitDirectoryCount())
+        .isEqualTo(1);
+  }
+
+  private Duration measureRename(SpatePath source, SpatePath destination) {
+    return scenario.measureDuration(
+        () ->
+            assertThat(
+                    scenario
+                        .startOperation(Requests.rename(source, destination, true))
+                        .get()
+                        .getStatus())
+                .isEqualTo(Status.OK));
+  }
+
+  private static String getFirstName(ClientReply listing) {
+    return Messages.parse(ListingPage.parser(), listing.getPage()).getNames(0).toStringUtf8();
+  }
+
+  /** Starts closed loops, a millisecond apart. Returns the count of their replies. */
+  private AtomicInteger startLoops(int loopCount, IntFunction<ClientRequest.Builder> requests) {
+    AtomicInteger replyCount = new AtomicInteger();
+    for (int index = 0; index < loopCount; index++) {
+      repeatRequest(index, requests, replyCount);
+      scenario.scheduler.runFor(Scheduler.MILLISECOND);
+    }
+    return replyCount;
+  }
+
+  private void repeatRequest(
+      int loopIndex, IntFunction<ClientRequest.Builder> requests, AtomicInteger replyCount) {
+    scenario.second.startOperation(
+        requests.apply(loopIndex),
+        _ -> {
+          replyCount.incrementAndGet();
+          if (!loopsStopped) {
+            repeatRequest(loopIndex, requests, replyCount);
+          }
+        });
+  }
+}
