@@ -34,10 +34,22 @@ public final class DirectoryTimes {
   /** Combines the stored attributes of a directory with the time of its last child change. */
   public static Attributes apply(Attributes stored, long childChangeMicros) {
     Attributes.Builder directory = stored.toBuilder();
+    if (stored.getBirthMicros() == 0) {
+      if (childChangeMicros == stored.getMtimeMicros()) {
+        // No child has changed since the bulk import.
+        return stored;
+      }
+      if (stored.getCtimeMicros() == stored.getMtimeMicros() && stored.getMtimeSetMicros() == 0) {
+        // The import copied the ctime from the mtime, which may be in the future.
+        directory.clearCtimeMicros();
+      }
+    }
     if (childChangeMicros > stored.getMtimeSetMicros()) {
       Timestamps.setMtime(directory, Timestamps.toInstant(childChangeMicros, 0));
     }
-    return directory.setCtimeMicros(Math.max(childChangeMicros, stored.getCtimeMicros())).build();
+    return directory
+        .setCtimeMicros(Math.max(childChangeMicros, directory.getCtimeMicros()))
+        .build();
   }
 
   /** Returns {@code untimed}, with the times of {@code timed} if both are the same directory. */

@@ -149,6 +149,19 @@ class ContentionScenarioTest {
   }
 
   @Test
+  void concurrentRemovalsOfADirectoryThatIsNotEmptyFailTogether() {
+    runSuccessfully(scenario.first, createFile(directory.resolve("f")));
+    List<ClientRequest.Builder> removals =
+        IntStream.range(0, 1_000).mapToObj(_ -> Requests.delete(directory, false)).toList();
+
+    Duration duration =
+        scenario.measureDuration(
+            () -> assertThat(scenario.runConcurrently(removals)).containsOnly(Status.NOT_EMPTY));
+
+    assertThat(duration).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void lockWakesItsWritersAfterARaceOfDirectoryRenames() {
     SpatePath job = SpatePath.parse("/job");
     runSuccessfully(scenario.first, Requests.mkdir(job, 0755));

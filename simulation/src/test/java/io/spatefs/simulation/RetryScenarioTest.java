@@ -116,6 +116,28 @@ class RetryScenarioTest {
     assertThat(scenario.getStatStatus(FILE)).isEqualTo(Status.NOT_FOUND);
   }
 
+  @Test
+  void refusesAnExpiredRequestInAPartitionWithoutLaterMutations() {
+    long startMicros =
+        scenario.first.runOperation(Requests.stat(SpatePath.ROOT)).getTimestampMicros();
+    scenario.scheduler.runFor(11 * Scheduler.SECOND);
+
+    ClientReply reply =
+        scenario.sendAttempt(
+            "alice", createFile(FILE).setTimestampMicros(startMicros).setAttempt(2).build());
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(
+            scenario
+                .cluster
+                .getStore()
+                .getContents()
+                .copyRows(Partitioning.ROOT_PARTITION, Table.OUTCOMES))
+        .as("the refusal, for an owner with an earlier clock")
+        .hasSize(1);
+    assertThat(scenario.getStatStatus(FILE)).isEqualTo(Status.NOT_FOUND);
+  }
+
   private Status deliverAttempt(Scenario.Intercepted attempt) {
     attempt.deliverMessage();
     return scenario.interceptNext(Envelope::hasClientReply).envelope().getClientReply().getStatus();

@@ -203,9 +203,14 @@ final class ModelStep {
   /** Like {@link #matchAttributes}, for a {@code reported} entry that must have no other field. */
   private ModelNode matchIdAndType(ModelNode node, EntryRow reported) throws StepFailure {
     EntryRow known = node.attributes();
+    // A mask of wall-clock times sets the atime to 0.
+    requireMatch(reported.getAtimeMicros() == 0);
     requireMatch(
-        reported.equals(
-            EntryRow.newBuilder().setId(reported.getId()).setType(known.getType()).build()));
+        reported.toBuilder()
+            .clearAtimeMicros()
+            .build()
+            .equals(
+                EntryRow.newBuilder().setId(reported.getId()).setType(known.getType()).build()));
     requireMatch(
         known.getId() == UNKNOWN
             ? !acknowledgedIds.contains(reported.getId())

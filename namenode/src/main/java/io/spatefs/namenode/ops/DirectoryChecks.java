@@ -101,6 +101,14 @@ final class DirectoryChecks {
   }
 
   static void requireEmpty(Transaction transaction, EntryLocation location, EntryRow directory) {
+    // Concurrent removals would otherwise fail one at a time. This inspection may only refuse, and
+    // its limit keeps the one under the lock from reusing its reply.
+    PartitionReply unlocked =
+        transaction.callIfContended(
+            createInspection(Fragments.listFragments(directory).getLast(), 2));
+    if (unlocked != null && unlocked.getEntryCount() > 0) {
+      throw new OperationException(Status.NOT_EMPTY);
+    }
     // An addition through a copy that outlives the inspection needs a confirmation (L8).
     transaction.beginSubtreeLock(location.directory(), location.name());
     if (inspect(transaction, directory, 1).stream()
@@ -131,12 +139,14 @@ final class DirectoryChecks {
       Transaction transaction, EntryRow directory, int limit) {
     return transaction.callAll(
         Fragments.listFragments(directory).stream()
-            .map(
-                fragment ->
-                    PeerClient.createRequest(fragment, Name.MIN)
-                        .setInspectDirectory(true)
-                        .setLimit(limit)
-                        .build())
+            .map(fragment -> createInspection(fragment, limit))
             .toList());
+  }
+
+  private static PartitionRequest createInspection(EntryRow fragment, int limit) {
+    return PeerClient.createRequest(fragment, Name.MIN)
+        .setInspectDirectory(true)
+        .setLimit(limit)
+        .build();
   }
 }

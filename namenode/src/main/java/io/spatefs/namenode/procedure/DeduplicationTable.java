@@ -130,12 +130,20 @@ final class DeduplicationTable {
           Status.OUTCOME_UNKNOWN,
           "the request's time is in the future, or from before a time repair");
     }
-    long horizonMicros = registration.transaction.getHeader().getOutcomeHorizonMicros();
+    long horizonMicros =
+        Math.max(
+            registration.transaction.getHeader().getOutcomeHorizonMicros(),
+            clock.readMicros() - retentionMicros);
     if (registration.id.timestampMicros < horizonMicros) {
-      throw new OperationException(
-          Status.OUTCOME_UNKNOWN,
-          "the request is older than the retry history: its Unix time is %d, and the history starts at %d"
-              .formatted(registration.id.timestampMicros / 1_000_000, horizonMicros / 1_000_000));
+      OperationException refusal =
+          new OperationException(
+              Status.OUTCOME_UNKNOWN,
+              "the request is older than the retry history: its Unix time is %d, and the history starts at %d"
+                  .formatted(
+                      registration.id.timestampMicros / 1_000_000, horizonMicros / 1_000_000));
+      // Stored, so that the request does not run at a later owner whose clock is behind.
+      storeOutcome(registration, refusal.toReply().build());
+      throw refusal;
     }
     return null;
   }

@@ -66,6 +66,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable FragmentListing fragmentListing;
   private FragmentTimes.@Nullable Query timeQuery;
   private @Nullable IntentBarrier intentBarrier;
+  private @Nullable List<CachedEntry> unlockedCallVersions;
   private @Nullable Runnable commitAction;
   private @Nullable Waiter waiter;
   private long[] ids = LongArrays.EMPTY_ARRAY;
@@ -75,6 +76,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private boolean loadRecorded;
   private boolean additionRecorded;
   private boolean progressed;
+  private boolean awaitedLock;
 
   /** Intents after {@code sequence} are concurrent with the read of {@code directory}'s time. */
   private record IntentBarrier(EntryRow directory, long sequence) {}
@@ -323,6 +325,12 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
+  public Suspension suspendOn(Lock lock) {
+    awaitedLock = true;
+    return Reader.super.suspendOn(lock);
+  }
+
+  @Override
   public Waiter createWaiter() {
     cancelWaiter();
     Waiter created = new Waiter(resume);
@@ -552,6 +560,20 @@ public final class OwnerTransaction implements Transaction, Reader {
   @Override
   public List<PartitionReply> callAll(List<PartitionRequest> requests) {
     return getResults().awaitReplies(requests);
+  }
+
+  @Override
+  public @Nullable PartitionReply callIfContended(PartitionRequest request) {
+    if (holdsLocks()) {
+      return null;
+    }
+    if (unlockedCallVersions == null && awaitedLock) {
+      unlockedCallVersions = reads.copyVersions();
+    }
+    return unlockedCallVersions != null
+            && CachedEntry.areSameVersions(unlockedCallVersions, reads.copyVersions())
+        ? call(request)
+        : null;
   }
 
   @Override

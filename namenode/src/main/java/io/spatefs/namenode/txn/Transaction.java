@@ -171,6 +171,14 @@ public interface Transaction {
     return callAll(List.of(request)).getFirst();
   }
 
+  /**
+   * Sends the read {@code request} if the transaction has waited for a lock and holds none. Returns
+   * the reply if all that this run has read was valid when it was computed, and otherwise null.
+   */
+  default @Nullable PartitionReply callIfContended(PartitionRequest request) {
+    return null;
+  }
+
   /** Like {@link #call}, for a peer that locks ancestors. Releases all locks if it has to wait. */
   PartitionReply callWithoutLocks(PartitionRequest request);
 
