@@ -84,7 +84,7 @@ public final class Coordinator {
               + "ms; expected 50ms to 2s");
     }
     clock = new RunningClock(loop, TICK_INTERVAL);
-    time = new TimeQuorum(loop, clock, addresses.size());
+    time = new TimeQuorum(loop, addresses.size());
     clockMonitor = new ClockMonitor(loop, time);
     peers = new RpcClient(loop, network);
     leases = new LeaseTable(loop, leaseDuration);
@@ -96,6 +96,7 @@ public final class Coordinator {
 
   /** Must be called on the event loop. */
   public void start() {
+    loop.setMedianWallClock(0);
     network.listen(addresses.get(index), new RequestHandler());
     platform.addExitListener(instanceId -> loop.execute(() -> handleExit(instanceId)));
     // L3: a previous process at this address may have granted leases that this one does not know.

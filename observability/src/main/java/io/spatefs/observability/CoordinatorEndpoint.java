@@ -10,6 +10,7 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.ClockUnavailableException;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Handshake;
 import io.spatefs.protocol.security.Token;
@@ -72,6 +73,8 @@ public final class CoordinatorEndpoint {
           && !verifyToken(authorization.replaceFirst("^Bearer ", "")).superuser()) {
         return Response.createText(403, "the token is not a superuser's");
       }
+    } catch (ClockUnavailableException e) {
+      return Response.createText(503, String.valueOf(e.getMessage()));
     } catch (AuthenticationException | IllegalArgumentException e) {
       return Response.createText(403, "the token is not valid: " + e.getMessage());
     }

@@ -38,16 +38,12 @@ final class FaultInjector {
   private @Nullable RandomReader reader;
   private boolean stopped;
 
-  FaultInjector(
-      SimulatedCluster cluster,
-      Workload workload,
-      ClockFaults clockFaults,
-      WallClockFaults wallClocks) {
+  FaultInjector(SimulatedCluster cluster, Workload workload, WallClockFaults wallClocks) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     network = cluster.getNetwork();
     routing = new RoutingFaults(cluster);
-    pauses = new PauseFaults(cluster, clockFaults);
+    pauses = new PauseFaults(cluster);
     meanGapNanos = scheduler.drawNanos(50 * MILLISECOND, SECOND);
     holdProbability = drawProbability();
     enableFault(() -> selectNamenode(SimulatedProcess::crash));

@@ -19,7 +19,6 @@ final class PauseFaults {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
-  private final ClockFaults clockFaults;
 
   /** Until when each process receives no routing table. */
   private final Map<SimulatedProcess, Long> staleRoutingEndNanos = new HashMap<>();
@@ -27,28 +26,22 @@ final class PauseFaults {
   /** Zombie faults do not overlap, or too few processes would be left to make progress. */
   private long zombieEndNanos;
 
-  PauseFaults(SimulatedCluster cluster, ClockFaults clockFaults) {
+  PauseFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
-    this.clockFaults = clockFaults;
     scheduler = cluster.getScheduler();
   }
 
   /** Pauses {@code process} between two steps, or between two reads of its clocks. */
   void pauseProcess(SimulatedProcess process, long durationNanos) {
-    StoppedClocks stoppedClocks = drawStoppedClocks(process);
+    StoppedClocks stoppedClocks =
+        scheduler.drawBoolean(0.8)
+            ? StoppedClocks.BOTH
+            : scheduler.drawElement(List.of(StoppedClocks.NONE, StoppedClocks.MONOTONIC));
     if (scheduler.drawBoolean(0.5)) {
       process.freeze(durationNanos, stoppedClocks);
     } else {
       process.freezeAtClockRead(scheduler.getRandom().nextInt(1, 30), durationNanos, stoppedClocks);
     }
-  }
-
-  private StoppedClocks drawStoppedClocks(SimulatedProcess process) {
-    if (clockFaults == ClockFaults.ALL_PROCESSES || cluster.getNamenodes().contains(process)) {
-      return scheduler.drawBoolean(0.8) ? StoppedClocks.BOTH : StoppedClocks.NONE;
-    }
-    // A wall clock that is stepped back during the pause has in effect stopped.
-    return cluster.getOptions().maxSkewMicros() == 0 ? StoppedClocks.MONOTONIC : StoppedClocks.NONE;
   }
 
   /**

@@ -4,7 +4,6 @@ import io.spatefs.chaos.history.Operation;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.runtime.RpcClient;
 import io.spatefs.protocol.wire.ClientReply;
@@ -32,7 +31,6 @@ final class RandomReader {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RpcClient rpc;
-  private final ElapsedClock clock;
 
   /** The partitions that redirects have named. */
   private final Map<SpatePath, Integer> partitions = new HashMap<>();
@@ -44,7 +42,6 @@ final class RandomReader {
     scheduler = cluster.getScheduler();
     SimulatedProcess process = cluster.createProcess("reader", Principal.SERVER);
     rpc = new RpcClient(process, cluster.getNetwork().attachProcess(process));
-    clock = new ElapsedClock(process, 0);
     long intervalNanos = scheduler.drawNanos(4 * Scheduler.MILLISECOND, 40 * Scheduler.MILLISECOND);
     process.scheduleRepeating(Duration.ofNanos(intervalNanos), this::sendRead);
   }
@@ -73,7 +70,7 @@ final class RandomReader {
     long startNanos = scheduler.getNanos();
     rpc.call(
         scheduler.drawElement(instances).address(),
-        Envelope.newBuilder().setClientClockMicros(clock.getMicros()).setClientRequest(request),
+        Envelope.newBuilder().setClientRequest(request),
         TIMEOUT,
         reply -> {
           if (reply != null && !stopped) {

@@ -63,14 +63,9 @@ public final class Simulation {
       auditor.runOperation(Requests.stat(SpatePath.ROOT));
     }
     listImportedFiles(cluster, auditor);
-    boolean strictLease = options.getNamenodeOptions().strictLease();
-    ClockFaults clockFaults = ClockFaults.draw(scheduler, strictLease);
-    scheduler.traceEvent(() -> "FAULT clocks can stop in " + clockFaults);
-    boolean staleAnswersAllowed = clockFaults == ClockFaults.ALL_PROCESSES && !strictLease;
-    Workload workload =
-        new Workload(cluster, scheduler.getRandom().nextInt(3, 11), staleAnswersAllowed);
+    Workload workload = new Workload(cluster, scheduler.getRandom().nextInt(3, 11));
     WallClockFaults wallClocks = new WallClockFaults(cluster);
-    FaultInjector faults = new FaultInjector(cluster, workload, clockFaults, wallClocks);
+    FaultInjector faults = new FaultInjector(cluster, workload, wallClocks);
     faults.startFaults();
     // An event, because runFor cannot return while nested freezes keep overlapping.
     scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
@@ -83,11 +78,7 @@ public final class Simulation {
       auditor.runOperation(Requests.create(directory.resolve("a"), 0644, false));
       auditor.runOperation(Requests.list(directory, Requests.DEFAULT_PAGE_SIZE));
     }
-    if (staleAnswersAllowed) {
-      ClusterChecker.checkDurability(cluster);
-    } else {
-      ClusterChecker.checkCluster(cluster, wallClocks::maskRepairedTimes);
-    }
+    ClusterChecker.checkCluster(cluster, wallClocks::maskRepairedTimes);
     wallClocks.checkTimestamps();
     return new Totals(
         cluster.getHistory().size(),

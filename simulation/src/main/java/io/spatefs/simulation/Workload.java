@@ -5,7 +5,6 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.simulation.check.ClusterChecker;
-import io.spatefs.simulation.check.DurabilityChecker;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.cluster.SimulatedCluster;
 import io.spatefs.simulation.runtime.Scheduler;
@@ -35,12 +34,10 @@ final class Workload {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<Principal> users;
   private final long roundNanos;
-  private final boolean staleAnswersAllowed;
   private int crashCount;
   private boolean stopped;
 
-  Workload(SimulatedCluster cluster, int clientCount, boolean staleAnswersAllowed) {
-    this.staleAnswersAllowed = staleAnswersAllowed;
+  Workload(SimulatedCluster cluster, int clientCount) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     generator = new RequestGenerator(cluster);
@@ -67,9 +64,7 @@ final class Workload {
   void stopClients(long timeoutNanos, UnaryOperator<Attributes> mask) {
     stopped = true;
     if (!scheduler.runUntil(clients::isEmpty, timeoutNanos)) {
-      if (!staleAnswersAllowed) {
-        ClusterChecker.checkHistory(cluster, mask);
-      }
+      ClusterChecker.checkHistory(cluster, mask);
       throw new AssertionError(
           "no progress: these have no outcome, %d s after the last fault: %s"
               .formatted(
@@ -100,9 +95,6 @@ final class Workload {
                 : lockGenerator.drawRequest(user, generator::drawRequest);
     ClientRequest.Builder request =
         openFileGenerator == null ? requests.get() : openFileGenerator.drawRequest(user, requests);
-    if (staleAnswersAllowed) {
-      DurabilityChecker.restrictRequest(request);
-    }
     client.startOperation(
         request,
         reply -> {

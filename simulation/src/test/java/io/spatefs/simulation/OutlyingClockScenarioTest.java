@@ -93,10 +93,7 @@ class OutlyingClockScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {365, -365})
   void stepOfASoleCoordinatorIsIgnored(long days) {
-    scenario =
-        new Scenario(
-            ClusterOptions.createDefault(3, 8)
-                .withSetting(Setting.COORDINATOR_ADDRESSES, "coordinator0:1"));
+    useSoleCoordinator();
     scenario.cluster.getCoordinators().getFirst().stepWallClock(TimeUnit.DAYS.toMicros(days));
 
     assertTrueTimestampsFor(3);
@@ -123,6 +120,92 @@ class OutlyingClockScenarioTest {
     scenario.scheduler.runFor(3 * Scheduler.SECOND);
 
     assertOnlyOutlier(Source.FLEET, 365);
+  }
+
+  /** A tie between two clocks must not depend on a median that the restart has lost. */
+  @ParameterizedTest(name = "soleCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void coordinatorThatRestartsWithASlowClockRevivesNoToken(boolean soleCoordinator) {
+    if (soleCoordinator) {
+      useSoleCoordinator();
+    } else {
+      scenario.cluster.getCoordinators().getLast().setSuspended(true);
+    }
+    long startMicros = SimulatedProcess.getTrueMicros(scenario.scheduler) - 100_000;
+    scenario.cluster.setProcessListener(
+        process -> process.stepWallClock(-TimeUnit.DAYS.toMicros(30)));
+    scenario.cluster.getCoordinators().getFirst().crash();
+    for (int millis = 0; millis < 4_000; millis += 5) {
+      scenario.scheduler.runFor(5 * Scheduler.MILLISECOND);
+      assertThat(scenario.cluster.getProcesses())
+          .extracting(SimulatedProcess::getMedianWallClockMicros)
+          .allMatch(micros -> micros == 0 || micros > startMicros);
+    }
+    assertThat(scenario.cluster.getCoordinators().getFirst().getMedianWallClockMicros())
+        .isCloseTo(SimulatedProcess.getTrueMicros(scenario.scheduler), within(250_000L));
+  }
+
+  @Test
+  void fastClockIsIgnoredWhileAnotherCoordinatorIsDown() {
+    scenario.cluster.getCoordinators().getLast().setSuspended(true);
+    scenario.cluster.getCoordinators().getFirst().setClockRate(1.04);
+    scenario.scheduler.runFor(60 * Scheduler.SECOND);
+    assertThat(createFileAndMeasureLead()).isBetween(-TOLERANCE_MICROS, 130_000L);
+  }
+
+  @Test
+  void fastClockOfALoneCoordinatorAccumulatesNoLead() {
+    List<SimulatedProcess> others = scenario.cluster.getCoordinators().subList(1, 3);
+    others.forEach(process -> process.setSuspended(true));
+    scenario.cluster.getCoordinators().getFirst().setClockRate(1.04);
+    scenario.scheduler.runFor(60 * Scheduler.SECOND);
+    others.getFirst().setSuspended(false);
+    scenario.scheduler.runFor(5 * Scheduler.SECOND);
+    assertThat(createFileAndMeasureLead()).isBetween(-TOLERANCE_MICROS, 130_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INSTANCE, 1.04", "INSTANCE, 0.96", "COORDINATOR, 1.04", "COORDINATOR, 0.96"})
+  void laterFileIsNotOlderWhileAClockDrifts(Source source, double rate) {
+    List<SpatePath> directories = scenario.makeDirectories(SpatePath.ROOT, "d", 8);
+    SimulatedProcess coordinator = scenario.cluster.getCoordinators().getLast();
+    SimulatedProcess instance = scenario.getOwner(directories.getFirst());
+    (source == Source.INSTANCE ? instance : coordinator).setClockRate(rate);
+    scenario
+        .cluster
+        .getNetwork()
+        .partitionLinks(coordinator::equals, instance::equals, 60 * Scheduler.SECOND, true);
+    assertThat(createFilesFor(4, directories)).isSorted();
+  }
+
+  @Test
+  void laterFileIsNotOlderWhenCoordinatorsRestartBehindFleetTime() {
+    List<SpatePath> directories = scenario.makeDirectories(SpatePath.ROOT, "d", 8);
+    scenario.cluster.getCoordinators().forEach(process -> process.stepWallClock(60_000_000));
+    List<Long> times = createFilesFor(1, directories);
+    for (int round = 0; round < 6; round++) {
+      scenario.cluster.getCoordinators().forEach(SimulatedProcess::crash);
+      times.addAll(createFilesFor(3, directories));
+    }
+    assertThat(times).isSorted();
+  }
+
+  /** Creates one file after another, and returns their ctimes. */
+  private List<Long> createFilesFor(int seconds, List<SpatePath> directories) {
+    List<Long> times = new ArrayList<>();
+    long endNanos = scenario.scheduler.getNanos() + seconds * Scheduler.SECOND;
+    while (scenario.scheduler.getNanos() < endNanos) {
+      SpatePath path = directories.get(fileCount % directories.size()).resolve("f" + fileCount++);
+      times.add(runSuccessfully(scenario.first, createFile(path)).getCtimeMicros());
+    }
+    return times;
+  }
+
+  private void useSoleCoordinator() {
+    scenario =
+        new Scenario(
+            ClusterOptions.createDefault(3, 8)
+                .withSetting(Setting.COORDINATOR_ADDRESSES, "coordinator0:1"));
   }
 
   private void assertTrueTimestampsFor(int seconds) {

@@ -147,7 +147,6 @@ final class Scenario {
         Envelope.newBuilder().setClientRequest(Requests.stat(path).setPartition(partition));
     return () -> {
       List<Envelope> replies = new ArrayList<>();
-      request.setClientClockMicros(process.getMonotonicNanos() / 1_000);
       rpc.call(address, request, Duration.ofMinutes(1), replies::add);
       return awaitElement(replies).getClientReply().getStatus();
     };

@@ -168,12 +168,7 @@ public final class Call {
     } else {
       request.clearRestoreId();
     }
-    link.startCall(
-        Envelope.newBuilder()
-            .setCallId(callId)
-            .setClientClockMicros(core.elapsedClock.getMicros())
-            .setClientRequest(request)
-            .build());
+    link.startCall(Envelope.newBuilder().setCallId(callId).setClientRequest(request).build());
   }
 
   void handleReply(ClientReply reply, long nowNanos) {

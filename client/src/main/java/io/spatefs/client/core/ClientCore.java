@@ -4,7 +4,6 @@ import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
-import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
@@ -32,7 +31,6 @@ public final class ClientCore {
   final Network network;
   final Duration deadline;
   final ServerClock clock;
-  final ElapsedClock elapsedClock;
   final RetryPolicy retryPolicy;
   final Discovery discovery;
   Timeouts timeouts = Timeouts.DEFAULT;
@@ -54,7 +52,6 @@ public final class ClientCore {
     this.network = network;
     deadline = settings.getDuration(Setting.CLIENT_DEADLINE);
     clock = new ServerClock(loop);
-    elapsedClock = new ElapsedClock(loop, 0);
     retryPolicy = new RetryPolicy(loop);
     discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
   }

@@ -1,6 +1,5 @@
 package io.spatefs.coordinator.lease;
 
-import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.DropPosition;
 import io.spatefs.protocol.wire.Grant;
@@ -46,7 +45,6 @@ public final class LeaseTable {
   }
 
   private final EventLoop loop;
-  private final ElapsedClock clock;
   private final long durationNanos;
   private final Map<Long, Registration> registrations = new LinkedHashMap<>();
   private long registrationId;
@@ -55,8 +53,6 @@ public final class LeaseTable {
   /** An earlier process's grants are unknown, so the first call must wait for {@code duration}. */
   public LeaseTable(EventLoop loop, Duration duration) {
     this.loop = loop;
-    // The random origin lets namenodes tell this process's clock from its predecessor's.
-    clock = new ElapsedClock(loop, loop.getRandom().nextLong(1, Long.MAX_VALUE / 2));
     durationNanos = duration.toNanos();
     registrationId = loop.getRandom().nextLong(1, Long.MAX_VALUE / 2);
   }
@@ -84,7 +80,6 @@ public final class LeaseTable {
     registration.expiryNanos = loop.getMonotonicNanos() + durationNanos;
     return Grant.newBuilder()
         .setDurationMicros((int) (durationNanos / 1_000))
-        .setClockMicros(clock.getMicros())
         .setRenewalIntervalMicros((int) (getRenewalIntervalNanos() / 1_000))
         .setPosition(createPosition(registration.id, registration.lastSequence))
         .addAllDropPartitions(registration.drops.keySet());

@@ -1,8 +1,9 @@
 package io.spatefs.coordinator.time;
 
-import io.spatefs.coordinator.RunningClock;
+import io.spatefs.protocol.runtime.Drift;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.runtime.LowerBoundClock;
 import io.spatefs.protocol.wire.CoordinatorHeartbeat;
 import io.spatefs.protocol.wire.Renewal;
 import java.time.Duration;
@@ -26,40 +27,56 @@ public final class TimeQuorum {
    */
   private static final long MAX_IGNORED_LEAD_MICROS = 250_000;
 
+  /** In a tie, a clock that is further than this from the previous median has been stepped. */
+  private static final long MAX_VOTE_ERROR_MICROS = 1_000_000;
+
   /** Not advanced by the local clock, so each is a lower bound whatever that clock does. */
   private record Sample(long wallClockMicros, long fleetTimeMicros, long receivedNanos) {}
 
   private final EventLoop loop;
-  private final RunningClock clock;
   private final FleetClock fleetClock;
   private final int coordinatorCount;
+
+  /** Not behind any time that an instance has reported, and so any acknowledged mutation. */
+  private final LowerBoundClock issuedClock;
 
   /** By coordinator index. A sole coordinator has the instances' fastest clock at index 1. */
   private final Map<Integer, Sample> peers = new HashMap<>();
 
+  private long adoptedMicros;
+  private long adoptedNanos;
   private long medianMicros;
   private long medianNanos;
 
-  public TimeQuorum(EventLoop loop, RunningClock clock, int coordinatorCount) {
+  /** The highest lower bound of the median that others have sent since its last update. */
+  private long reportedMedianMicros;
+
+  public TimeQuorum(EventLoop loop, int coordinatorCount) {
     this.loop = loop;
-    this.clock = clock;
     this.coordinatorCount = coordinatorCount;
     fleetClock = new FleetClock(loop);
+    issuedClock = new LowerBoundClock(loop);
   }
 
   /** Returns 0 until a majority's clocks or an instance's fleet time have been received. */
   public long getFleetTimeMicros() {
-    return fleetClock.getMicros();
+    long micros = fleetClock.getMicros();
+    return micros == 0 ? 0 : Math.max(micros, issuedClock.getMicros());
   }
 
   /** Returns the median wall clock, or 0 until a majority's clocks have been received. */
   public long getWallClockMicros() {
-    return medianMicros == 0 ? 0 : medianMicros + (clock.getNanos() - medianNanos) / 1_000;
+    return medianMicros == 0 ? 0 : medianMicros + (loop.getMonotonicNanos() - medianNanos) / 1_000;
+  }
+
+  private long getMinMedianMicros() {
+    return Drift.advanceLowerBound(medianMicros, loop.getMonotonicNanos() - medianNanos);
   }
 
   public CoordinatorHeartbeat.Builder addClocks(CoordinatorHeartbeat.Builder heartbeat) {
     return heartbeat
         .setWallClockMicros(loop.getWallClockMicros())
+        .setMinMedianMicros(getMinMedianMicros())
         .setFleetTimeMicros(fleetClock.getMicros());
   }
 
@@ -70,45 +87,81 @@ public final class TimeQuorum {
             heartbeat.getWallClockMicros(),
             heartbeat.getFleetTimeMicros(),
             loop.getMonotonicNanos()));
+    reportedMedianMicros = Math.max(reportedMedianMicros, heartbeat.getMinMedianMicros());
+    updateMedian();
     updateTime();
   }
 
   public void recordRenewal(Renewal renewal) {
+    issuedClock.addSample(renewal.getFleetTimeMicros());
     if (renewal.getFleetTimeMicros() > fleetClock.getMicros() + MAX_IGNORED_LEAD_MICROS) {
-      fleetClock.addSample(renewal.getFleetTimeMicros());
+      adoptTime(renewal.getFleetTimeMicros());
     }
+    reportedMedianMicros = Math.max(reportedMedianMicros, renewal.getMinMedianMicros());
     if (coordinatorCount == 1) {
       Sample sample = new Sample(renewal.getWallClockMicros(), 0, loop.getMonotonicNanos());
       peers.merge(
           1,
           sample,
           (old, _) -> isRecent(old) && old.wallClockMicros > sample.wallClockMicros ? old : sample);
-      updateTime();
+    }
+    if (coordinatorCount == 1
+        || reportedMedianMicros > getWallClockMicros() + MAX_VOTE_ERROR_MICROS) {
+      updateMedian();
     }
   }
 
-  /** Must be called several times a second, which keeps the time running without a majority. */
+  /** Must be called several times a second. */
   public void updateTime() {
-    List<Sample> samples = new ArrayList<>(peers.values().stream().filter(this::isRecent).toList());
-    samples.add(new Sample(loop.getWallClockMicros(), fleetClock.getMicros(), 0));
+    List<Sample> samples = listSamples();
     int majority = coordinatorCount / 2 + 1;
-    if (samples.size() >= Math.max(2, majority)) {
-      List<Long> votes = sortValues(samples, Sample::wallClockMicros);
+    if (samples.size() >= majority) {
+      adoptTime(sortValues(samples, Sample::fleetTimeMicros).get(samples.size() - majority));
+    } else {
+      // No other clock verifies the rate of this one.
+      fleetClock.addSample(
+          Drift.advanceLowerBound(adoptedMicros, loop.getMonotonicNanos() - adoptedNanos));
+    }
+  }
+
+  private void adoptTime(long micros) {
+    adoptedMicros = Math.max(adoptedMicros, micros);
+    adoptedNanos = loop.getMonotonicNanos();
+    fleetClock.addSample(micros);
+  }
+
+  private void updateMedian() {
+    List<Long> votes = sortValues(listSamples(), Sample::wallClockMicros);
+    if (votes.size() >= Math.max(2, coordinatorCount / 2 + 1)) {
       int middle = votes.size() / 2;
-      // The previous median breaks a tie. Without one the slower clock wins, because only a step
-      // forward needs no repair.
       medianMicros =
           votes.size() % 2 == 1
               ? votes.get(middle)
-              : Math.clamp(getWallClockMicros(), votes.get(middle - 1), votes.get(middle));
-      medianNanos = clock.getNanos();
-      fleetClock.addSample(medianMicros);
+              : breakTie(votes.get(middle - 1), votes.get(middle));
+      medianNanos = loop.getMonotonicNanos();
+      reportedMedianMicros = 0;
+      adoptTime(medianMicros);
       loop.setMedianWallClock(medianMicros);
     }
-    fleetClock.addSample(
-        samples.size() >= majority
-            ? sortValues(samples, Sample::fleetTimeMicros).get(samples.size() - majority)
-            : fleetClock.getMicros());
+  }
+
+  /**
+   * The slower clock wins, because only a step forward needs no repair, unless it is behind the
+   * previous median. That may be known only to other processes, if this one has restarted.
+   */
+  private long breakTie(long slowerMicros, long fasterMicros) {
+    if (slowerMicros
+        >= Math.max(getMinMedianMicros(), reportedMedianMicros) - MAX_VOTE_ERROR_MICROS) {
+      return slowerMicros;
+    }
+    long previousMicros = Math.max(getWallClockMicros(), reportedMedianMicros);
+    return fasterMicros <= previousMicros + MAX_VOTE_ERROR_MICROS ? fasterMicros : previousMicros;
+  }
+
+  private List<Sample> listSamples() {
+    List<Sample> samples = new ArrayList<>(peers.values().stream().filter(this::isRecent).toList());
+    samples.add(new Sample(loop.getWallClockMicros(), fleetClock.getMicros(), 0));
+    return samples;
   }
 
   private static List<Long> sortValues(List<Sample> samples, ToLongFunction<Sample> field) {

@@ -13,7 +13,6 @@ import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.namenode.wait.Suspension;
 import io.spatefs.namenode.wait.WaitList;
-import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
@@ -168,14 +167,6 @@ public final class OperationExecutor {
     }
     if (partition == null && !canRunOnReplica(task)) {
       route(task);
-    } else if (options.strictLease() && !task.isLeaseConfirmed()) {
-      Waiter waiter = transaction.createWaiter();
-      lease.confirm(
-          () -> {
-            task.markLeaseConfirmed();
-            waiter.wake();
-          });
-      park(task, false);
     } else if (!fleet.hasValidLease()) {
       leaseWaiters.add(transaction.createWaiter());
       park(task, false);
@@ -226,7 +217,7 @@ public final class OperationExecutor {
     long sequence = transaction.getReadSet().getRequiredSequence();
     finish(task);
     if (partition == null || sequence <= partition.getLog().getDurableSequence()) {
-      respond(task.getProcedure(), result);
+      task.getProcedure().respond(result);
     } else {
       respondWhenDurable(task.getProcedure(), result, partition.getLog(), sequence);
     }
@@ -242,32 +233,21 @@ public final class OperationExecutor {
       procedure.refuse(Status.UNAVAILABLE, "too many operations wait for the store");
       return;
     }
+    // The renewal gives the mutation's time to a majority, so no later mutation is older (T1).
+    long renewalSequence =
+        procedure.getRequestClass() == RequestClass.CLIENT_MUTATION ? lease.requestRenewal() : 0;
     awaitingCommitCount++;
     log.awaitDurable(
         sequence,
         durable -> {
           awaitingCommitCount--;
-          if (durable) {
-            respond(procedure, result);
+          if (durable && lease.isConfirmed(renewalSequence)) {
+            procedure.respond(result);
+          } else if (durable) {
+            lease.confirm(() -> procedure.respond(result));
           } else {
             // Deferred: the partition is being released, and the responder may be a local task.
             loop.execute(() -> procedure.refuse(Status.UNAVAILABLE, "the partition changed owner"));
-          }
-        });
-  }
-
-  private <R> void respond(Procedure<R> procedure, R result) {
-    if (!options.strictLease()) {
-      procedure.respond(result);
-      return;
-    }
-    long abandonCount = ownership.getAbandonCount();
-    lease.confirm(
-        () -> {
-          if (ownership.getAbandonCount() == abandonCount) {
-            procedure.respond(result);
-          } else {
-            procedure.refuse(Status.UNAVAILABLE, "the instance's lease may have been revoked");
           }
         });
   }

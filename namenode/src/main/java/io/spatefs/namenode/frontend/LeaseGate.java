@@ -1,15 +1,12 @@
 package io.spatefs.namenode.frontend;
 
-import io.spatefs.namenode.lease.ClientClock;
 import io.spatefs.namenode.lease.Lease;
-import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Envelope;
-import io.spatefs.protocol.wire.Invalidation;
 import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
@@ -21,12 +18,9 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A namenode's connections to clients and peers. It delivers a message only if that is proven to
- * have been sent before the lease expired (L5). A pause that stops the namenode's clocks then has
- * the same effect as a delay of its output.
- *
- * <p>A message without proof is held until a renewal that was sent after its arrival is confirmed.
- * Later messages may overtake it.
+ * A namenode's connections to clients and peers. It holds each message until a majority has granted
+ * a renewal that was sent after its arrival (L5). Those grants carry every earlier drop, so a pause
+ * has the same effect as a delay of the namenode's output, whichever clocks it stops.
  */
 public final class LeaseGate implements Network {
   private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(100);
@@ -43,7 +37,6 @@ public final class LeaseGate implements Network {
   private final EventLoop loop;
   private final Network network;
   private final Lease lease;
-  private final SendTimeVerifier verifier;
 
   // Separate queues, so that clients cannot displace the messages of peers.
   private final HeldQueue peerMessages = new HeldQueue();
@@ -56,7 +49,6 @@ public final class LeaseGate implements Network {
     this.loop = loop;
     this.network = network;
     this.lease = lease;
-    verifier = lease.getSendTimeVerifier();
   }
 
   public void start() {
@@ -72,9 +64,6 @@ public final class LeaseGate implements Network {
   public void deliverProvenMessages() {
     peerMessages.deliverProven();
     clientRequests.deliverProven();
-    if (getHeldCount() > 0) {
-      lease.requestRenewal();
-    }
   }
 
   public int getHeldCount() {
@@ -132,26 +121,17 @@ public final class LeaseGate implements Network {
     }
     PeerMessage message = envelope.getPeer();
     return switch (message.getBodyCase()) {
-      case INVALIDATION -> announcesTakeover(message.getInvalidation());
-      case GROUP_INVALIDATION ->
-          announcesTakeover(message.getGroupInvalidation().getInvalidation());
       case HANDOFF_REQUEST, PING, PROBE_PARTITION, JOINING_ADDRESS, PONG, BODY_NOT_SET -> false;
-      default -> true;
+      default -> !isInvalidation(message);
     };
   }
 
-  /**
-   * No later invalidation voids a fetch that follows a takeover's broadcast (C5), so the replaced
-   * owner must not answer it. The broadcast's horizon is past that owner's expiry, and the fetch
-   * inherits it.
-   */
-  private static boolean announcesTakeover(Invalidation invalidation) {
-    return invalidation.getWholePartitionsCount() > 0;
+  private static boolean isInvalidation(PeerMessage message) {
+    return message.hasInvalidation() || message.hasGroupInvalidation();
   }
 
   private final class GatedConnection implements Connection, Handler {
     private final Handler handler;
-    private final ClientClock clientClock = new ClientClock();
     private @Nullable Connection transport;
 
     GatedConnection(Handler handler) {
@@ -164,26 +144,21 @@ public final class LeaseGate implements Network {
 
     @Override
     public void onMessage(Connection source, Envelope envelope) {
-      if (!verifier.isEnforcing() || !needsProof(envelope) || acceptMessage(envelope)) {
+      if (lease.needsConfirmations() && needsProof(envelope)) {
+        holdMessage(envelope, lease.requestRenewal());
+      } else if (isInvalidation(envelope.getPeer())
+          && !peerMessages.messages.isEmpty()
+          && lease.isValid()) {
+        // If it overtook the held replies, continuous writes would void every fetch of their key.
+        holdMessage(envelope, 0);
+      } else {
         handler.onMessage(this, envelope);
-        return;
       }
-      if (getHeldCount() == 0) {
-        lease.requestRenewal();
-      }
-      (envelope.hasPeer() ? peerMessages : clientRequests)
-          .add(
-              new HeldMessage(
-                  this, envelope, verifier.getNextSequence(), loop.getMonotonicNanos()));
     }
 
-    boolean acceptMessage(Envelope envelope) {
-      if (envelope.hasPeer()) {
-        return verifier.acceptPeerMessage(envelope);
-      }
-      // A client on this machine is paused with it. That is harmless only if the coordinators are.
-      return (!isSameMachine() || lease.hasLocalMajority())
-          && verifier.acceptClientRequest(clientClock, envelope);
+    private void holdMessage(Envelope envelope, long renewalSequence) {
+      (envelope.hasPeer() ? peerMessages : clientRequests)
+          .add(new HeldMessage(this, envelope, renewalSequence, loop.getMonotonicNanos()));
     }
 
     @Override
@@ -193,15 +168,7 @@ public final class LeaseGate implements Network {
 
     @Override
     public void send(Envelope envelope) {
-      getTransport()
-          .send(
-              needsHorizon(envelope)
-                  ? verifier.addHorizon(envelope.toBuilder()).build()
-                  : envelope);
-    }
-
-    private static boolean needsHorizon(Envelope envelope) {
-      return envelope.hasPeer() && needsProof(envelope);
+      getTransport().send(envelope);
     }
 
     @Override
@@ -247,15 +214,10 @@ public final class LeaseGate implements Network {
     }
 
     void deliverProven() {
-      while (!messages.isEmpty() && isProven(messages.element())) {
+      while (!messages.isEmpty() && lease.isConfirmed(messages.element().renewalSequence)) {
         HeldMessage message = removeFirst();
         message.connection.handler.onMessage(message.connection, message.envelope);
       }
-    }
-
-    private boolean isProven(HeldMessage message) {
-      return message.renewalSequence <= verifier.getConfirmedSequence()
-          || message.connection.acceptMessage(message.envelope);
     }
 
     void refuseExpired() {

@@ -6,7 +6,7 @@ import io.spatefs.protocol.Timeouts;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.EventLoop;
-import io.spatefs.protocol.runtime.FleetClock;
+import io.spatefs.protocol.runtime.LowerBoundClock;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.runtime.ProcessUsage;
 import io.spatefs.protocol.wire.CoordinatorMessage;
@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Lease} that a majority of the coordinators grant. */
@@ -33,20 +35,14 @@ public final class CoordinatorLease implements Lease {
   /** Applies until the first grant names an interval. */
   private static final Duration INITIAL_RENEWAL_INTERVAL = Duration.ofMillis(50);
 
-  /** The whole fleet sends at most one requested renewal in this time: 5,000 a second. */
-  private static final long REQUESTED_RENEWAL_NANOS = 200_000;
-
-  /** Bounds the share of a small fleet's loops that requested renewals take. */
-  private static final long MIN_REQUESTED_RENEWAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
-
   private record Confirmation(long minSequence, Runnable callback) {}
 
   private final EventLoop loop;
   private final long startNanos;
-  private final FleetClock fleetClock;
+  private final LowerBoundClock fleetClock;
   private final List<CoordinatorLink> links = new ArrayList<>();
   private final QuorumQueries queries;
-  private final SendTimeVerifier verifier;
+  private final MedianClock medianClock;
   private final RenewalTimer renewalTimer = new RenewalTimer();
   private final Queue<Confirmation> confirmations = new ArrayDeque<>();
 
@@ -58,23 +54,21 @@ public final class CoordinatorLease implements Lease {
   private RoutingTable table = RoutingTable.getDefaultInstance();
   private Duration renewalInterval = INITIAL_RENEWAL_INTERVAL;
   private Timeouts timeouts = Timeouts.DEFAULT;
-  private long lastRenewalNanos;
+  private long sentSequence;
+  private long requestedSequence;
   private long nextReportNanos;
   private boolean extraRenewalScheduled;
-  private EventLoop.@Nullable Timer requestedRenewal;
-  private boolean localMajority;
 
   public CoordinatorLease(
       EventLoop loop, Network network, Settings settings, long instanceId, String address) {
     this.loop = loop;
     startNanos = loop.getMonotonicNanos();
-    fleetClock = new FleetClock(loop);
+    fleetClock = new LowerBoundClock(loop);
     for (String coordinator : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
       links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
     }
     queries = new QuorumQueries(loop, links);
-    verifier = new SendTimeVerifier(loop, links.size());
-    lastRenewalNanos = startNanos;
+    medianClock = new MedianClock(loop);
     LeaseId leaseId = LeaseId.newBuilder().setInstanceId(instanceId).setAddress(address).build();
     generation = new Generation(loop, leaseId, links.size());
   }
@@ -82,6 +76,7 @@ public final class CoordinatorLease implements Lease {
   @Override
   public void start(Listener listener) {
     this.listener = listener;
+    loop.setMedianWallClock(0);
     nextReportNanos = loop.getMonotonicNanos();
     loop.execute(this::renewPeriodically);
   }
@@ -89,7 +84,6 @@ public final class CoordinatorLease implements Lease {
   @Override
   public void activate() {
     if (generation.getLeaseId().getGeneration() == 0) {
-      verifier.startEnforcing();
       advanceGeneration();
     }
   }
@@ -121,39 +115,36 @@ public final class CoordinatorLease implements Lease {
 
   @Override
   public void confirm(Runnable callback) {
-    // Later confirmations share the renewal that follows the one in flight.
-    if (confirmations.isEmpty()) {
+    confirmations.add(new Confirmation(requestRenewal(), callback));
+  }
+
+  @Override
+  public long requestRenewal() {
+    requestedSequence = sentSequence + 1;
+    sendRequestedRenewal();
+    return requestedSequence;
+  }
+
+  /** Keeps one renewal in flight. If that is lost, the next periodic one replaces it. */
+  private void sendRequestedRenewal() {
+    if (requestedSequence > sentSequence && isConfirmed(sentSequence)) {
       scheduleExtraRenewal();
     }
-    confirmations.add(new Confirmation(verifier.getNextSequence(), callback));
   }
 
   @Override
-  public void requestRenewal() {
-    if (requestedRenewal == null) {
-      long intervalNanos =
-          Math.max(
-              MIN_REQUESTED_RENEWAL_INTERVAL_NANOS,
-              table.getInstancesCount() * REQUESTED_RENEWAL_NANOS);
-      long delayNanos = Math.max(0, lastRenewalNanos + intervalNanos - loop.getMonotonicNanos());
-      requestedRenewal =
-          loop.schedule(Duration.ofNanos(delayNanos), () -> sendRenewal(Renewal.newBuilder()));
-    }
+  public boolean isConfirmed(long sequence) {
+    return sequence <= generation.getConfirmedSequence();
   }
 
   @Override
-  public SendTimeVerifier getSendTimeVerifier() {
-    return verifier;
+  public boolean needsConfirmations() {
+    return generation.getLeaseId().getGeneration() > 0;
   }
 
   @Override
   public Timeouts getTimeouts() {
     return timeouts;
-  }
-
-  @Override
-  public boolean hasLocalMajority() {
-    return localMajority;
   }
 
   @Override
@@ -169,7 +160,7 @@ public final class CoordinatorLease implements Lease {
     loop.schedule(renewalInterval, this::renewPeriodically);
     links.forEach(link -> link.checkTimeouts(renewalInterval.toNanos()));
     long nowNanos = loop.getMonotonicNanos();
-    renewalTimer.recordRenewal(verifier.getNextSequence(), nowNanos, renewalInterval);
+    renewalTimer.recordRenewal(sentSequence + 1, nowNanos, renewalInterval);
     Renewal.Builder renewal =
         Renewal.newBuilder()
             .setDelayMicros(renewalTimer.takeSampleMicros())
@@ -187,7 +178,7 @@ public final class CoordinatorLease implements Lease {
                   .setProcessCpuMicros(report.getProcessCpuMicros() + usage.processCpuMicros())
                   .setEventLoopCpuMicros(usage.eventLoopCpuMicros()));
     }
-    sendRenewal(renewal);
+    sendRenewal(renewal, CoordinatorLink::acceptsRenewal);
     queries.repeatQueries();
   }
 
@@ -197,26 +188,24 @@ public final class CoordinatorLease implements Lease {
       loop.execute(
           () -> {
             extraRenewalScheduled = false;
-            sendRenewal(Renewal.newBuilder());
+            sendRenewal(Renewal.newBuilder(), CoordinatorLink::acceptsExtraRenewal);
           });
     }
   }
 
-  private void sendRenewal(Renewal.Builder common) {
+  private void sendRenewal(Renewal.Builder common, Predicate<CoordinatorLink> linkFilter) {
     Generation sender = generation;
-    SentRenewal sent = verifier.createRenewal();
-    lastRenewalNanos = sent.monotonicNanos();
-    if (requestedRenewal != null) {
-      requestedRenewal.cancel();
-      requestedRenewal = null;
-    }
+    SentRenewal sent =
+        new SentRenewal(++sentSequence, loop.getMonotonicNanos(), loop.getWallClockMicros());
+    LongConsumer medianCollector = medianClock.createCollector(links.size() / 2 + 1);
     common
         .setLeaseId(sender.getLeaseId())
-        .setFleetTimeMicros(fleetClock.getMaxSampleMicros())
+        .setFleetTimeMicros(fleetClock.getMicros())
+        .setMinMedianMicros(medianClock.getLowerBoundMicros())
         .setWallClockMicros(sent.wallClockMicros())
         .setTableVersion(table.getVersion());
     for (int index = 0; index < links.size(); index++) {
-      if (!links.get(index).acceptsRenewal()) {
+      if (!linkFilter.test(links.get(index))) {
         continue;
       }
       Renewal.Builder renewal = common.clone().setAcknowledged(sender.getPosition(index));
@@ -226,11 +215,12 @@ public final class CoordinatorLease implements Lease {
       int coordinatorIndex = index;
       links
           .get(index)
-          .call(
-              CoordinatorMessage.newBuilder().setRenewal(renewal),
-              reply -> {
+          .sendRenewal(
+              renewal,
+              grant -> {
+                medianCollector.accept(grant.getWallClockMicros());
                 if (sender.equals(generation)) {
-                  handleGrant(coordinatorIndex, sent, reply.getGrant());
+                  handleGrant(coordinatorIndex, sent, grant);
                 }
               });
     }
@@ -239,14 +229,8 @@ public final class CoordinatorLease implements Lease {
   private void handleGrant(int coordinatorIndex, SentRenewal renewal, Grant grant) {
     renewalTimer.recordGrant(renewal.sequence(), loop.getMonotonicNanos());
     fleetClock.addSample(grant.getFleetTimeMicros());
-    if (grant.getWallClockMicros() != 0) {
-      loop.setMedianWallClock(grant.getWallClockMicros());
-    }
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);
     timeouts = new Timeouts(grant.getDurationMicros() * 1_000L);
-    verifier.recordGrant(coordinatorIndex, renewal, grant);
-    localMajority =
-        links.stream().filter(CoordinatorLink::isSameMachine).count() > links.size() / 2;
     assigners.set(coordinatorIndex, grant.getFromAssigner());
     if (grant.getTableRequested()) {
       links
@@ -257,7 +241,6 @@ public final class CoordinatorLease implements Lease {
     }
     if (grant.getDropPartitionsCount() > 0
         && !grant.getPosition().equals(generation.getPosition(coordinatorIndex))) {
-      verifier.suspendHorizon();
       grant.getDropPartitionsList().forEach(getListener()::onDropPartition);
       scheduleExtraRenewal();
     }
@@ -266,14 +249,9 @@ public final class CoordinatorLease implements Lease {
     }
     boolean wasStarted = generation.isStarted();
     boolean wasValid = generation.isValid();
-    generation.addGrant(coordinatorIndex, renewal, grant, verifier.getNextSequence() - 1);
-    boolean confirmed = generation.getConfirmedSequence() > verifier.getConfirmedSequence();
-    if (confirmed) {
-      verifier.recordConfirmation(generation.getConfirmedRenewal(), generation.getExpiryNanos());
-    }
+    long previousSequence = generation.getConfirmedSequence();
+    generation.addGrant(coordinatorIndex, renewal, grant, sentSequence);
     if (!wasStarted && generation.isStarted()) {
-      verifier.suspendHorizon();
-      scheduleExtraRenewal();
       getListener().onGenerationStart(generation.getLeaseId());
     } else if (!wasValid && generation.isValid()) {
       getListener().onResume();
@@ -281,9 +259,12 @@ public final class CoordinatorLease implements Lease {
       advanceGeneration();
       getListener().onGenerationEnd();
     }
-    completeConfirmations();
-    if (confirmed) {
+    if (generation.getConfirmedSequence() > previousSequence) {
+      while (!confirmations.isEmpty() && isConfirmed(confirmations.element().minSequence)) {
+        confirmations.remove().callback.run();
+      }
       getListener().onConfirmation();
+      sendRequestedRenewal();
     }
   }
 
@@ -293,18 +274,6 @@ public final class CoordinatorLease implements Lease {
         new Generation(
             loop, ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(), links.size());
     scheduleExtraRenewal();
-  }
-
-  private void completeConfirmations() {
-    boolean progressed = false;
-    while (!confirmations.isEmpty()
-        && confirmations.element().minSequence <= generation.getConfirmedSequence()) {
-      progressed = true;
-      confirmations.remove().callback.run();
-    }
-    if (progressed && !confirmations.isEmpty()) {
-      scheduleExtraRenewal();
-    }
   }
 
   private void handleTableUpdate(CoordinatorMessage message) {

@@ -5,6 +5,8 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.Grant;
+import io.spatefs.protocol.wire.Renewal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
@@ -22,6 +24,9 @@ final class CoordinatorLink implements Network.Handler {
 
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** One that the majority has outrun, the one in flight, and one that acknowledges a drop. */
+  private static final int MAX_UNANSWERED_RENEWALS = 3;
+
   private record Call(long sentNanos, Consumer<CoordinatorMessage> callback) {}
 
   private final EventLoop loop;
@@ -33,7 +38,10 @@ final class CoordinatorLink implements Network.Handler {
   private long lastCallId;
   private long lastCallNanos;
   private @Nullable Call lastAnsweredCall;
-  private boolean sameMachine;
+  private long sentRenewalCount;
+
+  /** Includes the lost renewals that precede an answered one. */
+  private long answeredRenewalCount;
 
   /** Time since the last message, excluding pauses of this process. */
   private long silentNanos;
@@ -63,11 +71,6 @@ final class CoordinatorLink implements Network.Handler {
     }
   }
 
-  /** Returns whether the coordinator's last message came from this machine. */
-  boolean isSameMachine() {
-    return sameMachine;
-  }
-
   boolean isResponsive() {
     return silentNanos < UNRESPONSIVE_NANOS;
   }
@@ -79,6 +82,21 @@ final class CoordinatorLink implements Network.Handler {
 
   boolean acceptsRenewal() {
     return isResponsive() || loop.getMonotonicNanos() - lastCallNanos >= PROBE_INTERVAL_NANOS;
+  }
+
+  /** The majority's grants pace the renewals, so a slower coordinator must be skipped. */
+  boolean acceptsExtraRenewal() {
+    return sentRenewalCount - answeredRenewalCount < MAX_UNANSWERED_RENEWALS;
+  }
+
+  void sendRenewal(Renewal.Builder renewal, Consumer<Grant> callback) {
+    long count = ++sentRenewalCount;
+    call(
+        CoordinatorMessage.newBuilder().setRenewal(renewal),
+        reply -> {
+          answeredRenewalCount = Math.max(answeredRenewalCount, count);
+          callback.accept(reply.getGrant());
+        });
   }
 
   /** {@code callback} is not called if the request or its reply is lost. */
@@ -98,7 +116,6 @@ final class CoordinatorLink implements Network.Handler {
   @Override
   public void onMessage(Connection source, Envelope envelope) {
     silentNanos = 0;
-    sameMachine = source.isSameMachine();
     if (envelope.getReplyTo() == 0) {
       pushHandler.accept(envelope.getCoordinator());
       return;

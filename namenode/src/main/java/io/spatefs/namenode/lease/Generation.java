@@ -1,11 +1,11 @@
 package io.spatefs.namenode.lease;
 
+import io.spatefs.protocol.runtime.Drift;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.DropPosition;
 import io.spatefs.protocol.wire.Grant;
 import io.spatefs.protocol.wire.LeaseId;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,6 @@ final class Generation {
     long discoverySequence;
 
     long grantedSequence;
-    @Nullable SentRenewal grantedRenewal;
     long expiryNanos;
     long expiryMicros;
   }
@@ -39,7 +38,6 @@ final class Generation {
   private final int majority;
   private boolean started;
   private long confirmedSequence;
-  private @Nullable SentRenewal confirmedRenewal;
   private long expiryNanos;
   private long expiryMicros;
 
@@ -76,16 +74,6 @@ final class Generation {
     return confirmedSequence;
   }
 
-  /** Returns the end of the validity on the monotonic clock. */
-  long getExpiryNanos() {
-    return expiryNanos;
-  }
-
-  /** Returns the renewal of {@link #getConfirmedSequence}. The generation must have started. */
-  SentRenewal getConfirmedRenewal() {
-    return Objects.requireNonNull(confirmedRenewal);
-  }
-
   DropPosition getPosition(int coordinatorIndex) {
     return registrations[coordinatorIndex].position;
   }
@@ -103,7 +91,6 @@ final class Generation {
     long durationMicros = Drift.getLowerBound(grant.getDurationMicros());
     registration.position = grant.getPosition();
     registration.grantedSequence = renewal.sequence();
-    registration.grantedRenewal = renewal;
     registration.expiryNanos = renewal.monotonicNanos() + durationMicros * 1_000;
     registration.expiryMicros = renewal.wallClockMicros() + durationMicros;
     for (Registration candidate : registrations) {
@@ -134,7 +121,6 @@ final class Generation {
     started = true;
     unconfirmedSince = null;
     confirmedSequence = oldest.grantedSequence;
-    confirmedRenewal = oldest.grantedRenewal;
     expiryNanos = oldest.expiryNanos;
     expiryMicros = oldest.expiryMicros;
     for (Registration registration : registrations) {

@@ -28,9 +28,7 @@ public interface Lease {
   /** Reads the clocks and returns whether a generation is valid now. Has no side effect. */
   boolean isValid();
 
-  /**
-   * Returns the time that grants carry (T1), advanced by the monotonic clock. 0 before the first.
-   */
+  /** Returns a lower bound of the time that grants carry (T1), or 0 before the first. */
   long getFleetTimeMicros();
 
   /** Advances fleet time to at least {@code micros}. Renewals spread it to the other servers. */
@@ -54,17 +52,24 @@ public interface Lease {
   /** Runs {@code callback} once a majority granted a renewal sent after this call. */
   void confirm(Runnable callback);
 
-  /** Sends a renewal ahead of its time, at a rate that the coordinators can bear from a fleet. */
-  void requestRenewal();
+  /**
+   * Returns the number of a renewal that is sent after this call, as soon as no earlier one is in
+   * flight.
+   */
+  long requestRenewal();
 
-  SendTimeVerifier getSendTimeVerifier();
+  /** Returns whether a majority has granted the renewal {@code sequence} or a later one. */
+  boolean isConfirmed(long sequence);
+
+  /**
+   * Returns whether messages must wait for a renewal. Before its activation an instance has no
+   * state.
+   */
+  boolean needsConfirmations();
 
   default Timeouts getTimeouts() {
     return Timeouts.DEFAULT;
   }
-
-  /** Returns whether a majority of the coordinators run on this instance's machine. */
-  boolean hasLocalMajority();
 
   /** Sends a load report with the next renewal, ahead of its time. */
   void expediteReport();

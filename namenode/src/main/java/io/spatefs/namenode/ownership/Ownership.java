@@ -60,8 +60,6 @@ public final class Ownership implements OwnedPartitions {
   /** Per partition, the highest epoch that this instance has tried to claim. */
   private final long[] attemptedEpochs;
 
-  private long abandonCount;
-
   /** The layer that runs operations. */
   public interface Listener extends OwnedPartition.RecordListener {
     /** Undecided operations of a partition that has stopped serving must start again. */
@@ -117,11 +115,6 @@ public final class Ownership implements OwnedPartitions {
       }
     }
     return count;
-  }
-
-  /** Returns a value that changes whenever cached state is dropped without an invalidation. */
-  public long getAbandonCount() {
-    return abandonCount;
   }
 
   /** Returns where to forward a request that is not served here, or null if it should wait. */
@@ -185,7 +178,6 @@ public final class Ownership implements OwnedPartitions {
 
   @Override
   public void abandon(int partition) {
-    abandonCount++;
     OwnedPartition owned = getOwned(partition);
     if (owned != null || states[partition] instanceof Acquiring) {
       transition(partition, new Unowned());

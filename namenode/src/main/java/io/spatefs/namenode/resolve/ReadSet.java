@@ -15,7 +15,7 @@ public final class ReadSet {
   /** How long owners keep the records of copies that a transaction has had to fetch twice. */
   public static final Duration PIN_DURATION = Duration.ofSeconds(10);
 
-  private static final int MIN_HOLD_MILLIS = 8;
+  private static final int MIN_HOLD_MILLIS = 24;
   private static final int MAX_HOLD_MILLIS = 128;
 
   /** Most transactions read one entry below a memoized path. */

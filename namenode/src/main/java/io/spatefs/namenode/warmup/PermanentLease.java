@@ -1,7 +1,6 @@
 package io.spatefs.namenode.warmup;
 
 import io.spatefs.namenode.lease.Lease;
-import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.LeaseId;
 import java.util.List;
@@ -56,17 +55,18 @@ final class PermanentLease implements Lease {
   public void expediteReport() {}
 
   @Override
-  public void requestRenewal() {}
-
-  /** Returns a verifier that accepts every message. */
-  @Override
-  public SendTimeVerifier getSendTimeVerifier() {
-    return new SendTimeVerifier(loop, 0);
+  public long requestRenewal() {
+    return 0;
   }
 
   @Override
-  public boolean hasLocalMajority() {
+  public boolean isConfirmed(long sequence) {
     return true;
+  }
+
+  @Override
+  public boolean needsConfirmations() {
+    return false;
   }
 
   @Override

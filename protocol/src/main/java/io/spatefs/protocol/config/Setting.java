@@ -99,7 +99,7 @@ public enum Setting {
 
   // Namenode.
   AUDIT_DIRECTORY("audit.directory", null, "If set, namenodes log every mutation there."),
-  LEASE_STRICT("lease.strict", "false", "Confirm the lease before every reply."),
+  LEASE_STRICT("lease.strict", "false", "No effect: every request waits for a lease renewal."),
   CACHE_MEBIBYTES("namenode.cache.mib", "256", "Bound of the cache and the sharer table."),
   MAX_DIRECT_INVALIDATIONS(
       "namenode.invalidations.direct.max", "48", "An invalidation for more sharers is relayed."),

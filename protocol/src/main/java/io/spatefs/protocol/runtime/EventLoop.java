@@ -12,7 +12,10 @@ public interface EventLoop {
 
   long getWallClockMicros();
 
-  /** Sets the time by which this process expires tokens. {@link #getWallClockMicros} stays. */
+  /**
+   * Sets the time by which this process expires tokens. While {@code micros} is 0, the time is
+   * unknown and no token is judged. {@link #getWallClockMicros} stays.
+   */
   default void setMedianWallClock(long micros) {}
 
   RandomGenerator getRandom();

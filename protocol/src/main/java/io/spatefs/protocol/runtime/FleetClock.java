@@ -1,9 +1,9 @@
 package io.spatefs.protocol.runtime;
 
 /**
- * A process's estimate of fleet time: the best recent sample, advanced by the monotonic clock. It
- * never reads the local wall clock. Samples expire, so the error of a fast monotonic clock does not
- * accumulate.
+ * A coordinator's estimate of fleet time: the best recent sample, advanced by the monotonic clock.
+ * It never reads the local wall clock. Samples expire, so the error of a fast monotonic clock does
+ * not accumulate.
  */
 public final class FleetClock {
   /** A clock that differs from the coordinators' median by more than this is reported. */
@@ -36,11 +36,6 @@ public final class FleetClock {
     }
     return Math.max(
         maxSampleMicros, Math.max(currentBaseMicros, previousBaseMicros) + ageNanos / 1_000);
-  }
-
-  /** Returns a lower bound of fleet time that depends on no local clock. */
-  public long getMaxSampleMicros() {
-    return maxSampleMicros;
   }
 
   /** Records that fleet time is at least {@code micros}. */

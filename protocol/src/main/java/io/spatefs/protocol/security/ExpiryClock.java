@@ -11,13 +11,21 @@ public final class ExpiryClock {
 
   private ExpiryClock() {}
 
-  /** Continues from {@code wallClockMicros} by the monotonic clock. */
+  /** Continues from {@code wallClockMicros} by the monotonic clock. 0 means unknown. */
   public static void synchronize(long wallClockMicros) {
     long baseNanos = System.nanoTime();
-    millis = () -> wallClockMicros / 1_000 + (System.nanoTime() - baseNanos) / 1_000_000;
+    millis =
+        () ->
+            wallClockMicros == 0
+                ? 0
+                : wallClockMicros / 1_000 + (System.nanoTime() - baseNanos) / 1_000_000;
   }
 
-  static long getMillis() {
-    return millis.getAsLong();
+  static long getMillis() throws ClockUnavailableException {
+    long nowMillis = millis.getAsLong();
+    if (nowMillis == 0) {
+      throw new ClockUnavailableException();
+    }
+    return nowMillis;
   }
 }

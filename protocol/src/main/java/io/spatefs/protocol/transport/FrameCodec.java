@@ -27,7 +27,6 @@ final class FrameCodec {
 
   private static final int CALL_ID_TAG = Envelope.CALL_ID_FIELD_NUMBER << 3;
   private static final int REPLY_TO_TAG = Envelope.REPLY_TO_FIELD_NUMBER << 3;
-  private static final int CLIENT_CLOCK_TAG = Envelope.CLIENT_CLOCK_MICROS_FIELD_NUMBER << 3;
   private static final int CLIENT_REQUEST_TAG =
       Envelope.CLIENT_REQUEST_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int CLIENT_REPLY_TAG =
@@ -71,7 +70,6 @@ final class FrameCodec {
       switch (tag) {
         case CALL_ID_TAG -> envelope.setCallId(input.readUInt64());
         case REPLY_TO_TAG -> envelope.setReplyTo(input.readUInt64());
-        case CLIENT_CLOCK_TAG -> envelope.setClientClockMicros(input.readInt64());
         case CLIENT_REQUEST_TAG -> {
           input.readMessage(request.clear(), ExtensionRegistryLite.getEmptyRegistry());
           envelope.setClientRequest(request);

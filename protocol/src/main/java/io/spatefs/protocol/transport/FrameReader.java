@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.NetUtil;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.ClockUnavailableException;
 import io.spatefs.protocol.security.Credentials;
 import io.spatefs.protocol.security.Handshake;
 import io.spatefs.protocol.wire.Envelope;
@@ -138,6 +139,9 @@ final class FrameReader extends ByteToMessageDecoder {
       }
     } catch (IOException e) {
       rejectFrame("frame is malformed: " + e.getMessage());
+    } catch (ClockUnavailableException e) {
+      // Without a refusal, which the client would take as final.
+      connection.abort(String.valueOf(e.getMessage()));
     } catch (AuthenticationException e) {
       rejectFrame(String.valueOf(e.getMessage()));
     }

@@ -97,6 +97,20 @@ class AuthenticationTest extends TransportFixture {
   }
 
   @Test
+  void serverWithoutAMedianClockNeitherAcceptsNorRefusesAToken() throws InterruptedException {
+    Token token = issueToken();
+    try {
+      server.setMedianWallClock(0);
+      TestClient client = connect(token);
+      client.assertCloses();
+      assertThat(client.connection.getRefusal()).isNull();
+      assertThat(accepted).isEmpty();
+    } finally {
+      server.setMedianWallClock(server.getWallClockMicros());
+    }
+  }
+
+  @Test
   void closesOnlyTheConnectionOfARevokedToken() throws InterruptedException {
     Token token = issueToken();
     TestClient revoked = connect(token);

@@ -67,14 +67,6 @@ public final class ClusterChecker {
     checkStructure(cluster, stored);
   }
 
-  /** Like {@link #checkCluster}, but allows stale answers. See {@link DurabilityChecker}. */
-  public static void checkDurability(SimulatedCluster cluster) {
-    StoredNamespace stored = awaitCleanup(cluster);
-    DurabilityChecker.checkEntries(
-        cluster.getInitialEntries().values(), cluster.getHistory(), stored);
-    checkStructure(cluster, stored);
-  }
-
   private static StoredNamespace awaitCleanup(SimulatedCluster cluster) {
     Scheduler scheduler = cluster.getScheduler();
     long deadlineNanos = scheduler.getNanos() + CLEANUP_TIMEOUT_NANOS;

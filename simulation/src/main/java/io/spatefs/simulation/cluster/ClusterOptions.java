@@ -66,7 +66,6 @@ public record ClusterOptions(
             .with(Setting.MAX_DIRECT_INVALIDATIONS, instanceCount == 4 ? 0 : 2)
             .with(Setting.INSTANCE_LIFETIME, scheduler.drawBoolean(0.15) ? "3s" : "15m")
             .with(Setting.LEASE_DURATION, scheduler.drawBoolean(0.4) ? "100ms" : "250ms")
-            .with(Setting.LEASE_STRICT, scheduler.drawBoolean(0.15))
             .with(Setting.MAX_PENDING_OPERATIONS, scheduler.drawBoolean(0.1) ? 4 : 20_000)
             .with(Setting.OUTCOME_RETENTION, scheduler.drawBoolean(0.15) ? "1s" : "10m")
             .with(Setting.CLIENT_DEADLINE, scheduler.drawBoolean(0.2) ? "700ms" : "2m");
@@ -106,7 +105,6 @@ public record ClusterOptions(
 
         // The random workload has few names, so the lowest rates stand for that many names.
         splitRate <= MAX_DRAWN_SPLIT_RATE ? splitRate : configured.splitThreshold(),
-        configured.outcomeRetention(),
-        configured.strictLease());
+        configured.outcomeRetention());
   }
 }

@@ -55,11 +55,6 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public boolean isSameMachine() {
-    return peer != null && peer.process.getMachine().equals(process.getMachine());
-  }
-
-  @Override
   public void send(Envelope envelope) {
     if (!closed && peer != null) {
       process.addOutput(() -> network.transmitMessage(this, envelope));

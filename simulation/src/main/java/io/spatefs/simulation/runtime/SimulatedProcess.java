@@ -33,8 +33,8 @@ public final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> outputs = new ArrayDeque<>();
   private final List<Runnable> crashListeners = new ArrayList<>();
   private List<Runnable> inputs = new ArrayList<>();
-  private String machine;
   private long wallOriginMicros = START_MICROS;
+  private long medianWallClockMicros;
   private double clockRate;
   private double reportedUtilization;
   private long stoppedClockNanos;
@@ -80,7 +80,6 @@ public final class SimulatedProcess implements EventLoop {
       double clockRate) {
     this.scheduler = scheduler;
     this.name = name;
-    this.machine = name;
     this.principal = principal;
     this.iterationNanos = iterationNanos;
     this.clockRate = clockRate;
@@ -96,15 +95,6 @@ public final class SimulatedProcess implements EventLoop {
     return principal;
   }
 
-  /** Returns the name of the machine. Unless it is set, each process has a machine of its own. */
-  public String getMachine() {
-    return machine;
-  }
-
-  public void setMachine(String machine) {
-    this.machine = machine;
-  }
-
   public boolean isAlive() {
     return alive;
   }
@@ -117,6 +107,16 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public long getWallClockMicros() {
     return readClock() / 1_000 + wallOriginMicros;
+  }
+
+  @Override
+  public void setMedianWallClock(long micros) {
+    medianWallClockMicros = micros;
+  }
+
+  /** Returns the last time that was set for the expiry of tokens, or 0. */
+  public long getMedianWallClockMicros() {
+    return medianWallClockMicros;
   }
 
   @Override

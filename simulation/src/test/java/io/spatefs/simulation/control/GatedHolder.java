@@ -7,7 +7,6 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.PeerMessage;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -18,8 +17,8 @@ final class GatedHolder implements Network.Handler {
   final LeaseHolder holder;
   final LeaseGate gate;
 
-  /** The true time at which each renewal left the process, by its sequence. */
-  final TreeMap<Long, Long> renewalNanos = new TreeMap<>();
+  /** By coordinator, the true send time of the latest renewal that it has granted. */
+  final Map<String, Long> grantedRenewalNanos = new HashMap<>();
 
   long consumedCount;
   Consumer<Envelope> messageListener = _ -> {};

@@ -12,7 +12,9 @@ import io.spatefs.simulation.runtime.SimulatedConnection;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -22,11 +24,8 @@ import net.jqwik.api.ShrinkingMode;
  * and a read fall into it, which is rare when it lasts a few milliseconds.
  */
 class LeaseGatePropertyTest {
-  /** The default lease on a clock that runs 2% fast. */
-  private static final long MIN_LEASE_NANOS = 245 * MILLISECOND;
-
   @Property(tries = 150, seed = "1", shrinking = ShrinkingMode.OFF)
-  void consumesOnlyWhatWasSentBeforeTheLeaseExpired(@ForAll long seed) {
+  void consumesOnlyWhatWasSentBeforeARenewalThatAMajorityGranted(@ForAll long seed) {
     new Run(seed).injectFaults();
   }
 
@@ -35,11 +34,14 @@ class LeaseGatePropertyTest {
     private final Scheduler scheduler;
     private final List<GatedHolder> holders;
 
+    /** The true send time of each renewal, by its connection and its call id. */
+    private final Map<List<Object>, Long> renewalNanos = new HashMap<>();
+
     Run(long seed) {
       plane = new ControlPlane(seed, ControlPlane.createSettings(4));
       scheduler = plane.scheduler;
       holders = plane.holders.stream().map(GatedHolder::new).toList();
-      plane.network.setInterceptor(this::recordRenewal);
+      plane.network.setInterceptor(this::recordGrant);
       plane.runForMillis(100);
       plane.network.setFaults(
           new LinkFaults(
@@ -50,11 +52,17 @@ class LeaseGatePropertyTest {
       holders.forEach(this::startTraffic);
     }
 
-    private boolean recordRenewal(SimulatedConnection sender, Envelope envelope) {
+    private boolean recordGrant(SimulatedConnection sender, Envelope envelope) {
+      if (envelope.getCoordinator().hasRenewal()) {
+        renewalNanos.put(List.of(sender, envelope.getCallId()), scheduler.getNanos());
+      }
       for (GatedHolder gated : holders) {
-        if (envelope.getCoordinator().hasRenewal() && gated.holder.process == sender.getProcess()) {
-          gated.renewalNanos.putIfAbsent(
-              gated.holder.lease.getSendTimeVerifier().getNextSequence() - 1, scheduler.getNanos());
+        if (envelope.getCoordinator().hasGrant()
+            && gated.holder.process == sender.getPeer().getProcess()) {
+          gated.grantedRenewalNanos.merge(
+              sender.getProcess().toString(),
+              renewalNanos.getOrDefault(List.of(sender.getPeer(), envelope.getReplyTo()), 0L),
+              Math::max);
         }
       }
       return false;
@@ -73,10 +81,10 @@ class LeaseGatePropertyTest {
     }
 
     private static void checkMessage(GatedHolder gated, Envelope envelope) {
-      long sequence = gated.holder.lease.getSendTimeVerifier().getConfirmedSequence();
-      assertThat(envelope.getCallId())
-          .as("the send time of what %s consumes", gated.getAddress())
-          .isLessThan(gated.renewalNanos.ceilingEntry(sequence).getValue() + MIN_LEASE_NANOS);
+      assertThat(gated.grantedRenewalNanos.values())
+          .as("the renewals of %s that were granted", gated.getAddress())
+          .filteredOn(sendNanos -> sendNanos > envelope.getCallId())
+          .hasSizeGreaterThanOrEqualTo(2);
     }
 
     void injectFaults() {
@@ -87,6 +95,8 @@ class LeaseGatePropertyTest {
         for (int index = 0; index < plane.coordinators.length; index++) {
           if (scheduler.drawBoolean(restartProbability)) {
             plane.restartCoordinator(index);
+          } else if (scheduler.drawBoolean(0.2)) {
+            plane.coordinators[index].freeze(pauseNanos, StoppedClocks.BOTH);
           }
         }
         scheduler.runFor(pauseNanos + scheduler.drawNanos(100 * MILLISECOND, 600 * MILLISECOND));

@@ -5,7 +5,6 @@ import static io.spatefs.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.namenode.lease.SendTimeVerifier;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.GroupAcknowledgement;
@@ -22,11 +21,11 @@ import io.spatefs.simulation.runtime.SimulatedProcess.StoppedClocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** L5, case by case. {@link LeaseGatePropertyTest} combines the faults at random. */
 class LeaseGateTest {
@@ -83,7 +82,7 @@ class LeaseGateTest {
     assertHeldUntilRenewal(() -> {});
   }
 
-  /** The drop comes from the one coordinator on whose clock the zombie has no expiry. */
+  /** The drop comes from a coordinator that the zombie does not hear. */
   @Test
   void zombieHoldsAFetchThatFollowsADropInOneGrant() {
     plane.network.partitionLinks(
@@ -109,94 +108,21 @@ class LeaseGateTest {
   }
 
   @Test
-  void newGenerationHasNoHorizonUntilItsNextRenewal() {
-    plane.startInstance(99);
-    LeaseHolder holder = plane.holders.getLast();
-    IntSupplier horizonSize =
-        () ->
-            holder
-                .lease
-                .getSendTimeVerifier()
-                .addHorizon(Envelope.newBuilder())
-                .getHorizonMicrosCount();
-
-    plane.assertWithinMillis(200, () -> holder.generation.getGeneration() == 1);
-
-    assertThat(horizonSize.getAsInt()).isZero();
-    plane.assertWithinMillis(10, () -> horizonSize.getAsInt() == 3);
-  }
-
-  @ParameterizedTest(name = "coordinatorIndex={0}")
-  @ValueSource(ints = {0, 1, 2})
-  void oneCoordinatorMayBePausedWithTheZombieAndItsPeer(int coordinatorIndex) {
-    pauseZombie(peer.holder.process, plane.coordinators[coordinatorIndex]);
+  void allCoordinatorsMayBePausedWithTheZombieAndItsPeer() {
+    Arrays.stream(plane.coordinators)
+        .forEach(process -> process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.BOTH));
+    pauseZombie(peer.holder.process);
     plane.runForMillis(60);
-
     assertHeldUntilRenewal(() -> peer.sendToPeer(zombie, listGatedMessages().getFirst()));
   }
 
-  @Test
-  void peerHasNoHorizonBetweenADropAndItsNextRenewal() {
-    SendTimeVerifier verifier = peer.holder.lease.getSendTimeVerifier();
-    IntSupplier countValues =
-        () -> verifier.addHorizon(Envelope.newBuilder()).getHorizonMicrosCount();
-    plane.runForMillis(200);
-
-    zombie.holder.lease.revoke(peer.holder.generation, 7, () -> {});
-    plane.assertWithinMillis(100, () -> peer.holder.droppedPartitions.contains(7));
-
-    assertThat(countValues.getAsInt()).isZero();
-    plane.assertWithinMillis(100, () -> countValues.getAsInt() == 3);
-  }
-
-  @Test
-  void zombieHoldsAClientsRequest() {
-    establishAnchor();
+  @ParameterizedTest
+  @EnumSource
+  void zombieHoldsTheRequestOfAClientThatWasPausedWithIt(StoppedClocks clientClocks) {
+    sendTraffic(200);
+    client.process.freeze(PAUSE_MILLIS * MILLISECOND, clientClocks);
     pauseZombie();
-
     assertHeldUntilRenewal(client::sendRequest);
-  }
-
-  @Test
-  void wallClockOfASuspendedClientRevealsThePause() {
-    establishAnchor();
-    client.process.freeze(PAUSE_MILLIS * MILLISECOND, StoppedClocks.MONOTONIC);
-    pauseZombie();
-
-    assertHeldUntilRenewal(client::sendRequest);
-  }
-
-  @Test
-  void earlierPauseOfAClientDoesNotHideALaterOneOfTheZombie() {
-    establishAnchor();
-    client.process.freeze(10 * SECOND, StoppedClocks.BOTH);
-    plane.runForMillis(10_000);
-    establishAnchor();
-    pauseZombie();
-
-    assertHeldUntilRenewal(client::sendRequest);
-  }
-
-  @Test
-  void clientOnTheZombiesMachineProvesNothing() {
-    client.process.setMachine(zombie.holder.process.getMachine());
-    plane.coordinators[0].setMachine(zombie.holder.process.getMachine());
-    establishAnchor();
-    pauseZombie(client.process);
-
-    assertHeldUntilRenewal(client::sendRequest);
-  }
-
-  @Test
-  void clusterOnOneMachineHoldsOnlyTheFirstRequest() {
-    client.process.setMachine(zombie.holder.process.getMachine());
-    Arrays.stream(plane.coordinators)
-        .forEach(coordinator -> coordinator.setMachine(client.process.getMachine()));
-    plane.runForMillis(100);
-
-    sendTraffic(2_000);
-
-    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
   }
 
   @Test
@@ -220,44 +146,55 @@ class LeaseGateTest {
   }
 
   @Test
-  void steadyTrafficIsNotHeldWhileACoordinatorIsDownOrAfterItsRestart() {
-    sendTraffic(1_000);
+  void requestWaitsOneRoundTripWhileACoordinatorIsDownAndAfterItsRestart() {
     plane.coordinators[0].crash();
-    sendTraffic(5_000);
-    assertThat(zombie.gate.getTotalHeldPeerMessageCount()).isZero();
-
-    plane.restartCoordinator(0);
-    sendTraffic(1_500);
-    long heldCount = zombie.gate.getTotalHeldPeerMessageCount();
-    sendTraffic(2_000);
-
-    assertThat(zombie.gate.getTotalHeldPeerMessageCount()).isEqualTo(heldCount);
-    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
-  }
-
-  @Test
-  void requestAfterTwoIdleSecondsIsNotHeld() {
-    establishAnchor();
-    plane.runForMillis(2_000);
-
-    client.sendRequest();
-    plane.runForMillis(10);
-
-    assertThat(zombie.gate.getTotalHeldClientRequestCount()).isEqualTo(1);
+    for (int index = 0; index < 400; index++) {
+      if (index == 250) {
+        plane.restartCoordinator(0);
+      }
+      client.sendRequest();
+      plane.runForMillis(8);
+      assertThat(zombie.consumedCount).isEqualTo(index + 1);
+    }
   }
 
   @Test
   void heldRequestsShareOneImmediateRenewal() {
     plane.runForMillis(10);
-    long sequence = zombie.holder.lease.getSendTimeVerifier().getNextSequence();
-
+    List<Envelope> renewals = recordRenewals(plane.coordinators[0]);
     for (int index = 0; index < 100; index++) {
       client.sendRequest();
     }
 
     plane.assertWithinMillis(8, () -> zombie.consumedCount == 100);
-    assertThat(zombie.holder.lease.getSendTimeVerifier().getNextSequence() - sequence)
-        .isBetween(1L, 2L);
+    assertThat(renewals).hasSizeBetween(1, 2);
+  }
+
+  /** The round trip is 2 ms, and the periodic renewals are 50 ms apart. */
+  @ParameterizedTest(name = "coordinatorFrozen={0}")
+  @CsvSource({"false, 60", "true, 6"})
+  void continuousRequestsKeepOneRenewalInFlight(boolean coordinatorFrozen, int maxRenewalCount) {
+    plane.coordinators[2].setSuspended(coordinatorFrozen);
+    List<Envelope> renewals = recordRenewals(plane.coordinators[2]);
+    for (int index = 0; index < 1_000; index++) {
+      client.sendRequest();
+      plane.scheduler.runFor(MILLISECOND / 10);
+    }
+
+    assertThat(renewals).hasSizeLessThanOrEqualTo(maxRenewalCount);
+    plane.assertWithinMillis(8, () -> zombie.consumedCount == 1_000);
+  }
+
+  @Test
+  void invalidationDoesNotOvertakeAHeldReply() {
+    List<PeerMessage.BodyCase> bodies = new ArrayList<>();
+    zombie.messageListener = envelope -> bodies.add(envelope.getPeer().getBodyCase());
+    peer.sendToPeer(zombie, PeerMessage.newBuilder().setReply(PartitionReply.newBuilder()));
+    peer.sendToPeer(zombie, PeerMessage.newBuilder().setInvalidation(Invalidation.newBuilder()));
+    plane.runForMillis(10);
+
+    assertThat(bodies)
+        .containsExactly(PeerMessage.BodyCase.REPLY, PeerMessage.BodyCase.INVALIDATION);
   }
 
   @Test
@@ -283,11 +220,19 @@ class LeaseGateTest {
     assertThat(zombie.gate.getHeldCount()).isZero();
   }
 
-  private void establishAnchor() {
-    for (int index = 0; index < 3; index++) {
-      client.sendRequest();
-      plane.runForMillis(60);
-    }
+  /** Returns the growing list of the zombie's renewals to {@code coordinator}. */
+  private List<Envelope> recordRenewals(SimulatedProcess coordinator) {
+    List<Envelope> renewals = new ArrayList<>();
+    plane.network.setInterceptor(
+        (sender, envelope) -> {
+          if (envelope.getCoordinator().hasRenewal()
+              && sender.getProcess() == zombie.holder.process
+              && sender.getPeer().getProcess() == coordinator) {
+            renewals.add(envelope);
+          }
+          return false;
+        });
+    return renewals;
   }
 
   private void sendTraffic(long durationMillis) {

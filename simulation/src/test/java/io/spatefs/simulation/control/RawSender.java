@@ -1,7 +1,6 @@
 package io.spatefs.simulation.control;
 
 import io.spatefs.protocol.runtime.Connection;
-import io.spatefs.protocol.runtime.ElapsedClock;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Status;
@@ -15,13 +14,11 @@ final class RawSender {
   final SimulatedProcess process;
   final List<Status> refusals = new ArrayList<>();
   private final Scheduler scheduler;
-  private final ElapsedClock clock;
   private final Connection connection;
 
   RawSender(ControlPlane plane, GatedHolder target) {
     scheduler = plane.scheduler;
     process = plane.createProcess("client");
-    clock = new ElapsedClock(process, 0);
     connection =
         plane
             .network
@@ -41,7 +38,6 @@ final class RawSender {
             connection.send(
                 Envelope.newBuilder()
                     .setCallId(scheduler.getNanos())
-                    .setClientClockMicros(clock.getMicros())
                     .setClientRequest(request)
                     .build()));
   }

@@ -1,0 +1,39 @@
+package io.spatefs.namenode.lease;
+
+import io.spatefs.protocol.runtime.Drift;
+import io.spatefs.protocol.runtime.EventLoop;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongConsumer;
+
+/** The coordinators' median wall clock as an instance knows it, by which it expires tokens. */
+final class MedianClock {
+  private final EventLoop loop;
+  private long medianMicros;
+  private long medianNanos;
+
+  MedianClock(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns 0 until a majority has granted a renewal. */
+  long getLowerBoundMicros() {
+    return Drift.advanceLowerBound(medianMicros, loop.getMonotonicNanos() - medianNanos);
+  }
+
+  /**
+   * Returns a consumer of the medians in the grants of one renewal. Of the first {@code majority},
+   * the latest expires tokens and the earliest is the lower bound. No single coordinator can
+   * therefore revive a token, or advance the others' median.
+   */
+  LongConsumer createCollector(int majority) {
+    LongSummaryStatistics medians = new LongSummaryStatistics();
+    return micros -> {
+      medians.accept(micros);
+      if (medians.getCount() == majority && medians.getMax() != 0) {
+        loop.setMedianWallClock(medians.getMax());
+        medianMicros = medians.getMin();
+        medianNanos = loop.getMonotonicNanos();
+      }
+    };
+  }
+}
