@@ -90,6 +90,7 @@ public final class EntryRows {
       case EntryRow.CONTENT_FIELD_NUMBER,
           EntryRow.OWNER_REMOVABLE_FIELD_NUMBER,
           EntryRow.WATCH_ID_FIELD_NUMBER,
+          EntryRow.MAY_HAVE_LINKS_FIELD_NUMBER,
           EntryRow.FRAGMENT_PARTITIONS_FIELD_NUMBER,
           EntryRow.FILTER_PARTITION_FIELD_NUMBER,
           EntryRow.BASE_FILTER_FIELD_NUMBER,

@@ -33,6 +33,7 @@ class EntryRowsTest {
             "owner_removable",
             "watch_id",
             "placement",
+            "may_have_links",
             "inode_partition",
             "lock_row",
             "fragment_partitions",
@@ -50,7 +51,8 @@ class EntryRowsTest {
     Attributes labeled = file.toBuilder().setXattrCount(1).build();
 
     assertReducesTo(file, row -> row.setContent(FileContent.newBuilder().setVersion(1)));
-    assertReducesTo(directory, row -> row.setOwnerRemovable(true).setWatchId(9));
+    assertReducesTo(
+        directory, row -> row.setOwnerRemovable(true).setMayHaveLinks(true).setWatchId(9));
     assertReducesTo(directory, row -> row.setPlacement(Placement.newBuilder().setCreatorHash(7)));
     assertReducesTo(
         directory,
