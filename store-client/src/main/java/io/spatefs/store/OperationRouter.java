@@ -42,6 +42,12 @@ final class OperationRouter {
   /** Extends the reconnect timeout while a probe may be queued behind data, assuming 4 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 250;
 
+  /**
+   * Replaces these timeouts for a read of a cut. Its pages take seconds on an operator's link, and
+   * repeats would fill that. Probes still find a new leader.
+   */
+  private static final long CUT_READ_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
   /** With more reads in flight to a leader, its followers take some. */
   private static final int MAX_UNSHARED_READ_COUNT = 8;
 
@@ -74,6 +80,10 @@ final class OperationRouter {
     Call(StoreOperation.Builder operation, Consumer<StoreResult> callback) {
       this.operation = operation;
       this.callback = callback;
+    }
+
+    boolean isCutRead() {
+      return operation.hasRead() && operation.getCutIndex() != 0;
     }
   }
 
@@ -278,7 +288,9 @@ final class OperationRouter {
       scheduleCheck();
       long nowNanos = loop.getMonotonicNanos();
       long silentNanos = awaitingMessage ? nowNanos - silentSinceNanos : 0;
-      if (silentNanos > RECONNECT_AFTER_NANOS + unansweredBytes * TRANSFER_NANOS_PER_BYTE) {
+      if (silentNanos > RECONNECT_AFTER_NANOS + unansweredBytes * TRANSFER_NANOS_PER_BYTE
+          && (silentNanos > CUT_READ_TIMEOUT_NANOS + RECONNECT_AFTER_NANOS
+              || calls.values().stream().noneMatch(Call::isCutRead))) {
         // After a power loss or a network partition, TCP alone may take minutes to recover.
         connection.close();
         return;
@@ -292,6 +304,9 @@ final class OperationRouter {
         List<String> replicas = route.getReplicas();
         if (probedRoutes.add(route)) {
           replicas.forEach(replica -> getLink(replica).sendProbe(call.operation.getPartition()));
+        }
+        if (call.isCutRead() && nowNanos - call.sentNanos < CUT_READ_TIMEOUT_NANOS) {
+          continue;
         }
         if (silentNanos >= PROBE_AFTER_NANOS
             && (call.operation.hasRead() || call.operation.hasReadState())) {

@@ -13,6 +13,7 @@ import io.spatefs.protocol.runtime.VirtualTimeLoop;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.StoreOperation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,6 +43,20 @@ class RemoteStoreWindowTest {
         .extracting(StoreOperation::getRead)
         .hasSize(ReadWindow.INITIAL_SIZE + 2)
         .contains(urgent, ofOtherShard);
+  }
+
+  @Test
+  void pageOfACutIsRequestedAgainOnlyAfterALongSilence() {
+    VirtualTimeLoop loop = new VirtualTimeLoop();
+    Settings settings = Settings.DEFAULTS.with(Setting.STORE_ADDRESSES, "a:1,b:1,c:1");
+    new OperationRouter(loop, new SilentNetwork(), settings)
+        .submitOperation(
+            StoreOperation.newBuilder().setCutIndex(1).setRead(Read.getDefaultInstance()), _ -> {});
+
+    loop.runUntil(() -> false, Duration.ofSeconds(10).toNanos());
+    assertThat(sentOperations).filteredOn(StoreOperation::hasRead).hasSize(1);
+    loop.runUntil(() -> false, Duration.ofSeconds(60).toNanos());
+    assertThat(sentOperations).filteredOn(StoreOperation::hasRead).hasSizeGreaterThan(1);
   }
 
   @Test
