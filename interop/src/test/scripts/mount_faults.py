@@ -9,7 +9,7 @@ import signal
 import subprocess
 import sys
 
-from mount_fixture import TIMEOUT_SECONDS, MountTest, run_as_mount_owner, run_tests
+from mount_fixture import BOB, ROOT, TIMEOUT_SECONDS, MountTest, run_as, run_as_mount_owner, run_tests
 
 WRITER = """
 import os, sys
@@ -45,6 +45,32 @@ UNRELATED_JOB = """
 cd "$0"
 "$1" -c 'import os; print(42, flush=True); os.write(3, b"!"); input()' 3>&1 > output
 touch done
+"""
+
+# It takes no lock, and writes until its input ends. It then prints the number of accepted bytes.
+BUSY_WRITER = """
+import os, select, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+byte_count = os.write(descriptor, b"x")
+print(flush=True)
+while not select.select([0], [], [], 0.005)[0]:
+    byte_count += os.write(descriptor, b"x")
+os.close(descriptor)
+print(byte_count)
+"""
+
+# It reads a file that a lock protects, once before its input and once after.
+READER = """
+import errno, fcntl, os, sys
+os.chdir(sys.argv[1])
+fcntl.flock(os.open("lock-1", os.O_RDONLY | os.O_CREAT), fcntl.LOCK_SH)
+descriptor = os.open("f", os.O_RDONLY)
+print(os.read(descriptor, 9), flush=True)
+input()
+try:
+    print(os.read(os.open("f", os.O_RDONLY), 9))
+except OSError as error:
+    print(errno.errorcode[error.errno])
 """
 
 
@@ -89,6 +115,34 @@ class FaultTest(MountTest):
         with open(self.first / "lock") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             self.assertEqual((self.second / "f").read_bytes(), b"new bytes")
+
+    def test_frozen_mount_selects_writes_under_lost_lock(self):
+        user = os.getuid()
+        self.file.chmod(0o666)
+        self.first.chmod(0o777)
+        options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "bufsize": 0}
+        with run_as(ROOT), contextlib.ExitStack() as stack:
+
+            def start_job(*command, **identity):
+                job = stack.enter_context(subprocess.Popen(command, **options, **identity))
+                job.stdout.readline()
+                return job
+
+            change_user = ["setpriv", f"--reuid={BOB}", f"--regid={BOB}", "--clear-groups"]
+            script = 'echo; read line; echo stale > "$0"'
+            child_of_holder = start_job("flock", self.first / "lock-0", *change_user, "sh", "-c", script, self.file)
+            reader = start_job(sys.executable, "-c", READER, self.first, user=user)
+            writer = start_job(sys.executable, "-c", BUSY_WRITER, self.first / "output", user=user)
+            with pause_processes(sys.argv[3]):
+                for name in "lock-0", "lock-1":
+                    subprocess.run(["flock", self.second / name, "true"], check=True)
+                (self.second / "f").write_bytes(b"new bytes")
+            child_of_holder.communicate(b"\n")
+            byte_count = writer.communicate()[0].strip()
+            self.assertEqual(
+                ((self.second / "f").read_bytes(), byte_count, reader.communicate(b"\n")[0]),
+                (b"new bytes", b"%d" % (self.second / "output").stat().st_size, b"EIO\n"),
+            )
 
     def test_killed_process_ends_during_outage(self):
         command = [sys.executable, "-c", WRITER, self.file]

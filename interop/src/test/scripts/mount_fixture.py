@@ -10,8 +10,10 @@ import errno
 import functools
 import os
 import pathlib
+import signal
 import sys
 import time
+import traceback
 import unittest
 
 TIMEOUT_SECONDS = 20
@@ -50,6 +52,21 @@ def run_as(uid, groups=()):
 def run_as_mount_owner():
     """The owner can signal the mounts' processes, and is a superuser on the second mount."""
     return run_as(ROOT) if is_mount_shared() else contextlib.nullcontext()
+
+
+def run_in_child(function):
+    """Runs function in a forked process, which inherits all descriptors. It must succeed in time."""
+    pid = os.fork()
+    if pid == 0:
+        try:
+            signal.alarm(3 * TIMEOUT_SECONDS)
+            function()
+            os._exit(0)
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+    exit_status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    assert exit_status == 0, f"the child's exit status is {exit_status}"
 
 
 class MountTest(unittest.TestCase):

@@ -46,6 +46,45 @@ class HandleTest(MountTest):
         self.wait_until(has_new_path)
         self.assertEqual(os.listdir("../.."), ["x"])
 
+    def test_getcwd_recovers_after_move_and_return(self):
+        def has_path():
+            with contextlib.suppress(FileNotFoundError):
+                return os.getcwd().endswith("/a")
+
+        self.enter_directory("a")
+        for _ in range(3):
+            (self.second / "a").rename(self.second / "b")
+            self.assertFalse((self.first / "a").exists())
+            (self.second / "b").rename(self.second / "a")
+            self.wait_until(has_path)
+
+    def test_path_descriptor_of_directory_survives_rename_and_chmod(self):
+        (self.first / "a/b").mkdir(parents=True)
+        descriptor = self.open_descriptor(self.first / "a/b", os.O_PATH)
+        (self.second / "a").rename(self.second / "c")
+        os.mkdir("1", dir_fd=descriptor)
+        (self.second / "c/b").rename(self.second / "c/d")
+        (self.second / "c").chmod(0)
+        os.mkdir("2", dir_fd=descriptor)
+        self.assertEqual((os.fstat(descriptor).st_nlink, os.listdir(f"/proc/self/fd/{descriptor}")), (1, ["1", "2"]))
+
+    def test_moved_directory_can_be_renamed(self):
+        for name in "work/task", "done", "archive":
+            (self.first / name).mkdir(parents=True)
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task").rename(self.first / "archive/task")
+        self.assertEqual(os.listdir(self.second / "archive"), ["task"])
+
+    def test_first_listing_of_descriptor_is_current(self):
+        descriptor = self.open_descriptor(self.first)
+        self.file.rename(self.first / "new")
+        self.assertEqual(os.listdir(descriptor), ["new"])
+
+    def test_open_without_lookup_is_current(self):
+        descriptor = self.open_descriptor(self.file, os.O_PATH)
+        (self.second / "f").write_bytes(b"new bytes")
+        self.assertEqual(os.read(self.open_descriptor(f"/proc/self/fd/{descriptor}"), 3), b"new")
+
     def test_descriptor_survives_unseen_renames(self):
         descriptor = self.open_descriptor(self.file, os.O_PATH)
         name = "f"

@@ -134,6 +134,14 @@ class MappingTest(PageCacheTest):
             mapping[3 * PAGE_BYTES] = 1
             self.assertEqual(os.lseek(descriptor, PAGE_BYTES, os.SEEK_DATA), 3 * PAGE_BYTES)
 
+    def test_explicit_mtime_survives_earlier_store(self):
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        with map_shared(descriptor, 3) as mapping:
+            mapping[:] = b"new"
+            os.utime(self.file, (1, 1))
+        os.fsync(descriptor)
+        self.assertEqual((self.second / "f").stat().st_mtime, 1)
+
     def test_appending_descriptor_can_be_mapped(self):
         with open(self.file, "a+b", buffering=0) as file, map_shared(file.fileno(), 3) as mapping:
             mapping[:] = b"new"

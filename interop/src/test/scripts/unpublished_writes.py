@@ -39,7 +39,7 @@ def start_mount():
                 (SMALL_DIRECTORY / entry.name).mkdir()
             else:
                 shutil.copy2(entry, SMALL_DIRECTORY)
-        issue_token("10s")
+        issue_token("20s")
         settings = [f"--set=token.file={TOKEN_FILE}", f"--set=content.directory={SMALL_DIRECTORY}"]
         command = [SPATE, "mount", f"--config={CONFIG}", *settings, MOUNT_POINT]
         mount = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
@@ -79,8 +79,11 @@ class UnpublishedWritesTest(MountTest):
         self.wait_until(lambda: (self.second / name).stat().st_size == expected)
 
     def test_accepted_write_survives_token_expiry(self):
-        with open(self.file, "r+b", buffering=0) as file:
+        other = self.first / "other"
+        other.write_bytes(b"old")
+        with open(self.file, "r+b", buffering=0) as file, open(other, "r+b", buffering=0) as truncated:
             self.wait_until(lambda: not try_call(os.fstat, file.fileno()))
+            self.assert_errno(errno.EACCES, os.ftruncate, truncated.fileno(), 0)
             file.write(b"new")
             self.assert_errno(errno.EACCES, os.fsync, file)
             with run_as(ROOT):
@@ -88,6 +91,7 @@ class UnpublishedWritesTest(MountTest):
             self.wait_until(lambda: try_call(os.fsync, file))
             file.write(b"-")
         self.assertEqual(self.file.read_bytes(), b"new-bytes")
+        self.assertEqual(other.read_bytes(), b"old", "the refused truncation has taken effect")
 
     def test_audit_log_names_each_writer(self):
         def list_committers():
@@ -117,7 +121,7 @@ class UnpublishedWritesTest(MountTest):
         os.rename(self.first / "temporary", self.file)
         self.assertEqual(self.file.read_bytes(), b"result\n")
 
-    def test_full_disk_allows_removing_only_data(self):
+    def test_full_disk_allows_removing_no_marker(self):
         (self.first / "large").write_bytes(bytes(10_000))
         (self.first / "lock").write_text("1234\n")
         with open(self.file, "ab", buffering=0) as log:
@@ -125,10 +129,29 @@ class UnpublishedWritesTest(MountTest):
                 log.write(b"1")
                 self.assert_errno(errno.ENOSPC, os.unlink, self.first / "lock")
                 self.assert_errno(errno.ENOSPC, log.write, b"2")
-                os.unlink(self.first / "large")
+                self.assert_errno(errno.ENOSPC, os.unlink, self.first / "large")
             self.wait_for_size("f", 10)
             log.write(b"3")
         self.assertEqual(self.file.read_bytes(), b"old bytes13")
+
+    def test_full_disk_allows_removing_only_unpublished_file(self):
+        with open(self.file, "ab", buffering=0) as log, open(self.first / "marker", "wb", buffering=0) as marker:
+            with fill_disk():
+                log.write(b"1")
+                marker.write(b"1")
+                self.assert_errno(errno.ENOSPC, os.unlink, marker.name)
+            os.fsync(log)
+            os.fsync(marker)
+            with fill_disk():
+                log.write(b"2")
+                os.unlink(log.name)
+
+    def test_full_disk_withdraws_synchronous_write(self):
+        for open_flags, write_flags in (os.O_SYNC, 0), (os.O_SYNC | os.O_APPEND, 0), (os.O_APPEND, os.RWF_DSYNC):
+            with open(os.open(self.file, os.O_WRONLY | open_flags), "wb") as file, fill_disk():
+                self.assert_errno(errno.ENOSPC, os.pwritev, file.fileno(), [b"!"], 0, write_flags)
+            os.mkdir(self.first / f"marker-{open_flags}")
+            self.assertEqual(self.file.read_bytes(), b"old bytes")
 
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:

@@ -17,6 +17,24 @@ final class Descriptor {
   final boolean readable;
   final boolean writable;
 
+  /** When its open had fetched the file. */
+  volatile long openNanos;
+
+  /** The mount has made it bypass the page cache. */
+  volatile boolean directIo;
+
+  /** It was opened with O_DIRECT. */
+  volatile boolean directFlag;
+
+  /** It appends or only writes, as the writer of a log does. */
+  volatile boolean streaming;
+
+  /** It has not written since a close(2), so its release may be on the way. */
+  volatile boolean flushed;
+
+  /** Its open sets the kernel's size, and no later request has shown that it is complete. */
+  volatile boolean resettingSize;
+
   private final LostWrites lostWrites;
 
   /** Read at the open, because the opener may exit before another process writes. */
@@ -52,6 +70,7 @@ final class Descriptor {
   }
 
   void recordWrite(CallingThread thread) {
+    flushed = false;
     dependentJobs.putAll(openerJobs);
     dependentJobs.computeIfAbsent(thread, Job::identifyJob);
   }

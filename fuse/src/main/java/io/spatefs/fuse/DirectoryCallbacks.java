@@ -16,8 +16,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The requests on open directories. */
 final class DirectoryCallbacks {
@@ -25,9 +25,17 @@ final class DirectoryCallbacks {
   private final Map<Long, OpenDirectory> directories = new ConcurrentHashMap<>();
   private final AtomicLong lastHandle = new AtomicLong();
 
-  /** {@code source} lists as the user who opened, because a descriptor keeps its rights. */
-  private record OpenDirectory(
-      DirectoryCursor cursor, DirectoryCursor.PageSource source, AtomicBoolean started) {}
+  private static final class OpenDirectory {
+    /** Lists as the user who opened, because a descriptor keeps its rights. */
+    final DirectoryCursor.PageSource source;
+
+    /** Created by the first read, which must not return the names from the time of the open. */
+    volatile @Nullable DirectoryCursor cursor;
+
+    OpenDirectory(DirectoryCursor.PageSource source) {
+      this.source = source;
+    }
+  }
 
   DirectoryCallbacks(MountState mount) {
     this.mount = mount;
@@ -37,16 +45,17 @@ final class DirectoryCallbacks {
   void openDirectory(Request request, long id, FileInfo descriptor) throws IOException {
     Inode directory = mount.inodes.getInode(id);
     Caller caller = mount.identifyCaller(request);
-    DirectoryCursor.PageSource source = startAfter -> fetchPage(caller, directory, startAfter);
+    DirectoryCursor.PageSource source =
+        startAfter -> fetchPage(caller, directory, startAfter, Requests.DEFAULT_PAGE_SIZE);
     boolean deleted = directory.isUnlinked() && !mount.nameCaching;
-    DirectoryCursor cursor = new DirectoryCursor(source);
+    // This checks the permission.
+    fetchPage(caller, directory, ByteString.EMPTY, 1);
     if (directory.isUnlinked() && !deleted) {
       // The name that led here may now be another directory's.
-      cursor.close();
       throw new ErrnoException(Errno.ESTALE);
     }
     descriptor.setHandle(lastHandle.incrementAndGet());
-    directories.put(descriptor.getHandle(), new OpenDirectory(cursor, source, new AtomicBoolean()));
+    directories.put(descriptor.getHandle(), new OpenDirectory(source));
     if (!request.replyOpen(descriptor)) {
       directories.remove(descriptor.getHandle());
     }
@@ -56,8 +65,12 @@ final class DirectoryCallbacks {
   void readDirectory(Request request, long id, long size, long offset, FileInfo descriptor)
       throws IOException {
     OpenDirectory directory = requireNonNull(directories.get(descriptor.getHandle()));
-    if (directory.started().getAndSet(true) && offset == 0) {
-      directory.cursor().rewind(directory.source());
+    DirectoryCursor cursor = directory.cursor;
+    if (cursor == null) {
+      cursor = new DirectoryCursor(directory.source);
+      directory.cursor = cursor;
+    } else if (offset == 0) {
+      cursor.rewind(directory.source);
     }
     ByteBuffer buffer = request.allocateBuffer(size);
     if (offset == 0) {
@@ -67,37 +80,35 @@ final class DirectoryCallbacks {
       long parentId = mount.inodes.getParentId(mount.inodes.getInode(id));
       request.addDirectoryEntry(buffer, "..", parentId, Stat.S_IFDIR, DirectoryCursor.START_OFFSET);
     }
-    directory
-        .cursor()
-        .readEntries(
-            offset,
-            directory.source(),
-            (entry, nextOffset) ->
-                request.addDirectoryEntry(
-                    buffer,
-                    entry.name(),
-                    entry.attributes().getId(),
-                    Stat.getTypeBits(entry.attributes().getType()),
-                    nextOffset));
+    cursor.readEntries(
+        offset,
+        directory.source,
+        (entry, nextOffset) ->
+            request.addDirectoryEntry(
+                buffer,
+                entry.name(),
+                entry.attributes().getId(),
+                Stat.getTypeBits(entry.attributes().getType()),
+                nextOffset));
     request.replyBuffer(buffer);
   }
 
   @Callback(Member.RELEASEDIR)
   void releaseDirectory(Request request, long unusedId, FileInfo descriptor) throws IOException {
-    requireNonNull(directories.remove(descriptor.getHandle())).cursor().close();
+    DirectoryCursor cursor = requireNonNull(directories.remove(descriptor.getHandle())).cursor;
+    if (cursor != null) {
+      cursor.close();
+    }
     request.replySuccess();
   }
 
   /** A deleted directory is empty. */
-  private ListingPage fetchPage(Caller caller, Inode directory, ByteString startAfter)
+  private ListingPage fetchPage(Caller caller, Inode directory, ByteString startAfter, int pageSize)
       throws IOException {
     try {
       return ListingPage.parseFrom(
           mount
-              .executeOnInode(
-                  caller,
-                  directory,
-                  path -> Requests.list(path, Requests.DEFAULT_PAGE_SIZE, startAfter))
+              .executeOnInode(caller, directory, path -> Requests.list(path, pageSize, startAfter))
               .getPage());
     } catch (ErrnoException e) {
       if (directory.isUnlinked()) {

@@ -1,10 +1,10 @@
 package io.spatefs.fuse;
 
 import io.spatefs.fuse.libfuse.ProcessHandles;
-import io.spatefs.protocol.FileNames;
+import io.spatefs.fuse.libfuse.ProcessHandles.WorkingDirectory;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,12 +40,14 @@ record HandleRefresher(MountState mount, ProcessHandles processes) {
         timer,
         WORKING_DIRECTORY_INTERVAL,
         () -> {
-          locateInodes(processes.findWorkingDirectories());
-          lookUpMovedDirectories();
+          Set<WorkingDirectory> directories = processes.findWorkingDirectories();
+          locateInodes(directories.stream().map(WorkingDirectory::id).collect(Collectors.toSet()));
+          lookUpMovedDirectories(directories);
         });
     scheduleTask(
         timer,
-        DESCRIPTOR_INTERVAL,
+        // A cached name leads to a held directory until its move is found.
+        mount.nameCaching ? WORKING_DIRECTORY_INTERVAL : DESCRIPTOR_INTERVAL,
         () -> {
           Set<Long> ids = new HashSet<>(processes.findAllHeldInodes());
           mount.openFiles.listInodes().forEach(inode -> ids.add(inode.getId()));
@@ -55,7 +58,8 @@ record HandleRefresher(MountState mount, ProcessHandles processes) {
   private void locateInodes(Set<Long> ids) throws IOException {
     for (long id : ids) {
       Inode inode = mount.inodes.findInode(id);
-      if (inode != null && inode.deletedXattrs.get() == null) {
+      // A deleted file can still be locked, for which its handle must be renewed.
+      if (inode != null && (inode.deletedXattrs.get() == null || inode.isOpen())) {
         mount.locator.locateInode(
             inode.findOpener(_ -> true).orElseGet(mount.identities::getMountCaller), inode);
       }
@@ -63,24 +67,27 @@ record HandleRefresher(MountState mount, ProcessHandles processes) {
   }
 
   /**
-   * A lookup of its new name moves a directory in the kernel. Another process makes it, because one
-   * that is killed while it waits for its own mount never ends.
+   * A lookup of its new name moves a directory in the kernel. That can fail, so it is repeated
+   * while the kernel has a wrong path. Looking up all would harm those that the mount's own user
+   * cannot reach, because the kernel drops a name whose lookup is denied.
    */
-  private void lookUpMovedDirectories() throws IOException {
-    List<SpatePath> paths = mount.inodes.consumeMovedPaths();
-    if (paths.isEmpty()) {
-      return;
-    }
-    Process lookup =
-        new ProcessBuilder("xargs", "-0", "stat")
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try (OutputStream arguments = lookup.getOutputStream()) {
-      for (SpatePath path : paths) {
-        arguments.write(FileNames.unescape(processes.mountPoint() + path.toString()));
-        arguments.write(0);
+  private void lookUpMovedDirectories(Set<WorkingDirectory> directories) throws IOException {
+    Set<SpatePath> paths = new HashSet<>(mount.inodes.consumeMovedPaths());
+    for (WorkingDirectory directory : directories) {
+      Inode inode = mount.inodes.findInode(directory.id());
+      if (inode == null || inode.isUnlinked() || inode.getId() == RecordKeys.ROOT_ID) {
+        continue;
       }
+      SpatePath path = mount.inodes.getPaths(List.of(inode)).getFirst();
+      String actual = directory.kernelPath();
+      // A path through a bind mount cannot be compared.
+      if (!actual.equals(processes.mountPoint() + path.toString())
+          && (actual.startsWith(processes.mountPoint() + "/") || actual.endsWith(" (deleted)"))) {
+        paths.add(path);
+      }
+    }
+    if (!paths.isEmpty()) {
+      PathCommand.start(processes.mountPoint(), paths, "stat").onExit().join();
     }
   }
 

@@ -55,9 +55,6 @@ final class Identities {
         Stream.concat(Stream.of(thread.gid()), supplementaryIds.orElse(List.of()).stream())
             .map(this::squashRoot)
             .toList();
-    // The kernel's check says nothing about a squashed root, nor about nobody, who appears to own
-    // every entry whose owner this host does not know.
-    boolean checkedByKernel = uid != IdentityMap.NOBODY_ID && thread.gid() != IdentityMap.NOBODY_ID;
     ActingUser acting =
         ActingUser.newBuilder()
             .setUser(users.getName(uid))
@@ -69,10 +66,20 @@ final class Identities {
                     .distinct()
                     .limit(Delegation.MAX_GROUP_COUNT)
                     .toList())
-            .setGroupsIncomplete(supplementaryIds.isEmpty() && checkedByKernel)
+            .setGroupsIncomplete(supplementaryIds.isEmpty() && isCheckedByKernel(thread))
             .setSuperuser(uid == 0)
             .build();
     return new Caller(thread, Principal.fromActingUser(acting), acting);
+  }
+
+  /**
+   * The kernel's permission check says nothing about a squashed root, nor about nobody, who appears
+   * to own every entry whose owner this host does not know.
+   */
+  boolean isCheckedByKernel(CallingThread thread) {
+    return shared
+        && squashRoot(thread.uid()) != IdentityMap.NOBODY_ID
+        && thread.gid() != IdentityMap.NOBODY_ID;
   }
 
   /** Maps the user and group root to nobody unless the token covers them, as NFS does. */

@@ -84,6 +84,9 @@ final class InodeLocator {
     boolean described = !reply.getAttributes().isEmpty();
     if (described && !inode.isUnlinked()) {
       inode.updateSnapshot(FileSnapshot.decode(reply), requestNanos);
+      inode.locatedNanos = requestNanos;
+    } else {
+      inode.updateHandle(reply.getHandle());
     }
     if (result == Result.FOUND) {
       mount.inodes.applyPath(inode, reply.getLocation().getPath());
@@ -92,7 +95,8 @@ final class InodeLocator {
       return true;
     }
     // A writer's registration outlasts the records of moves, so it decides whether writes count.
-    if (described || (inode.hasWriter() ? inode.detectUnlink() : result == Result.DELETED)) {
+    if ((described && result == Result.DELETED)
+        || (inode.hasWriter() ? inode.detectUnlink() : result == Result.DELETED)) {
       mount.inodes.recordDeletion(inode);
     }
     if (inode.isUnlinked() && (!described || reply.getContent().getReadable())) {

@@ -2,6 +2,8 @@ package io.spatefs.fuse;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.protocol.EntryPaths;
@@ -16,11 +18,12 @@ import io.spatefs.protocol.wire.EntryType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +32,24 @@ final class InodeTable {
   /** Where an inode was last seen. */
   record Link(Inode parent, String name) {}
 
-  private final Map<Long, Inode> inodes = new HashMap<>();
+  /** In the order of their last use. */
+  private final SequencedMap<Long, Inode> inodes =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** Gets the kernel's name of a directory that another client has moved or deleted. */
+  private final Consumer<Link> staleNameListener;
 
   /** Directories that were found at a name which the kernel has not looked up yet. */
   private final Set<Inode> movedDirectories = new HashSet<>();
 
+  /** The name under which the kernel last received each directory. */
+  private final BiMap<Long, Link> kernelLinks = HashBiMap.create();
+
   /** The number of renames and removals that were recorded. */
   private long version;
 
-  InodeTable(FileSnapshot root) {
+  InodeTable(FileSnapshot root, Consumer<Link> staleNameListener) {
+    this.staleNameListener = staleNameListener;
     inodes.put(RecordKeys.ROOT_ID, new Inode(root));
   }
 
@@ -65,6 +77,7 @@ final class InodeTable {
   synchronized Inode addLookup(Link link, FileSnapshot snapshot, long startVersion) {
     Inode inode = inodes.computeIfAbsent(snapshot.attributes().getId(), _ -> new Inode(snapshot));
     inode.lookupCount++;
+    recordKernelLink(inode, link);
     if (inode.linkVersion <= startVersion) {
       moveInode(inode, link, snapshot.handle().getNamePartition());
       inode.setUnlinked(false);
@@ -77,11 +90,46 @@ final class InodeTable {
     inode.lookupCount++;
   }
 
+  /** Counts a lookup, unless the kernel has forgotten {@code inode}. */
+  synchronized boolean retainIfKnown(Inode inode) {
+    boolean known = inodes.get(inode.getId()) == inode;
+    if (known) {
+      retainInode(inode);
+    }
+    return known;
+  }
+
+  synchronized @Nullable Link findLink(Inode inode) {
+    return inode.link;
+  }
+
+  /** Above {@code maxCount}, returns the least recently used inodes, which then count as used. */
+  synchronized List<Inode> selectVictims(int maxCount) {
+    int victimCount = inodes.size() > maxCount ? inodes.size() - maxCount + maxCount / 8 : 0;
+    List<Inode> victims = inodes.values().stream().limit(victimCount).toList();
+    victims.forEach(inode -> inodes.putLast(inode.getId(), inode));
+    return victims;
+  }
+
+  synchronized @Nullable Link findKernelLink(long directoryId) {
+    return kernelLinks.get(directoryId);
+  }
+
+  private void recordKernelLink(Inode inode, Link link) {
+    if (inode.isDirectory()) {
+      kernelLinks.forcePut(inode.getId(), link);
+    } else {
+      kernelLinks.inverse().remove(link);
+    }
+  }
+
   synchronized void forgetLookups(long id, long count) {
     Inode inode = getInode(id);
     inode.lookupCount -= count;
     if (inode.lookupCount <= 0 && inode.link != null) {
       inodes.remove(id);
+      kernelLinks.remove(id);
+      movedDirectories.remove(inode);
     }
   }
 
@@ -89,6 +137,7 @@ final class InodeTable {
   synchronized void recordRemoval(Attributes file) {
     Inode inode = inodes.get(file.getId());
     if (inode != null && HardLinks.getLinkCount(file) == 1) {
+      kernelLinks.remove(inode.getId());
       recordDeletion(inode);
     }
   }
@@ -96,12 +145,21 @@ final class InodeTable {
   synchronized void recordDeletion(Inode inode) {
     inode.linkVersion = ++version;
     inode.setUnlinked(true);
+    reportStaleName(inode);
+  }
+
+  private void reportStaleName(Inode inode) {
+    Link link = kernelLinks.get(inode.getId());
+    if (link != null) {
+      staleNameListener.accept(link);
+    }
   }
 
   synchronized void recordRename(FileSnapshot renamed, Link destination) {
     Inode inode = inodes.get(renamed.attributes().getId());
     if (inode != null) {
       inode.linkVersion = ++version;
+      recordKernelLink(inode, destination);
       moveInode(inode, destination, renamed.handle().getNamePartition());
     }
   }
@@ -118,6 +176,7 @@ final class InodeTable {
       Link link = new Link(parent, path.getLocators(index).getName().toStringUtf8());
       if (inode.lookupCount > 0 && inode.isDirectory() && !link.equals(inode.link)) {
         movedDirectories.add(inode);
+        reportStaleName(inode);
       }
       moveInode(inode, link, path.getLocators(index).getPartition());
       parent = inode;

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** The requests of flock(2) and of fcntl(2)'s locks. A waiter polls with reads from cache. */
@@ -42,6 +43,9 @@ final class LockCallbacks {
 
   /** SQLite maps this file and expects every process that locks it to see the same memory. */
   private static final String SHARED_MEMORY_SUFFIX = "-shm";
+
+  /** LMDB does the same, and each of its processes holds a lock of the first byte. */
+  private static final List<String> LMDB_SUFFIXES = List.of("lock.mdb", "-lock");
 
   private final MountState mount;
   private final long hostId = new SecureRandom().nextLong();
@@ -99,6 +103,7 @@ final class LockCallbacks {
     private final Caller caller;
     private final Inode inode;
     private final long handle;
+    private final boolean lmdbLock;
     private final FileLock lock;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
 
@@ -108,12 +113,18 @@ final class LockCallbacks {
       caller = mount.identifyCaller(request);
       inode = mount.inodes.getInode(id);
       handle = descriptor.getHandle();
+      lmdbLock =
+          range.getEnd() == 0
+              && LMDB_SUFFIXES.stream()
+                  .anyMatch(suffix -> mount.inodes.hasNameSuffix(inode, suffix));
       lock =
           range
               .setOwnerId(descriptor.getLockOwner())
               .setHostId(hostId)
               .setSingleHost(
-                  !range.getFlock() && mount.inodes.hasNameSuffix(inode, SHARED_MEMORY_SUFFIX))
+                  lmdbLock
+                      || (!range.getFlock()
+                          && mount.inodes.hasNameSuffix(inode, SHARED_MEMORY_SUFFIX)))
               .build();
     }
 
@@ -125,8 +136,11 @@ final class LockCallbacks {
           request.replySuccess();
           return;
         }
-        if (waitForRelease(reply, blocking).hasConflict()) {
-          throw new ErrnoException(Errno.EAGAIN);
+        // LMDB takes a shared lock for proof that its holder has initialized the shared memory.
+        boolean refused =
+            lmdbLock && lock.getMode() == Mode.SHARED && reply.getConflict().getHostId() != hostId;
+        if (waitForRelease(reply, blocking && !refused).hasConflict()) {
+          throw new ErrnoException(blocking ? Errno.ENOLCK : Errno.EAGAIN);
         }
       }
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,10 @@ final class LockOwners {
     volatile long handle;
 
     volatile @Nullable LockSession session;
+
+    /** Its elements of {@link LockSession#lockerIds}. */
+    List<Long> lockerIds = List.of();
+
     List<FileLock> locks = List.of();
     boolean removed;
 
@@ -134,7 +139,7 @@ final class LockOwners {
             releaseOwner(owner, 0);
           }
         }
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         // The inode must stay known, or a later lock would get another Owner and overtake this.
         retryPendingUnlocks(owner);
       }
@@ -162,7 +167,7 @@ final class LockOwners {
       Unlock unlock = owner.pendingUnlocks.removeFirst();
       try {
         unlock.run();
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         if (!(e instanceof OperationFailedException refusal
             && refusal.getStatus() == Status.LOCK_LOST)) {
           owner.pendingUnlocks.addFirst(unlock);
@@ -180,7 +185,7 @@ final class LockOwners {
           runPendingUnlocks(owner);
           removeIfEmpty(owner);
           return;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
           LOGGER.debug("inode {} is still locked", owner.inode.getId(), e);
         }
       }
@@ -195,13 +200,15 @@ final class LockOwners {
       }
       session = mount.lockSessions.retainSession(caller, owner.inode.getId());
       owner.session = session;
+      owner.lockerIds = findLockerIds(caller, owner);
+      session.lockerIds.addAll(owner.lockerIds);
     }
     FileLock lock = requested.toBuilder().setSessionId(session.id).build();
     List<FileLock> changed = FileLocks.applyChange(owner.locks, lock);
     // While the owner keeps a single-host lock, no other mount can take over a range.
     boolean local = lock.getSingleHost() && !owner.locks.isEmpty() && !changed.isEmpty();
     if (!local && !owner.locks.isEmpty()) {
-      coherence.publishWrites(owner.inode, session.caller.thread().uid(), caller.thread().id());
+      coherence.publishWrites(owner.inode, session, caller.thread().id());
     }
     LockReply reply;
     try {
@@ -218,12 +225,31 @@ final class LockOwners {
     if (reply.hasConflict()) {
       owner.locks = lock.getFlock() ? List.of() : owner.locks;
     } else {
+      boolean firstLock = owner.locks.isEmpty();
       owner.locks = changed;
       if (!local && lock.getMode() != Mode.UNLOCKED) {
-        coherence.refreshFiles(caller, owner.inode);
+        try {
+          coherence.refreshFiles(caller, owner.inode, session);
+        } catch (IOException e) {
+          // The caller gets the error, and so does not unlock.
+          if (firstLock) {
+            releaseOwner(owner, caller.thread().id());
+          }
+          throw e;
+        }
       }
     }
     return reply;
+  }
+
+  /** Includes the opener, such as the shell that runs {@code flock 9}. */
+  private static List<Long> findLockerIds(Caller caller, Owner owner) {
+    return Stream.concat(
+            Stream.of(Processes.findProcessId(caller.thread().id())),
+            owner.inode.findOpener(descriptor -> descriptor.handle == owner.handle).stream()
+                .map(opener -> Processes.findProcessId(opener.thread().id()))
+                .filter(id -> id != 0))
+        .toList();
   }
 
   private void releaseOwner(Owner owner, int threadId) throws IOException {
@@ -239,7 +265,7 @@ final class LockOwners {
   private void releaseAllLocks(Owner owner, int threadId) throws IOException {
     LockSession session = owner.session;
     if (session != null) {
-      coherence.publishWrites(owner.inode, session.caller.thread().uid(), threadId);
+      coherence.publishWrites(owner.inode, session, threadId);
       sendRelease(session, owner, /* announceOnly= */ false);
       owner.locks = List.of();
     }
@@ -290,6 +316,7 @@ final class LockOwners {
       LockSession session = owner.session;
       owner.session = null;
       if (session != null) {
+        owner.lockerIds.forEach(session.lockerIds::remove);
         session.lockedInodeIds.remove(owner.inode.getId());
       }
     }

@@ -6,10 +6,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.client.LockRequests;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.OutcomeUnknownException;
+import io.spatefs.client.Requests;
 import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.fuse.Processes.OpenDescriptor;
 import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.LockReply;
@@ -35,15 +38,23 @@ final class LockSession {
   /** Has an element for each owner that holds or is requesting a lock of the inode. */
   final Multiset<Long> lockedInodeIds = ConcurrentHashMultiset.create();
 
+  /** The processes that have taken these locks, or opened the descriptors for them. */
+  final Multiset<Long> lockerIds = ConcurrentHashMultiset.create();
+
   /** The successful renewals since the session last had a lock. */
   final AtomicInteger idleRenewalCount = new AtomicInteger();
 
   private final SpateClient client;
+  private final ProcessHandles processes;
 
   /** Set once the session is known to be lost: the processes that had a locked file open then. */
-  private volatile @Nullable Set<ProcessHandle> fencedProcesses;
+  private volatile @Nullable Set<Long> fencedProcesses;
 
-  LockSession(SpateClient client, Caller caller) throws SpateException {
+  /** The start of a request that found the session open. */
+  private volatile long confirmedNanos = System.nanoTime();
+
+  LockSession(SpateClient client, ProcessHandles processes, Caller caller) throws SpateException {
+    this.processes = processes;
     this.client = client;
     this.caller = caller;
     ClientRequest.Builder request =
@@ -58,16 +69,60 @@ final class LockSession {
 
   /** Returns whether a change by {@code thread} of {@code inodeId} may rely on these locks. */
   boolean covers(CallingThread thread, long inodeId) {
-    Set<ProcessHandle> fenced = fencedProcesses;
-    return (lockedInodeIds.contains(inodeId)
-            || (thread.uid() == caller.thread().uid() && !lockedInodeIds.isEmpty()))
+    Set<Long> fenced = fencedProcesses;
+    return !lockedInodeIds.isEmpty()
+        && (thread.uid() == caller.thread().uid() || isUnderLock(thread, inodeId))
         && (fenced == null || Processes.mayDescendFrom(thread.id(), fenced));
+  }
+
+  /**
+   * Returns whether {@code inodeId} is locked, or {@code thread} or an ancestor has taken a lock or
+   * has a locked file open, under any uid. Root may have started a thread that /proc does not show.
+   */
+  boolean isUnderLock(CallingThread thread, long inodeId) {
+    if (lockedInodeIds.contains(inodeId)) {
+      return true;
+    }
+    Lineage lineage = Lineage.getRecent(thread);
+    if (lineage.processIds().isEmpty()) {
+      return caller.thread().uid() == 0 || caller.thread().uid() == thread.uid();
+    }
+    return (lockerIds.contains(0L) && caller.thread().uid() == thread.uid())
+        || lineage.processIds().stream().anyMatch(lockerIds::contains)
+        || lineage.descriptors().get().stream().anyMatch(this::isLockedFile);
+  }
+
+  private boolean isLockedFile(OpenDescriptor descriptor) {
+    return lockedInodeIds.contains(descriptor.entryId())
+        && !processes.isOnOtherMount(descriptor.link());
+  }
+
+  boolean isConfirmedAfter(long nanos) {
+    return confirmedNanos - nanos > 0;
+  }
+
+  /** Asks the service, and returns false if the session is lost. */
+  boolean tryConfirm() throws SpateException {
+    long startNanos = System.nanoTime();
+    try {
+      client.execute(caller.addIdentity(Requests.stat(SpatePath.ROOT)).addLockSessionIds(id));
+      confirmedNanos = startNanos;
+      return true;
+    } catch (OperationFailedException e) {
+      recordFailure(e);
+      if (!isLost()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Sends {@code action} until the client's deadline. Returns whether it has succeeded. */
   boolean tryChange(LockSessionRequest.Action action) {
+    long startNanos = System.nanoTime();
     try {
       client.execute(caller.addIdentity(LockRequests.changeSession(id, action)));
+      confirmedNanos = startNanos;
       return true;
     } catch (SpateException e) {
       recordFailure(e);
@@ -80,13 +135,17 @@ final class LockSession {
    * from an unknown outcome: a lock would leak, or a delayed unlock would remove a later lock.
    */
   LockReply executeUntilKnown(ClientRequest.Builder request) throws SpateException {
+    long startNanos = System.nanoTime();
     ClientRequest unresolved = null;
     while (true) {
       try {
-        return (unresolved == null
-                ? client.execute(caller.addIdentity(request.clone()))
-                : client.resume(unresolved))
-            .getLock();
+        LockReply reply =
+            (unresolved == null
+                    ? client.execute(caller.addIdentity(request.clone()))
+                    : client.resume(unresolved))
+                .getLock();
+        confirmedNanos = startNanos;
+        return reply;
       } catch (OutcomeUnknownException e) {
         // If the service answers, the request is older than the retry history and never runs again.
         unresolved =
@@ -113,7 +172,8 @@ final class LockSession {
   private synchronized void recordFailure(SpateException failure) {
     if (failure.getStatus() == Status.LOCK_LOST && !isLost()) {
       Set<Long> inodeIds = Set.copyOf(lockedInodeIds.elementSet());
-      fencedProcesses = inodeIds.isEmpty() ? Set.of() : Processes.findProcessesWithInodes(inodeIds);
+      fencedProcesses =
+          inodeIds.isEmpty() ? Set.of() : Processes.findProcessesWithDescriptor(this::isLockedFile);
       LOGGER.warn("uid {} has lost its locks of the inodes {}", caller.thread().uid(), inodeIds);
     }
   }

@@ -6,7 +6,9 @@ import io.spatefs.client.SpateException;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.protocol.wire.LockSessionRequest.Action;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,9 +25,14 @@ final class LockSessions {
   private static final int MAX_IDLE_RENEWAL_COUNT = 150;
 
   private final SpateClient client;
+  private final ProcessHandles processes;
   private final List<LockSession> sessions = new CopyOnWriteArrayList<>();
 
-  LockSessions(SpateClient client) {
+  /** {@code underLock} is false if the writer only has the same user as the holders of locks. */
+  record Fences(List<Long> sessionIds, boolean underLock) {}
+
+  LockSessions(SpateClient client, ProcessHandles processes) {
+    this.processes = processes;
     this.client = client;
   }
 
@@ -45,7 +52,7 @@ final class LockSessions {
     LockSession session = retainExistingSession(caller, inodeId);
     if (session == null) {
       // Of sessions that are opened concurrently, all but the first become idle.
-      session = new LockSession(client, caller);
+      session = new LockSession(client, processes, caller);
       session.lockedInodeIds.add(inodeId);
       sessions.add(session);
     }
@@ -65,11 +72,36 @@ final class LockSessions {
     return covering.stream().map(session -> session.id).toList();
   }
 
+  /** Like {@link #listFences}, for a write that is published later. */
+  Fences findWriteFences(CallingThread thread, long inodeId) throws ErrnoException {
+    List<Long> ids = listFences(thread, inodeId);
+    return new Fences(
+        ids,
+        sessions.stream()
+            .anyMatch(session -> ids.contains(session.id) && session.isUnderLock(thread, inodeId)));
+  }
+
   /** Throws {@code EIO} if {@code thread} would read {@code inodeId} under a lost lock of it. */
   void requireNoLostLock(CallingThread thread, long inodeId) throws ErrnoException {
     for (LockSession session : sessions) {
       if (session.isLost()
           && session.lockedInodeIds.contains(inodeId)
+          && session.covers(thread, inodeId)) {
+        throw new ErrnoException(Errno.EIO);
+      }
+    }
+  }
+
+  /**
+   * Throws {@code EIO} unless the locks under which {@code thread} reads {@code inodeId} were still
+   * held when its version was fetched, at {@code fetchNanos}. It could be the next holder's.
+   */
+  void requireLocksHeldAt(CallingThread thread, long inodeId, long fetchNanos) throws IOException {
+    for (LockSession session : sessions) {
+      if (!session.lockedInodeIds.isEmpty()
+          && !session.isConfirmedAfter(fetchNanos)
+          && session.isUnderLock(thread, inodeId)
+          && !session.tryConfirm()
           && session.covers(thread, inodeId)) {
         throw new ErrnoException(Errno.EIO);
       }

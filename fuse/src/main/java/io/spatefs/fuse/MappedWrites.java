@@ -3,6 +3,7 @@ package io.spatefs.fuse;
 import static java.util.Objects.requireNonNull;
 
 import io.spatefs.fuse.PageCopies.Change;
+import io.spatefs.fuse.libfuse.CallingThread;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -10,13 +11,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Turns the writeback of shared mappings into writes. A writeback request has whole pages and no
@@ -86,24 +86,13 @@ final class MappedWrites {
     }
   }
 
-  /** Returns the files that {@code threadId}, or an opener with {@code uid}, may have mapped. */
-  Set<Inode> listMappedFiles(int uid, int threadId) {
-    Map<Integer, Optional<Set<Long>>> idsByThread = new HashMap<>();
+  /** Returns the files that can have dirty pages, and an opener that matches {@code filter}. */
+  Set<Inode> listMappedFiles(Predicate<CallingThread> filter) {
     Set<Inode> mappedFiles = new HashSet<>();
     files.forEach(
         (inode, file) -> {
-          IntFunction<Optional<Boolean>> mappedBy =
-              id ->
-                  idsByThread
-                      .computeIfAbsent(id, Processes::listMappedInodes)
-                      .map(ids -> ids.contains(inode.getId()));
-          // The mapping of an opener that has ended may live on in another thread or a child.
           if (file.copies.getByteCount() > 0
-              && (mappedBy.apply(threadId).orElse(false)
-                  || file.openersByHandle.values().stream()
-                      .map(Caller::thread)
-                      .filter(opener -> opener.uid() == uid)
-                      .anyMatch(opener -> mappedBy.apply(opener.id()).orElse(true)))) {
+              && file.openersByHandle.values().stream().map(Caller::thread).anyMatch(filter)) {
             mappedFiles.add(inode);
           }
         });
@@ -112,6 +101,12 @@ final class MappedWrites {
 
   /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
   void writePages(Descriptor mapper, ByteBuffer pages, long offset) throws IOException {
+    // It publishes the file's appends, which must not split a call.
+    AppendGate.Action writer = () -> applyChanges(mapper, pages, offset);
+    mapper.inode.appendGate.runWithLockedPages(writer, writer);
+  }
+
+  private void applyChanges(Descriptor mapper, ByteBuffer pages, long offset) throws IOException {
     Inode inode = mapper.inode;
     MappableFile file = requireNonNull(files.get(inode));
     try {

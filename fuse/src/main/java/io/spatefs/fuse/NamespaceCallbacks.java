@@ -33,6 +33,9 @@ final class NamespaceCallbacks {
 
   @Callback(Member.LOOKUP)
   void lookUpName(Request request, long parentId, String name) throws IOException {
+    if (mount.sizeResets.answerLookup(request, name)) {
+      return;
+    }
     mount.replyEntry(
         request,
         mount.identifyCaller(request),
@@ -86,9 +89,17 @@ final class NamespaceCallbacks {
   void createHardLink(Request request, long id, long parentId, String name) throws IOException {
     Inode inode = mount.inodes.getInode(id);
     InodeTable.Link link = mount.createLink(parentId, name);
+    inode.appendGate.recordLockHolder();
     Caller caller = mount.beginChange(request);
     try {
-      mount.replyEntry(request, caller, link, () -> executeLink(caller, inode, link));
+      mount.replyEntry(
+          link,
+          () -> executeLink(caller, inode, link),
+          linked -> {
+            mount.pageCache.updateSize(linked);
+            return mount.pageCache.sendUnconditionalReply(
+                request, linked, linked, request::replyEntry);
+          });
     } catch (OperationFailedException e) {
       throw e.getStatus() == Status.IS_DIRECTORY ? new ErrnoException(Errno.EPERM) : e;
     }
@@ -96,7 +107,9 @@ final class NamespaceCallbacks {
 
   @Callback(Member.UNLINK)
   void removeFile(Request request, long parentId, String name) throws IOException {
-    removeEntry(request, mount.createLink(parentId, name), false);
+    try (TrackedReply _ = trackRemoval(request, parentId)) {
+      removeEntry(request, mount.createLink(parentId, name), false);
+    }
   }
 
   @Callback(Member.RMDIR)
@@ -111,6 +124,19 @@ final class NamespaceCallbacks {
     if ((flags & ~RENAME_NOREPLACE) != 0) {
       throw new ErrnoException(Errno.EINVAL);
     }
+    try (TrackedReply _ = trackRemoval(request, newParentId)) {
+      moveEntry(request, parentId, name, newParentId, newName, flags);
+    }
+  }
+
+  private TrackedReply trackRemoval(Request request, long parentId) {
+    LockBarrier barrier = mount.pageCache.createBarrier(mount.inodes.getInode(parentId));
+    return mount.removals.addReply(new TrackedReply(request.getThread(), barrier::start));
+  }
+
+  private void moveEntry(
+      Request request, long parentId, String name, long newParentId, String newName, int flags)
+      throws IOException {
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
     Caller caller = mount.beginChange(request);
@@ -126,8 +152,8 @@ final class NamespaceCallbacks {
                       .setExpectedParentId(parentId);
               rename.getRenameBuilder().setExpectedDestinationParentId(newParentId);
               rename.setWithHandle(true);
-              mount.addHandle(rename, source.parent());
-              mount.addHandle(rename, destination.parent());
+              mount.addHandle(caller, rename, source.parent());
+              mount.addHandle(caller, rename, destination.parent());
               return mount.executeRequest(caller.addIdentity(rename));
             });
     // A replaced inode learns of its deletion when it is next used, as if another mount had done
@@ -161,8 +187,11 @@ final class NamespaceCallbacks {
               ClientRequest.Builder request =
                   Requests.link(paths.get(0), paths.get(1).resolve(link.name()));
               request.getLinkBuilder().setExpectedDestinationParentId(link.parent().getId());
-              mount.addHandle(request, inode).setExpectedId(inode.getId()).setWithHandle(true);
-              mount.addHandle(request, link.parent());
+              mount
+                  .addHandle(caller, request, inode)
+                  .setExpectedId(inode.getId())
+                  .setWithHandle(true);
+              mount.addHandle(caller, request, link.parent());
               return mount.executeRequest(caller.addIdentity(request));
             });
     // The reply has no extents.

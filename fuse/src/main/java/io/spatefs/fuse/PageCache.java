@@ -3,7 +3,11 @@ package io.spatefs.fuse;
 import static java.util.Objects.requireNonNull;
 
 import io.spatefs.fuse.libfuse.FuseSession;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.fuse.libfuse.Stat;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * See journal/mount-page-cache.md.
  */
 final class PageCache {
+  /** The caller of a buffered WRITE holds the lock of its last page, if that was not valid. */
+  private static final long WRITTEN_PAGE_TIMEOUT_MILLIS = 100;
+
   private final MountState mount;
   private volatile @Nullable FuseSession session;
 
   /** What the kernel has cached of one inode. Its monitor serializes the notifications. */
   static final class State {
-    /** A lower bound of the kernel's i_size. It changes under the inode's monitor. */
-    private long kernelSize;
-
     private final AtomicLong changeCount = new AtomicLong();
     private volatile long invalidatedChangeCount;
 
@@ -31,18 +35,6 @@ final class PageCache {
     /** Returns true until an invalidation that began after {@link #markStale} has completed. */
     boolean isStale() {
       return changeCount.get() != invalidatedChangeCount;
-    }
-
-    void setSize(long size) {
-      kernelSize = size;
-    }
-
-    void raiseSize(long size) {
-      kernelSize = Math.max(kernelSize, size);
-    }
-
-    void lowerSize(long size) {
-      kernelSize = Math.min(kernelSize, size);
     }
   }
 
@@ -56,6 +48,19 @@ final class PageCache {
 
   FuseSession getSession() {
     return requireNonNull(session);
+  }
+
+  LockBarrier createBarrier(Inode inode) {
+    return new LockBarrier(getSession(), inode);
+  }
+
+  /** Drops pages of an unanswered WRITE. After the timeout, they are dropped after its reply. */
+  void dropWrittenPages(Inode inode, long start, long end) {
+    getSession()
+        .startInvalidation(inode.getId(), start, end)
+        .copy()
+        .completeOnTimeout(null, WRITTEN_PAGE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Writes back the dirty pages of shared mappings, and drops all pages. */
@@ -74,6 +79,7 @@ final class PageCache {
    * make the kernel discard the size in a concurrent reply.
    */
   void applySnapshot(Inode inode) {
+    var _ = mount.sizeResets.lowerKernelSize(inode);
     synchronized (inode.cacheState) {
       updateSize(inode);
       if (inode.cacheState.isStale()) {
@@ -101,29 +107,65 @@ final class PageCache {
     }
   }
 
-  /** The notification locks a page that a READ may hold, so it runs without the inode's monitor. */
-  private void raiseKernelSize(Inode inode, long size) {
-    synchronized (inode) {
-      if (size <= inode.cacheState.kernelSize || size > inode.getStableSize()) {
-        return;
-      }
+  /**
+   * Sends a reply whose size the kernel adopts even if it has learned a larger one meanwhile, and
+   * discards the pages beyond. Returns the result of {@code sender}.
+   *
+   * @param locked the inode whose lock the caller holds
+   */
+  boolean sendUnconditionalReply(
+      Request request, Inode inode, Inode locked, Predicate<Stat> sender) {
+    LockBarrier barrier = createBarrier(locked);
+    if (locked.isOpen()) {
+      barrier.detectSupport();
     }
-    getSession().raiseSize(inode.getId(), size);
-    synchronized (inode) {
-      inode.cacheState.raiseSize(Math.min(size, inode.getStableSize()));
+    try (TrackedReply reply = new TrackedReply(request.getThread(), barrier::start)) {
+      Stat stat;
+      synchronized (inode) {
+        stat = mount.createStat(inode);
+        inode.reportedLinkCount = stat.linkCount();
+        inode.kernelSize.recordUnconditionalReply(stat.size(), reply);
+      }
+      boolean delivered = sender.test(stat);
+      if (!delivered) {
+        synchronized (inode) {
+          inode.kernelSize.clearBounds();
+        }
+      }
+      return delivered;
     }
   }
 
-  /** Returns whether a file with readers exceeds the kernel's size, and otherwise updates that. */
-  private boolean detectGrowth(Inode inode) {
-    State state = inode.cacheState;
+  /** The notification locks a page that a READ may hold, so it runs without the inode's monitor. */
+  private void raiseKernelSize(Inode inode, long size) {
+    TrackedReply earlierReply;
+    synchronized (inode) {
+      if (size <= inode.kernelSize.getLowerBound() || size > inode.getStableSize()) {
+        return;
+      }
+      earlierReply = inode.kernelSize.getLastReply();
+      inode.kernelSize.recordReport(size);
+    }
+    if (earlierReply != null) {
+      earlierReply.awaitApplied();
+    }
+    getSession().raiseSize(inode.getId(), size);
+    synchronized (inode) {
+      inode.kernelSize.recordReport(size);
+      inode.kernelSize.raiseSize(Math.min(size, inode.getStableSize()));
+    }
+  }
+
+  /** Returns whether an open file exceeds the kernel's size, and otherwise updates that. */
+  private static boolean detectGrowth(Inode inode) {
     synchronized (inode) {
       long size = inode.getAttributes().getSize();
-      if (!inode.isOpen() || size <= state.kernelSize) {
-        state.setSize(size);
-        return false;
+      if (inode.isOpen()) {
+        inode.kernelSize.lowerSize(size);
+      } else {
+        inode.kernelSize.setSize(size);
       }
+      return size > inode.kernelSize.getLowerBound();
     }
-    return mount.openFiles.findReader(inode) != null;
   }
 }

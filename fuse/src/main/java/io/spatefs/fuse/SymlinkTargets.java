@@ -16,12 +16,21 @@ record SymlinkTargets(Path mountPoint, Supplier<MountPoints> mountPoints) {
     }
     MountPoints known = mountPoints.get();
     String namespaceTarget =
-        link.getNamespaceTarget().isEmpty()
+        !isValidPath(link.getNamespaceTarget())
             ? known.findNamespaceTarget(target)
             : link.getNamespaceTarget();
     return FileNames.unescape(
         namespaceTarget.isEmpty() || namespaceTarget.equals(known.findMountedTarget(target))
             ? target
             : mountPoint + namespaceTarget);
+  }
+
+  /** Earlier versions stored any text that a client sent. */
+  private static boolean isValidPath(String text) {
+    try {
+      return FileNames.unescape(text).length > 0 && text.startsWith("/");
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
   }
 }

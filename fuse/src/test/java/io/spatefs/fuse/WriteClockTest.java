@@ -8,13 +8,23 @@ class WriteClockTest {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
   private long wallMicros = 1_000;
-  private final WriteClock clock = new WriteClock(() -> wallMicros);
+  private long monotonicNanos;
+  private final WriteClock clock = new WriteClock(() -> wallMicros, () -> monotonicNanos);
+
+  @Test
+  void advancesAfterWallClockStepsBack() {
+    clock.observeReply(1_000, HOUR_MICROS);
+    wallMicros -= HOUR_MICROS;
+    monotonicNanos += 5_000_000_000L;
+    assertThat(clock.issueMicros()).isEqualTo(HOUR_MICROS + 5_000_000);
+  }
 
   @Test
   void followsServiceTimeWhateverTheWallClockShows() {
     clock.observeReply(900, HOUR_MICROS);
     assertThat(clock.issueMicros()).isEqualTo(HOUR_MICROS + 1);
     wallMicros += 500;
+    monotonicNanos += 500_000;
     assertThat(clock.issueMicros()).isEqualTo(HOUR_MICROS + 500);
     wallMicros += 5 * HOUR_MICROS;
     clock.issueMicros();

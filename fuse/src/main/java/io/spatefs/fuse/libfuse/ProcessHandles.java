@@ -1,13 +1,21 @@
 package io.spatefs.fuse.libfuse;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.spatefs.protocol.FileNames;
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,11 +24,15 @@ public record ProcessHandles(Path mountPoint) {
   private static final LibC LIBC =
       NativeLibrary.bindFunctions(LibC.class, Linker.nativeLinker().defaultLookup());
 
+  private static final Pattern NAME_SEPARATOR = Pattern.compile("[ /\n]");
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
   private static final int AT_FDCWD = -100;
 
   /** AT_NO_AUTOMOUNT and AT_STATX_DONT_SYNC, with which no file system gets a request. */
   private static final int CACHED_ONLY_FLAGS = 0x800 | 0x4000;
 
+  private static final int PATH_MAX = 4096;
   private static final int STATX_INO = 0x100;
   private static final int STATX_SIZE = 256;
   private static final int INODE_OFFSET = 32;
@@ -28,12 +40,22 @@ public record ProcessHandles(Path mountPoint) {
 
   interface LibC {
     int statx(int directory, MemorySegment path, int flags, int mask, MemorySegment result);
+
+    long readlink(MemorySegment path, MemorySegment buffer, long size);
   }
 
   private record FileId(long device, long inode) {}
 
-  public Set<Long> findWorkingDirectories() {
-    return findInodes(listProcesses().map(process -> new File(process, "cwd")));
+  /** {@code kernelPath} is what /proc shows. It ends in " (deleted)" if the name was dropped. */
+  public record WorkingDirectory(long id, String kernelPath) {}
+
+  public Set<WorkingDirectory> findWorkingDirectories() {
+    Set<Long> devices = findDevices();
+    return listProcesses()
+        .map(process -> new File(process, "cwd"))
+        .flatMap(
+            link -> findInode(link, devices).map(id -> new WorkingDirectory(id, readLink(link))))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the inodes of working directories, root directories and descriptors. */
@@ -47,17 +69,64 @@ public record ProcessHandles(Path mountPoint) {
                         listFiles(new File(process, "fd")))));
   }
 
-  private Set<Long> findInodes(Stream<File> links) {
-    Set<Long> devices =
-        readFileId(mountPoint.toFile()).map(FileId::device).collect(Collectors.toSet());
-    return links
-        .flatMap(ProcessHandles::readFileId)
-        .filter(file -> devices.contains(file.device()))
-        .map(file -> InodeNumbers.toEntryId(file.inode()))
+  /** Returns false if {@code link} leads to this mount, or if that cannot be determined. */
+  public boolean isOnOtherMount(Path link) {
+    Set<Long> devices = findDevices();
+    return !devices.isEmpty()
+        && readFileId(link.toFile()).anyMatch(file -> !devices.contains(file.device()));
+  }
+
+  /** Returns at least the names in the paths of all mounts, in any mount namespace. */
+  public static Set<String> listMountedNames() {
+    Set<String> namespaces = new HashSet<>();
+    return listProcesses()
+        .filter(process -> namespaces.add(readLink(new File(process, "ns/mnt"))))
+        .flatMap(process -> NAME_SEPARATOR.splitAsStream(readMountTable(process)))
+        .map(
+            name ->
+                OCTAL_ESCAPE
+                    .matcher(name)
+                    .replaceAll(
+                        escape -> Matcher.quoteReplacement(escape.group().translateEscapes())))
+        .map(name -> FileNames.escape(name.getBytes(ISO_8859_1)))
         .collect(Collectors.toSet());
   }
 
-  private static Stream<File> listProcesses() {
+  private static String readMountTable(File process) {
+    try {
+      return Files.readString(process.toPath().resolve("mountinfo"), ISO_8859_1);
+    } catch (IOException e) {
+      // The process has ended.
+      return "";
+    }
+  }
+
+  private Set<Long> findInodes(Stream<File> links) {
+    Set<Long> devices = findDevices();
+    return links.flatMap(link -> findInode(link, devices)).collect(Collectors.toSet());
+  }
+
+  private Set<Long> findDevices() {
+    return readFileId(mountPoint.toFile()).map(FileId::device).collect(Collectors.toSet());
+  }
+
+  private static Stream<Long> findInode(File link, Set<Long> devices) {
+    return readFileId(link)
+        .filter(file -> devices.contains(file.device()))
+        .map(file -> InodeNumbers.toEntryId(file.inode()));
+  }
+
+  /** Unlike {@code Files.readSymbolicLink}, this keeps the bytes that are not valid UTF-8. */
+  private static String readLink(File link) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment target = arena.allocate(PATH_MAX);
+      long length = LIBC.readlink(arena.allocateFrom(link.getPath()), target, PATH_MAX);
+      return FileNames.escape(target.asSlice(0, Math.max(0, length)).toArray(JAVA_BYTE));
+    }
+  }
+
+  /** Returns the directories of the processes in /proc. */
+  public static Stream<File> listProcesses() {
     return listFiles(new File("/proc")).filter(file -> Character.isDigit(file.getName().charAt(0)));
   }
 

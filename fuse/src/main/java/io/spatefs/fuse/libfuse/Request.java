@@ -99,23 +99,30 @@ public final class Request {
     return sendReply(() -> library.fuseReplyEntry(pointer, entry));
   }
 
+  /** Like {@link #replyEntry}, but the kernel must ask again before it uses the name. */
+  public boolean replyUncachedEntry(Stat stat) {
+    MemorySegment entry = encodeEntry(stat);
+    entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, 0);
+    return sendReply(() -> library.fuseReplyEntry(pointer, entry));
+  }
+
   public boolean replyCreate(Stat stat, FileInfo file) {
     MemorySegment entry = encodeEntry(stat);
     return sendReply(() -> library.fuseReplyCreate(pointer, entry, file.struct()));
   }
 
-  public void replyAttributes(Stat stat) {
+  public boolean replyAttributes(Stat stat) {
     MemorySegment struct = arena.allocate(Stat.STRUCT_SIZE, Long.BYTES);
     stat.encode(struct);
-    sendReply(() -> library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds()));
+    return sendReply(() -> library.fuseReplyAttr(pointer, struct, timeouts.getAttributeSeconds()));
   }
 
   public boolean replyOpen(FileInfo file) {
     return sendReply(() -> library.fuseReplyOpen(pointer, file.struct()));
   }
 
-  public void replyWrite(long byteCount) {
-    sendReply(() -> library.fuseReplyWrite(pointer, byteCount));
+  public boolean replyWrite(long byteCount) {
+    return sendReply(() -> library.fuseReplyWrite(pointer, byteCount));
   }
 
   public void replyLock(FileLock lock) {

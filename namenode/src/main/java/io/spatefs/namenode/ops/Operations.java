@@ -39,7 +39,8 @@ public final class Operations {
     if (!request.hasCommitContent() && !ClientRequests.getWriter(request).getToken().isEmpty()) {
       operation = IdentifyCluster.addIdentity(operation);
     }
-    return request.getLockSessionIdsCount() > 0 && ClientRequests.isMutation(request)
+    return request.getLockSessionIdsCount() > 0
+            && (ClientRequests.isMutation(request) || request.hasStat())
         ? new LockGuard(request, operation)
         : operation;
   }

@@ -1,0 +1,33 @@
+package io.spatefs.fuse;
+
+import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.spatefs.fuse.Processes.OpenDescriptor;
+import io.spatefs.fuse.Processes.ProcessStatus;
+import io.spatefs.fuse.libfuse.CallingThread;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A thread's process and its ancestors, if /proc shows them, and their descriptors. */
+record Lineage(List<Long> processIds, Supplier<List<OpenDescriptor>> descriptors) {
+  /** Saves reading /proc at each write. The entries are short-lived, as thread ids are reused. */
+  private static final LoadingCache<CallingThread, Lineage> CACHE =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofSeconds(1))
+          .build(CacheLoader.from(Lineage::readLineage));
+
+  static Lineage getRecent(CallingThread thread) {
+    return CACHE.getUnchecked(thread);
+  }
+
+  private static Lineage readLineage(CallingThread thread) {
+    List<Long> ids = Processes.listLineage(thread.id()).stream().map(ProcessStatus::id).toList();
+    return new Lineage(
+        ids,
+        Suppliers.memoize(
+            () -> ids.stream().flatMap(id -> Processes.listDescriptors(id).stream()).toList()));
+  }
+}

@@ -1,0 +1,185 @@
+package io.spatefs.fuse;
+
+import static io.spatefs.fuse.libfuse.FuseSession.PAGE_BYTES;
+
+import com.google.common.base.Stopwatch;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.fuse.libfuse.Request;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** The requests that read an open file. */
+final class ReadCallbacks {
+  private static final int SEEK_DATA = 3;
+  private static final int MAX_TIMEOUT_COUNT = 5;
+
+  private final MountState mount;
+
+  ReadCallbacks(MountState mount) {
+    this.mount = mount;
+  }
+
+  @Callback(Member.READ)
+  void readFile(Request request, long id, long size, long offset, FileInfo descriptor)
+      throws IOException {
+    mount.lockSessions.requireNoLostLock(request.getThread(), id);
+    Inode inode = mount.inodes.getInode(id);
+    Read read = new Read(request, inode, size, offset, descriptor);
+    while (!read.tryRead()) {
+      if (!mount.sizeResets.lowerKernelSize(inode)) {
+        read.resolveDeadlock();
+      }
+      if (request.isAnswered()) {
+        return;
+      }
+    }
+    long openNanos = mount.openFiles.getDescriptor(descriptor).openNanos;
+    mount.lockSessions.requireLocksHeldAt(
+        request.getThread(), id, openNanos + Math.max(0, inode.remoteChangeNanos - openNanos));
+    request.replyBuffer(read.buffer);
+  }
+
+  /** The kernel sends only {@code SEEK_DATA} and {@code SEEK_HOLE}. */
+  @Callback(Member.LSEEK)
+  void seekDataOrHole(Request request, long id, long offset, int whence, FileInfo descriptor)
+      throws IOException {
+    mount.mappedWrites.forceWriteback(mount.inodes.getInode(id));
+    long result =
+        callAsReader(
+            descriptor,
+            file -> {
+              if (offset < 0 || offset >= file.getSize()) {
+                return -1;
+              }
+              return whence == SEEK_DATA ? file.findData(offset) : file.findHole(offset);
+            });
+    if (result < 0) {
+      throw new ErrnoException(Errno.ENXIO);
+    }
+    request.replyOffset(result);
+  }
+
+  private interface FileQuery {
+    long runOn(OpenFile file) throws IOException;
+  }
+
+  /** Fetches the extents again if the newest version came in a reply to a user who cannot read. */
+  private long callAsReader(FileInfo descriptor, FileQuery query) throws IOException {
+    Descriptor reader = mount.openFiles.getDescriptor(descriptor);
+    Inode inode = reader.inode;
+    synchronized (inode) {
+      if (inode.lacksExtents() || inode.unverified) {
+        mount.refreshSnapshot(reader.opener, inode);
+        if (inode.lacksExtents()) {
+          throw new ErrnoException(Errno.EACCES);
+        }
+      }
+      return query.runOn(inode.getFile());
+    }
+  }
+
+  /** One READ request. */
+  private final class Read {
+    final ByteBuffer buffer;
+    private final int threadId;
+    private final Inode inode;
+    private final long offset;
+    private final FileInfo descriptor;
+    private boolean complete;
+
+    private boolean sizeLowered;
+    private int timeoutCount;
+
+    Read(Request request, Inode inode, long size, long offset, FileInfo descriptor) {
+      buffer = request.allocateBuffer(size);
+      threadId = request.getThread().id();
+      this.inode = inode;
+      this.offset = offset;
+      this.descriptor = descriptor;
+    }
+
+    /** Returns false if the kernel would show the padding of a short reply as zeros of the file. */
+    boolean tryRead() throws IOException {
+      synchronized (inode) {
+        if (offset + buffer.capacity() <= inode.getStableSize()) {
+          readBytes();
+          return complete;
+        }
+      }
+      if (!descriptor.isDirectRequest()) {
+        inode.appendGate.runWithLockedPages(this::readTail, this::readUnpublishedTail);
+        return complete;
+      }
+      if (!mount.kernelCaching) {
+        // The kernel asks for the current size only before a buffered read past the end.
+        mount.refreshSnapshot(mount.openFiles.getDescriptor(descriptor).opener, inode);
+      }
+      inode.appendGate.runBetweenAppends(threadId, this::readTail);
+      return complete;
+    }
+
+    /** For a write that holds the kernel's lock of the file, and waits for the last page. */
+    void resolveDeadlock() throws ErrnoException {
+      if (buffer.capacity() > PAGE_BYTES) {
+        // This is a readahead, after whose failure the kernel reads one page at a time.
+        throw new ErrnoException(Errno.EAGAIN);
+      }
+      synchronized (inode) {
+        if (inode.kernelSize.mayExceed(offset + PAGE_BYTES) && ++timeoutCount < MAX_TIMEOUT_COUNT) {
+          return;
+        }
+      }
+      // The write drops this page before it raises the size again.
+      mount.sizeResets.lowerKernelSizeUntilWrite(inode);
+      sizeLowered = true;
+    }
+
+    /** Publishes appends first, because only that determines their offsets. */
+    private void readTail() throws IOException {
+      if (inode.hasUnpublishedAppends()) {
+        Stopwatch publication = Stopwatch.createStarted();
+        inode.publishWrites(0);
+        inode.appendGate.delayAppends(publication.elapsed());
+      }
+      readBytes();
+    }
+
+    private void readUnpublishedTail() throws IOException {
+      inode.cacheState.markStale();
+      readBytes();
+    }
+
+    private void readBytes() throws IOException {
+      synchronized (inode) {
+        boolean cached = !descriptor.isDirectRequest();
+        long fileSize = inode.getAttributes().getSize();
+        if (cached
+            && offset + buffer.capacity() > fileSize
+            && !sizeLowered
+            && (inode.kernelSize.mayExceed(fileSize)
+                || inode.kernelSize.findLoweringReply() != null)) {
+          return;
+        }
+        callAsReader(descriptor, file -> file.read(buffer, offset));
+        complete = true;
+        if (!cached) {
+          return;
+        }
+        mount.mappedWrites.updateCopies(inode, copies -> copies.recordBytes(buffer, offset));
+        if (inode.hasWriter()) {
+          inode.bufferedWrites.recordRead(offset, buffer.capacity(), threadId);
+        }
+        if (buffer.hasRemaining()) {
+          // The kernel takes a short reply for the end of the file, and pads its pages with zeros.
+          inode.kernelSize.lowerSize(offset + buffer.position());
+          inode.appendGate.recordPadding(offset + buffer.position());
+        }
+      }
+    }
+  }
+}

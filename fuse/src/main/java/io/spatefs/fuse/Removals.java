@@ -1,0 +1,34 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The latest requests that remove a name. After each, the kernel decrements the file's link count.
+ * If a reply has lowered it already, it can reach 0, with which link(2) fails.
+ */
+final class Removals {
+  private static final int MAX_REPLY_COUNT = 256;
+
+  private final Queue<TrackedReply> replies = EvictingQueue.create(MAX_REPLY_COUNT);
+
+  /** Must precede the removal. Returns {@code reply}. */
+  synchronized TrackedReply addReply(TrackedReply reply) {
+    replies.add(reply);
+    return reply;
+  }
+
+  /** Returns when a reply can report {@code linkCount}. */
+  void awaitDecrements(Inode inode, long linkCount) {
+    // The next lookup corrects a closed file's count, since no write or notification overlaps it.
+    if (linkCount > 0 && linkCount < inode.reportedLinkCount && inode.isOpen()) {
+      listReplies().forEach(TrackedReply::awaitApplied);
+    }
+    inode.reportedLinkCount = linkCount;
+  }
+
+  private synchronized List<TrackedReply> listReplies() {
+    return List.copyOf(replies);
+  }
+}

@@ -1,0 +1,176 @@
+package io.spatefs.fuse;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.security.auth.module.UnixSystem;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.CallingThread.ThreadState;
+import io.spatefs.fuse.libfuse.Request;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.SpatePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lowers the kernel's size of a file that another client has shortened, without which the page
+ * cache shows zeros past the end. No notification does that, and the kernel ignores a reply that
+ * overlaps a write. It does adopt the reply to a SETATTR, so a child process causes one, through a
+ * name that exists only for that process. See journal/bug-truncated-log-reads-zeros.md.
+ */
+final class SizeResets {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SizeResets.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** The child's lookup needs the lock of the root, whose holder may be waiting for the waiter. */
+  private static final int MAX_POLL_COUNT = 5_000;
+
+  /** Likewise for the kernel's lock of the file, counted while no write makes progress. */
+  private static final int MAX_BLOCKED_POLL_COUNT = 50;
+
+  private final MountState mount;
+  private final Path mountPoint;
+  private final int uid = (int) new UnixSystem().getUid();
+  private final Map<Inode, Reset> resets = new ConcurrentHashMap<>();
+
+  private final Map<String, Reset> resetsByName = new ConcurrentHashMap<>();
+
+  /** One child process. Unless it is {@code durable}, it only looks up the name. */
+  private static final class Reset {
+    final String name = ".spate-" + UUID.randomUUID();
+    final Inode inode;
+    final boolean durable;
+
+    /** Empty if the child has ended without a lookup. */
+    final CompletableFuture<Optional<TrackedReply>> lookupReply = new CompletableFuture<>();
+
+    /** The child, once it has looked up the name. */
+    volatile @Nullable CallingThread thread;
+
+    volatile boolean answered;
+
+    Reset(Inode inode, boolean durable) {
+      this.inode = inode;
+      this.durable = durable;
+    }
+  }
+
+  SizeResets(MountState mount, Path mountPoint) {
+    this.mount = mount;
+    this.mountPoint = mountPoint;
+  }
+
+  /** Returns true once the kernel's size does not exceed the file's, or false after a timeout. */
+  boolean lowerKernelSize(Inode inode) {
+    int blockedCount = 0;
+    long writeReplyCount = 0;
+    for (int count = 0; count < MAX_POLL_COUNT && blockedCount < MAX_BLOCKED_POLL_COUNT; count++) {
+      boolean exceeding;
+      TrackedReply reply;
+      synchronized (inode) {
+        exceeding = inode.kernelSize.mayExceed(inode.getAttributes().getSize());
+        reply = inode.kernelSize.findLoweringReply();
+      }
+      if (!exceeding) {
+        if (reply != null) {
+          reply.awaitApplied();
+        }
+        return true;
+      }
+      if (!inode.truncating) {
+        CallingThread child =
+            resets.computeIfAbsent(inode, _ -> startChild(inode, /* durable= */ true)).thread;
+        boolean blocked =
+            child != null
+                && child.readState() != ThreadState.RUNNING
+                && inode.writeReplyCount.get() == writeReplyCount;
+        blockedCount = blocked ? blockedCount + 1 : 0;
+        writeReplyCount = blocked ? writeReplyCount : inode.writeReplyCount.get();
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return false;
+  }
+
+  /** Lowers the kernel's size without its lock of the file, until a write completes. */
+  void lowerKernelSizeUntilWrite(Inode inode) {
+    startChild(inode, /* durable= */ false)
+        .lookupReply
+        .completeOnTimeout(
+            Optional.empty(), MAX_POLL_COUNT * POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join()
+        .ifPresent(TrackedReply::awaitApplied);
+  }
+
+  /** Answers a LOOKUP if it is a child's, and returns whether it was. */
+  boolean answerLookup(Request request, String name) {
+    Reset reset = resetsByName.get(name);
+    CallingThread child = request.getThread();
+    if (reset == null || child.uid() != uid || !mount.inodes.retainIfKnown(reset.inode)) {
+      return false;
+    }
+    reset.thread = child;
+    if (reset.durable) {
+      // The kernel then ignores this reply, for which it would wait for the pages of a READ.
+      mount.pageCache.getSession().invalidateAttributes(reset.inode.getId());
+    }
+    try (TrackedReply reply = new TrackedReply(child, CompletableFuture::new)) {
+      reset.lookupReply.complete(Optional.of(reply));
+      if (!request.replyUncachedEntry(mount.createStat(reset.inode))) {
+        mount.inodes.forgetLookups(reset.inode.getId(), 1);
+      }
+    }
+    return true;
+  }
+
+  /** Answers a SETATTR, without a change, if it is a child's. Returns whether it was. */
+  boolean answerSetAttributes(Request request, Inode inode) {
+    Reset reset = resets.get(inode);
+    if (reset == null || !request.getThread().equals(reset.thread)) {
+      return false;
+    }
+    reset.answered = true;
+    mount.pageCache.sendUnconditionalReply(request, inode, inode, request::replyAttributes);
+    return true;
+  }
+
+  private Reset startChild(Inode inode, boolean durable) {
+    Reset reset = new Reset(inode, durable);
+    resetsByName.put(reset.name, reset);
+    Thread.ofPlatform().daemon().start(() -> runChild(reset));
+    return reset;
+  }
+
+  private void runChild(Reset reset) {
+    Inode inode = reset.inode;
+    String[] command = reset.durable ? new String[] {"touch", "-ach"} : new String[] {"readlink"};
+    try {
+      PathCommand.start(mountPoint, List.of(SpatePath.ROOT.resolve(reset.name)), command)
+          .onExit()
+          .join();
+    } catch (IOException e) {
+      LOGGER.warn("cannot run xargs: {}", e.toString());
+    } finally {
+      if (reset.durable && !reset.answered) {
+        // A short READ still lowers the size, unless it overlaps a write.
+        LOGGER.warn("touch did not lower the kernel's size of inode {}", inode.getId());
+        synchronized (inode) {
+          inode.kernelSize.setUpperBound(inode.getAttributes().getSize());
+        }
+      }
+      reset.lookupReply.complete(Optional.empty());
+      resets.remove(inode, reset);
+      resetsByName.remove(reset.name);
+      var _ = mount.pageCache.getSession().invalidateEntry(RecordKeys.ROOT_ID, reset.name);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.spatefs.fuse.libfuse.Callback;
+import io.spatefs.fuse.libfuse.Callback.Member;
+import io.spatefs.fuse.libfuse.CallingThread;
+import io.spatefs.fuse.libfuse.Errno;
+import io.spatefs.fuse.libfuse.ErrnoException;
+import io.spatefs.fuse.libfuse.FileInfo;
+import io.spatefs.fuse.libfuse.Request;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
+
+/** The WRITE request: an append, a write at an offset, or the writeback of a mapping. */
+final class WriteCallbacks {
+  private final MountState mount;
+
+  WriteCallbacks(MountState mount) {
+    this.mount = mount;
+  }
+
+  @Callback(Member.WRITE)
+  void writeFile(
+      Request request, long id, MemorySegment bytes, long size, long offset, FileInfo descriptor)
+      throws IOException {
+    ByteBuffer source = bytes.reinterpret(size).asByteBuffer();
+    FileCallbacks.requireValidSize(offset + size);
+    Descriptor writer = mount.openFiles.getDescriptor(descriptor);
+    if (descriptor.isWriteback()) {
+      mount.mappedWrites.writePages(writer, source, offset);
+    } else if (descriptor.isAppending()) {
+      appendBytes(request.getThread(), writer, source, offset, descriptor);
+    } else {
+      writeBytes(request.getThread(), writer, source, offset, descriptor);
+    }
+    if (!descriptor.isWriteback()) {
+      writer.inode.writeReplyCount.incrementAndGet();
+    }
+    if (!request.replyWrite(size)) {
+      synchronized (writer.inode) {
+        // The kernel has not counted the bytes of a killed caller.
+        writer.inode.kernelSize.lowerSize(0);
+      }
+    }
+  }
+
+  private void writeBytes(
+      CallingThread thread, Descriptor writer, ByteBuffer source, long offset, FileInfo descriptor)
+      throws IOException {
+    Inode inode = writer.inode;
+    Range<Long> range = Range.closedOpen(offset, offset + source.limit());
+    RangeSet<Long> missed = TreeRangeSet.create();
+    Inode.FileEdit edit = file -> file.write(source, offset);
+    synchronized (inode) {
+      if (descriptor.isSynchronous()) {
+        mount.openFiles.publishEdit(writer, thread, edit);
+      } else {
+        mount.openFiles.editFile(writer, thread, edit);
+      }
+      inode.kernelSize.raiseSize(range.upperEndpoint());
+      missed.addAll(inode.bufferedWrites.recordWrite(range, thread.id()));
+      if (!descriptor.isDirectRequest()) {
+        // The copy of a missed page keeps the old bytes, so that they do not count as a store.
+        for (Range<Long> part : missed.complement().subRangeSet(range).asRanges()) {
+          long start = part.lowerEndpoint();
+          ByteBuffer cached =
+              source.slice((int) (start - offset), (int) (part.upperEndpoint() - start));
+          mount.mappedWrites.updateCopies(inode, copies -> copies.recordBytes(cached, start));
+        }
+      }
+    }
+    if (!missed.isEmpty()) {
+      mount.pageCache.dropWrittenPages(
+          inode, missed.span().lowerEndpoint(), missed.span().upperEndpoint());
+    }
+  }
+
+  /** The {@code offset} of an append is the kernel's size. */
+  private void appendBytes(
+      CallingThread thread, Descriptor writer, ByteBuffer source, long offset, FileInfo descriptor)
+      throws IOException {
+    Inode inode = writer.inode;
+    LockBarrier barrier = mount.pageCache.createBarrier(inode);
+    barrier.detectSupport();
+    AppendGate.Part part =
+        new AppendGate.Part(thread, offset, source.limit(), descriptor.isDirectRequest(), barrier);
+    synchronized (inode) {
+      if (!inode.kernelSize.mayAppendAt(offset)) {
+        // The request omits RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
+        throw new ErrnoException(Errno.EOPNOTSUPP);
+      }
+    }
+    Inode.FileEdit edit =
+        file -> {
+          file.append(source);
+          inode.kernelSize.recordAppend(
+              offset + part.length(), inode.findOpener(other -> other.resettingSize).isPresent());
+        };
+    inode.appendGate.runAppend(
+        part,
+        prepareInvalidator(inode, part),
+        continuation -> {
+          AppendGate.Action editor =
+              () -> mount.openFiles.appendBytes(writer, thread, continuation, edit);
+          if (descriptor.isSynchronous() && part.direct()) {
+            mount.openFiles.publishAlone(writer, thread, editor);
+          } else if (descriptor.isSynchronous() && thread.id() != 0) {
+            // The kernel sends an FSYNC from this thread after the last part.
+            inode.runSynchronousEdit(thread, continuation, editor);
+          } else {
+            editor.run();
+          }
+        });
+  }
+
+  /** A buffered append is cached at the kernel's size, which may not become its offset. */
+  private LongConsumer prepareInvalidator(Inode inode, AppendGate.Part part) {
+    if (part.direct()) {
+      return start -> mount.pageCache.getSession().invalidatePages(inode.getId(), start);
+    }
+    long cachedOffset;
+    synchronized (inode) {
+      cachedOffset = inode.bufferedWrites.recordAppend(part.offset(), part.length());
+    }
+    if (cachedOffset >= 0) {
+      inode.appendGate.recordPadding(cachedOffset);
+    }
+    long end = Math.max(cachedOffset + 1, BufferedWrites.roundDown(part.offset() + part.length()));
+    return start -> mount.pageCache.dropWrittenPages(inode, start, Math.max(end, start + 1));
+  }
+}

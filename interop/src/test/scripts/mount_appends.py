@@ -1,0 +1,123 @@
+"""Appends that are synchronous, asynchronous or mixed with other writes."""
+
+import concurrent.futures
+import ctypes
+import errno
+import fcntl
+import os
+import struct
+
+from mount_fixture import run_tests
+from mount_page_cache import PageCacheTest, libc, repeat_in_background
+
+IO_SETUP, IO_GETEVENTS, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 208, 209, 1
+RWF_NOAPPEND = 0x20
+UNMAPPED_ADDRESS = 4096
+MEBIBYTE = 1 << 20
+
+aio_context = ctypes.c_ulong()
+assert libc.syscall(IO_SETUP, 1, ctypes.byref(aio_context)) == 0, "io_setup failed"
+
+
+def submit_write(descriptor, address, length):
+    """Returns the result of one asynchronous write: a byte count, or a negated errno."""
+    control_block = struct.pack("16xHhIQQq16x", IOCB_CMD_PWRITE, 0, descriptor, address, length, 0)
+    count, event = ctypes.c_long(1), (ctypes.c_long * 4)()
+    assert libc.syscall(IO_SUBMIT, aio_context, count, ctypes.byref(ctypes.c_char_p(control_block))) == 1
+    assert libc.syscall(IO_GETEVENTS, aio_context, count, count, event, None) == 1
+    return event[2]
+
+
+def write_asynchronously(descriptor, data):
+    assert submit_write(descriptor, ctypes.cast(data, ctypes.c_void_p).value, len(data)) == len(data)
+
+
+class AppendTest(PageCacheTest):
+    def open_appender(self, flags=0):
+        return self.open_file(self.file, os.O_WRONLY | os.O_APPEND | flags)
+
+    def append_on_other_mount(self, data):
+        with open(self.second / "f", "ab") as file:
+            file.write(data)
+
+    def assert_published(self, expected):
+        self.assertEqual((self.second / "f").read_bytes(), expected)
+
+    def test_synchronous_append_is_published_before_it_returns(self):
+        expected = b"old bytes"
+        for open_flags, write_flags in (os.O_SYNC, 0), (os.O_DSYNC, 0), (0, os.RWF_DSYNC):
+            os.pwritev(self.open_appender(open_flags), [b"!"], 0, write_flags)
+            expected += b"!"
+            self.assert_published(expected)
+
+    def test_asynchronous_write_obeys_sync_flag(self):
+        write_asynchronously(self.open_file(self.file, os.O_RDWR | os.O_DIRECT | os.O_DSYNC), b"new")
+        self.assert_published(b"new bytes")
+
+    def test_synchronous_append_is_not_split(self):
+        def append_records(descriptor, letter):
+            for _ in range(3):
+                os.write(descriptor, letter * 3 * MEBIBYTE)
+
+        os.truncate(self.file, 0)
+        appenders = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            list(threads.map(append_records, appenders, (b"a", b"b")))
+        self.assertRegex(self.file.read_bytes()[MEBIBYTE // 2 :: MEBIBYTE], b"^(aaa|bbb){6}$")
+
+    def test_asynchronous_append_keeps_its_order(self):
+        expected = b"".join(bytes([index]) * MEBIBYTE for index in range(24))
+        write_asynchronously(self.open_appender(os.O_TRUNC), expected)
+        self.assertEqual(self.file.read_bytes()[::4096], expected[::4096])
+
+    def test_asynchronous_appender_does_not_block_publication(self):
+        appender = self.open_appender()
+        for length in 5, 1000:
+            os.fsync(appender)
+            size = (self.second / "f").stat().st_size
+            with repeat_in_background(lambda: write_asynchronously(appender, b"x" * length)):
+                self.wait_until(lambda: (self.second / "f").stat().st_size > size)
+
+    def test_failed_asynchronous_append_keeps_other_append(self):
+        appender = self.open_appender()
+        self.append_on_other_mount(b"!")
+        self.assertEqual(submit_write(appender, UNMAPPED_ADDRESS, 10), -errno.EFAULT)
+        self.assert_published(b"old bytes!")
+
+    def test_failed_direct_write_keeps_other_append(self):
+        writer = self.open_file(self.file, os.O_WRONLY | os.O_DIRECT)
+        self.append_on_other_mount(b"!")
+        self.assertEqual(libc.write(writer, ctypes.c_void_p(UNMAPPED_ADDRESS), 4096), -1)
+        self.assert_published(b"old bytes!")
+
+    def test_append_after_write_keeps_other_append(self):
+        writer, appender = self.open_file(self.file, os.O_WRONLY), self.open_appender()
+        self.append_on_other_mount(b"1")
+        os.write(writer, b"new")
+        os.write(appender, b"2")
+        os.fsync(appender)
+        self.assert_published(b"new bytes12")
+
+    def test_noappend_write_is_not_appended(self):
+        appender = self.open_appender()
+        os.write(appender, b"!")
+        self.assert_errno(errno.EOPNOTSUPP, os.pwritev, appender, [b"X"], 0, RWF_NOAPPEND)
+        self.assertEqual(self.file.read_bytes(), b"old bytes!")
+
+    def test_appends_succeed_during_truncating_opens(self):
+        appender = self.open_appender()
+        with repeat_in_background(lambda: self.assertEqual(os.write(appender, b"line\n"), 5)):
+            for directory in (self.first, self.second) * 10:
+                os.close(os.open(directory / "f", os.O_WRONLY | os.O_TRUNC))
+
+    def test_cached_reader_sees_final_offsets_if_fcntl_sets_append_flag(self):
+        reader, appender = self.open_file(self.file, os.O_RDWR), self.open_file(self.file, os.O_WRONLY)
+        fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
+        self.assertEqual(os.read(reader, 9), b"old bytes")
+        self.append_on_other_mount(b"1")
+        os.write(appender, b"2")
+        self.assertEqual(os.read(reader, 1), b"1")
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,121 @@
+"""Calls that overlap a change of the kernel's pages, size or link count. Each test repeats its race."""
+
+import ctypes
+import fcntl
+import os
+import time
+
+from mount_fixture import run_in_child, run_tests
+from mount_page_cache import PAGE_BYTES, PageCacheTest, libc, map_shared, repeat_in_background
+
+DURATION_SECONDS = float(os.environ.get("RACE_SECONDS", 4))
+
+
+def count_until_deadline():
+    deadline = time.monotonic() + DURATION_SECONDS
+    index = 1
+    while time.monotonic() < deadline:
+        yield index
+        index += 1
+
+
+def store_bytes(mapping, offset, value, length):
+    """Unlike an assignment, this releases the interpreter's lock during the page fault."""
+    libc.memset(ctypes.byref(ctypes.c_char.from_buffer(mapping, offset)), value, length)
+
+
+class RaceTest(PageCacheTest):
+    def test_read_into_mapping_survives_invalidation(self):
+        row = os.urandom(256 * PAGE_BYTES)
+        (self.second / "input").write_bytes(row)
+        output = self.open_file(self.file, os.O_RDWR)
+        for flags in os.O_RDONLY, os.O_RDWR:
+            source = self.open_file(self.first / "input", flags)
+            os.ftruncate(output, 0)
+            os.ftruncate(output, 4 * len(row))
+            with map_shared(output, 4 * len(row)) as mapping:
+                with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
+                    for offset in range(0, len(mapping), len(row)):
+                        self.assertEqual(os.preadv(source, [mapping[offset : offset + len(row)]], 0), len(row))
+            os.fsync(output)
+            self.assertEqual((self.second / "f").read_bytes().count(row), 4)
+
+    def test_write_survives_stores_to_its_page(self):
+        self.file.write_bytes(bytes(PAGE_BYTES))
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        # Mapping a descriptor that bypasses the page cache drops the file's pages.
+        direct = self.open_file(self.file, os.O_RDWR | os.O_APPEND)
+
+        def drop_pages():
+            with map_shared(direct, PAGE_BYTES):
+                pass
+
+        def write_records():
+            for index in count_until_deadline():
+                os.pwrite(descriptor, b"%08d" % index, 100)
+                self.assertEqual(os.pread(descriptor, 8, 100), b"%08d" % index)
+
+        with map_shared(descriptor, PAGE_BYTES) as mapping:
+            with repeat_in_background(lambda: store_bytes(mapping, 4000, 1, 1), drop_pages, lambda: os.fstat(descriptor)):
+                run_in_child(write_records)
+
+    def test_touch_keeps_stores_to_grown_file(self):
+        record_bytes = 1000
+        os.truncate(self.file, 0)
+        descriptor, extender = self.open_on_both_mounts()
+
+        def fill_records():
+            with map_shared(descriptor, 1 << 30) as mapping:
+                for index in count_until_deadline():
+                    os.ftruncate(extender, index * record_bytes)
+                    self.assertEqual(os.fstat(descriptor).st_size, index * record_bytes)
+                    store_bytes(mapping, (index - 1) * record_bytes, 1, record_bytes)
+
+        with repeat_in_background(lambda: os.utime(descriptor)):
+            run_in_child(fill_records)
+        os.fsync(descriptor)
+        self.assertEqual((self.second / "f").read_bytes().count(0), 0)
+
+    def test_link_succeeds_while_file_grows(self):
+        descriptor, extender = self.open_on_both_mounts()
+        with repeat_in_background(
+            lambda: os.ftruncate(extender, os.fstat(extender).st_size + 1000), lambda: os.fstat(descriptor)
+        ):
+            for _ in count_until_deadline():
+                os.link(self.file, self.first / "link")
+                os.unlink(self.first / "link")
+        self.assertEqual(self.file.stat().st_nlink, 1)
+
+    def test_reader_gets_no_zeros_during_truncations(self):
+        self.file.write_bytes(b"")
+        readers = [self.open_file(self.file, flags) for flags in (os.O_RDONLY, os.O_RDWR)]
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
+
+        def truncate_file():
+            for directory in self.first, self.second:
+                os.truncate(directory / "f", 0)
+                time.sleep(0.05)
+
+        with repeat_in_background(lambda: os.write(appender, b"x" * 200), truncate_file):
+            for index in count_until_deadline():
+                self.assertEqual(os.pread(readers[index % 2], 1 << 20, 0).count(0), 0)
+
+    def test_read_under_lock_ends_at_shorter_size(self):
+        reader, writer = self.open_on_both_mounts()
+        for size in 600_000, 156_994:
+            os.ftruncate(writer, size)
+            fcntl.flock(reader, fcntl.LOCK_EX)
+            self.assertEqual(read_cached_size(reader), size)
+            fcntl.flock(reader, fcntl.LOCK_UN)
+
+
+def read_cached_size(descriptor):
+    """Returns the size at which the kernel ends reads and mappings, without a request to the mount."""
+    empty_path_and_dont_sync, statx_size = 0x1000 | 0x4000, 0x200
+    result = (ctypes.c_uint64 * 32)()
+    assert libc.statx(descriptor, b"", empty_path_and_dont_sync, statx_size, result) == 0
+    return result[5]
+
+
+if __name__ == "__main__":
+    run_tests()
