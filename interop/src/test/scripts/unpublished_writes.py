@@ -94,10 +94,13 @@ class UnpublishedWritesTest(MountTest):
         self.assertEqual(other.read_bytes(), b"old", "the refused truncation has taken effect")
 
     def test_audit_log_names_each_writer(self):
+        def is_commit(line):
+            return "COMMIT_CONTENT" in line and '"status":"OK"' in line and '"repeated"' not in line
+
         def list_committers():
             lines = (line for log in AUDIT_DIRECTORY.iterdir() for line in log.read_text().splitlines(True))
             lines = (line for line in lines if self.first.name in line and line.endswith("\n"))
-            return [int(json.loads(line)["user"]) for line in sorted(lines) if "COMMIT_CONTENT" in line]
+            return [int(json.loads(line)["user"]) for line in sorted(lines) if is_commit(line)]
 
         def assert_last_committers(*expected):
             with run_as(ROOT):

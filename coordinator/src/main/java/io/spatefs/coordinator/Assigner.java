@@ -188,6 +188,7 @@ final class Assigner {
         .setPool(controller.createPoolStatus())
         .setStartingInstanceCount(controller.countStartingInstances())
         .addAllUnavailableInvokerAddresses(platform.listUnavailableInvokers())
+        .addAllFailingInvokerAddresses(controller.getFailingInvokerAddresses())
         .setOperationsPerSecond(
             members.stream().mapToDouble(member -> member.getLoad().operationRate()).sum())
         .setTableVersion(publisher.getView().getVersion())

@@ -18,6 +18,7 @@ import io.spatefs.protocol.wire.CoordinatorHeartbeat;
 import io.spatefs.protocol.wire.CoordinatorMessage;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Grant;
+import io.spatefs.protocol.wire.InstanceState;
 import io.spatefs.protocol.wire.Renewal;
 import java.time.Duration;
 import java.util.List;
@@ -227,6 +228,10 @@ public final class Coordinator {
         .setFleetTimeMicros(time.getFleetTimeMicros())
         .setWallClockMicros(time.getWallClockMicros())
         .setFromAssigner(election.isAssigner())
+        .setExitRequested(
+            election.isAssigner()
+                && instance != null
+                && instance.getState() == InstanceState.STOPPING)
         .setTableRequested(needsTable && publisher.tryRequestTable(renewal.getTableVersion()));
     respond.accept(CoordinatorMessage.newBuilder().setGrant(grant));
   }

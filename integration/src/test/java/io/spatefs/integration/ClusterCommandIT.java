@@ -67,6 +67,12 @@ class ClusterCommandIT {
         URI.create("//" + cluster.listProcesses(Role.COORDINATOR).getLast().getAddress()).getPort();
     try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       runCluster("up").assertError("cannot listen on 127.0.0.1:" + port);
+      assertThat(cluster.findAllProcesses()).isEmpty();
+      runCluster("up", "--store-only").requireOutput();
+      List<ProcessHandle> storeNodes = cluster.findAllProcesses();
+      runCluster("up").assertError("cannot listen on 127.0.0.1:" + port);
+      assertThat(cluster.findAllProcesses()).containsExactlyInAnyOrderElementsOf(storeNodes);
+      runCluster("down").requireOutput();
     }
     runCluster("up", "--set=partition.count=64")
         .assertError("formatted with partition.count 8192, not 64");

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
+import io.spatefs.platform.local.Role;
+import io.spatefs.platform.local.RoleProcess;
 import io.spatefs.protocol.config.Setting;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +46,12 @@ class SparePoolIT {
           .contains("PASSED");
       assertThat(listPids(getStatus(cluster).get("instances"))).contains(sparePid);
 
+      RoleProcess invoker = cluster.listProcesses(Role.INVOKER).getFirst();
+      waitForSuspendedPid(cluster);
+      invoker.stop();
       List<ProcessHandle> oldProcesses = cluster.findNamenodes();
+      // The command starts before the invoker has reported its spare again.
+      invoker.start();
       Cli.runInProcess(cluster, "cluster", "replace-instances").requireOutput();
       waitForSuspendedPid(cluster);
       await().until(() -> oldProcesses.stream().noneMatch(ProcessHandle::isAlive));

@@ -203,10 +203,12 @@ public final class Namenode implements Network.Handler, Lease.Listener {
       try {
         principal = principal.delegation().authorizeRequest(request);
       } catch (AuthenticationException e) {
-        responder.accept(
+        ClientReply.Builder refusal =
             ClientReply.newBuilder()
                 .setStatus(Status.PERMISSION_DENIED)
-                .setMessage(String.valueOf(e.getMessage())));
+                .setMessage(String.valueOf(e.getMessage()));
+        components.procedures.auditRefusal(request, principal, refusal);
+        responder.accept(refusal);
         return;
       }
     }

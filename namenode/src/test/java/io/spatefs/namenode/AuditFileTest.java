@@ -2,11 +2,13 @@ package io.spatefs.namenode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.namenode.procedure.AuditLog;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.NewEntry;
@@ -29,10 +31,13 @@ class AuditFileTest {
             .setSequence(7)
             .setCreate(CreateRequest.newBuilder().setEntry(NewEntry.newBuilder().setMode(0640)))
             .build();
+    var event =
+        new AuditLog.Event(
+            1_000_000, user, request, true, ClientReply.newBuilder().setStatus(Status.OK));
     try (NettyRuntime loop =
         NettyRuntime.createClient(Settings.DEFAULTS, ClusterSecret.generate())) {
       AuditFile log = new AuditFile(loop, directory, 1);
-      loop.runAndWait(() -> log.record(1_000_000, user, request, true, Status.OK));
+      loop.runAndWait(() -> log.record(event, AuditLog.Stage.COMPLETED));
       // Queued behind the flush.
       loop.runAndWait(() -> {});
     }

@@ -127,6 +127,11 @@ final class StatusAssembler {
     fleet
         .getUnavailableInvokerAddressesList()
         .forEach(address -> problems.add("invoker " + address + " is unavailable"));
+    fleet
+        .getFailingInvokerAddressesList()
+        .forEach(
+            address ->
+                problems.add("invoker " + address + " failed to start an instance; see its logs"));
     // A client's clock is not the cluster's problem, and would make "status --wait" fail.
     fleet.getOutlyingClocksList().stream()
         .filter(clock -> clock.getSource() != ClockOffset.Source.CLIENT)

@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
  * renewals, and repeats what had no effect.
  */
 public interface FunctionPlatform {
-  /** Returns the most instances that can exist at once, the running ones included. */
+  /** Returns the most instances that the reachable machines can have, the running ones included. */
   int getCapacity();
 
   /** Returns the number of instances beyond which more of them add no CPU. */

@@ -58,12 +58,18 @@ public final class InvokerPool implements FunctionPlatform {
 
   @Override
   public int getCapacity() {
-    return invokers.stream().mapToInt(invoker -> invoker.state.getCapacity()).sum();
+    return invokers.stream()
+        .filter(invoker -> invoker.available)
+        .mapToInt(invoker -> invoker.state.getCapacity())
+        .sum();
   }
 
   @Override
   public int getCoreCount() {
-    return invokers.stream().mapToInt(invoker -> invoker.state.getCoreCount()).sum();
+    return invokers.stream()
+        .filter(invoker -> invoker.available)
+        .mapToInt(invoker -> invoker.state.getCoreCount())
+        .sum();
   }
 
   @Override
@@ -231,6 +237,10 @@ public final class InvokerPool implements FunctionPlatform {
     public void onClose(Connection closed) {
       connection = null;
       available = false;
+      // Running instances outlive their invoker, but queued starts do not.
+      List<InstanceProcess> started =
+          state.getInstancesList().stream().filter(process -> process.getPid() != 0).toList();
+      state = state.toBuilder().clearInstances().addAllInstances(started).build();
     }
   }
 }

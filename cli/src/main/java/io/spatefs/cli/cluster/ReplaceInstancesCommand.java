@@ -8,6 +8,8 @@ import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Spec;
 final class ReplaceInstancesCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
+
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin ConfigOptions config = new ConfigOptions();
 
@@ -41,28 +45,47 @@ final class ReplaceInstancesCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
     try (ControlClient control = new ControlClient(config.loadSettings())) {
-      Set<Long> oldIds = listInstanceIds(control);
+      FleetStatus status = control.getStatus();
+      // A starting instance may have the old code or settings, but has no id in the status yet.
+      while (status.getStartingInstanceCount() > 0
+          && System.nanoTime() - startNanos < START_TIMEOUT.toNanos()) {
+        Thread.sleep(POLL_INTERVAL);
+        status = control.getStatus();
+      }
+      Set<Long> oldIds = new HashSet<>(listInstanceIds(status));
       int remainingCount = oldIds.size();
-      while (remainingCount > 0) {
+      List<String> unknownAddresses = listInvokersWithUnknownSpares(status);
+      while (remainingCount > 0 || !unknownAddresses.isEmpty()) {
         // Repeated, because a newly elected assigner does not know of the request.
         control.expireInstances(oldIds);
-        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
           throw new TimeoutException(
-              remainingCount
-                  + " of "
-                  + oldIds.size()
-                  + " old instances are still running; see 'spate status'");
+              remainingCount == 0
+                  ? "the unavailable invokers " + unknownAddresses + " may have old spares"
+                  : remainingCount
+                      + " of "
+                      + oldIds.size()
+                      + " old instances are still running; see 'spate status'");
         }
         Thread.sleep(POLL_INTERVAL);
-        remainingCount = Sets.intersection(oldIds, listInstanceIds(control)).size();
+        status = control.getStatus();
+        if (!status.getUnavailableInvokerAddressesList().containsAll(unknownAddresses)) {
+          oldIds.addAll(listInstanceIds(status));
+        }
+        unknownAddresses = listInvokersWithUnknownSpares(status);
+        remainingCount = Sets.intersection(oldIds, listInstanceIds(status)).size();
       }
       spec.commandLine().getOut().println("Replaced " + oldIds.size() + " instances.");
     }
     return ExitCode.OK;
   }
 
-  private static Set<Long> listInstanceIds(ControlClient control) throws IOException {
-    FleetStatus status = control.getStatus();
+  /** The status omits the spares of an unavailable invoker. */
+  private static List<String> listInvokersWithUnknownSpares(FleetStatus status) {
+    return status.getPool().getEnabled() ? status.getUnavailableInvokerAddressesList() : List.of();
+  }
+
+  private static Set<Long> listInstanceIds(FleetStatus status) {
     return Stream.concat(
             status.getInstancesList().stream().map(InstanceStatus::getInstanceId),
             status.getPool().getSparesList().stream().map(InstanceProcess::getInstanceId))

@@ -2,6 +2,8 @@ package io.spatefs.cli.security;
 
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Token;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,15 +77,20 @@ public final class TokenCommand {
             spec.commandLine(),
             "--groups does not apply to --mount, which uses each caller's groups");
       }
-      ClusterSecret secret = ClusterSecret.read(config.loadSettings().getPath(Setting.SECRET_FILE));
+      Settings settings = config.loadSettings();
+      ClusterSecret secret = ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
       if (Files.exists(outputFile)) {
         // Throws for any other content, such as the cluster secret.
         Token.read(outputFile);
       }
+      // Tokens expire by the coordinators' median. Without a cluster, the local clock stands for
+      // it.
+      Duration localLifetime = findMedianOffset(settings).map(lifetime::plus).orElse(lifetime);
       Token token =
           mount
-              ? secret.issueMountToken(user, superuser, lifetime)
-              : secret.issueToken(user, groups == null ? List.of() : groups, superuser, lifetime);
+              ? secret.issueMountToken(user, superuser, localLifetime)
+              : secret.issueToken(
+                  user, groups == null ? List.of() : groups, superuser, localLifetime);
       token.write(outputFile);
       spec.commandLine()
           .getOut()
@@ -91,6 +99,15 @@ public final class TokenCommand {
               token.getClaims().getId(),
               user,
               Instant.ofEpochMilli(token.getClaims().getExpiryMillis()));
+    }
+
+    private static Optional<Duration> findMedianOffset(Settings settings) {
+      if (!settings.isSet(Setting.COORDINATOR_ADDRESSES)) {
+        return Optional.empty();
+      }
+      try (ControlClient control = new ControlClient(settings)) {
+        return control.findMedianOffset();
+      }
     }
   }
 

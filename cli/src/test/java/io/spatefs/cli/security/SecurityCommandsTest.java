@@ -3,13 +3,21 @@ package io.spatefs.cli.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.cli.SpateCommand;
+import io.spatefs.platform.local.FreeAddresses;
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.Token;
+import io.spatefs.protocol.transport.NettyRuntime;
+import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,5 +93,42 @@ class SecurityCommandsTest {
         .isNotZero();
     assertThat(runCommand("token", "revoke", "ada", secretOption)).isNotZero();
     assertThat(secretFile).hasContent(expected);
+  }
+
+  /** Any account that can open the lock file could block all revocations. */
+  @Test
+  void updateLeavesOnlyOwnerOnlyFiles() throws IOException {
+    assertThat(runCommand("secret", "rotate", secretOption)).isZero();
+    try (var files = Files.newDirectoryStream(secretFile.resolveSibling(""))) {
+      for (Path file : files) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+            .isEqualTo("rw-------");
+      }
+    }
+  }
+
+  @Test
+  void lifetimeCountsFromTheCoordinatorsMedian() {
+    Instant median = Instant.now().minus(Duration.ofDays(365));
+    Envelope.Builder reply = Envelope.newBuilder();
+    reply
+        .getCoordinatorBuilder()
+        .getHeartbeatBuilder()
+        .setMinMedianMicros(median.toEpochMilli() * 1_000);
+    String address = FreeAddresses.findLoopbackAddress();
+    try (NettyRuntime coordinator =
+        NettyRuntime.createOperator(Settings.DEFAULTS.with(Setting.SECRET_FILE, secretFile))) {
+      coordinator.listen(address, (connection, call) -> connection.reply(call.getCallId(), reply));
+      runCommand(
+          "token",
+          "issue",
+          "ada",
+          "--lifetime=1h",
+          "--output=" + tokenFile,
+          secretOption,
+          "--set=coordinator.addresses=" + address);
+    }
+    assertThat(Instant.ofEpochMilli(Token.read(tokenFile).getClaims().getExpiryMillis()))
+        .isBetween(median.plus(Duration.ofMinutes(59)), median.plus(Duration.ofMinutes(61)));
   }
 }

@@ -199,7 +199,9 @@ final class Discovery {
     addresses.clear();
     addresses.addAll(reply.getAddressesList());
     view.getTable().getInstancesList().forEach(instance -> addresses.add(instance.getAddress()));
-    if (!addresses.isEmpty()) {
+    // A namenode without a lease may be cut off from the coordinators, and so never learn a new
+    // table.
+    if (!addresses.isEmpty() && !reply.getLeaseLapsed()) {
       unansweredCount = 0;
     }
     nextQueryNanos = query.startNanos + drawIntervalNanos();

@@ -20,6 +20,9 @@ public final class Session {
   /** Bounds the restarts of {@link #mkdirs} if another client keeps deleting the ancestors. */
   private static final int MAX_MKDIRS_CONFLICT_COUNT = 16;
 
+  /** What the envelope and the fields of an attempt add to a request. */
+  private static final int MAX_ATTEMPT_OVERHEAD_BYTES = 128;
+
   private final ClientCore core;
   private final Router router;
   private final long sessionId;
@@ -95,18 +98,24 @@ public final class Session {
   private Call startCall(
       ClientRequest.Builder request, Call.Origin origin, Consumer<ClientReply> callback) {
     Call call = new Call(core, router, request, origin, callback);
+    int byteCount = request.build().getSerializedSize();
+    int maxBytes = core.network.getMaxRequestBytes() - MAX_ATTEMPT_OVERHEAD_BYTES;
     if (core.isClosed()) {
       Status status = origin == Call.Origin.NEW ? Status.UNAVAILABLE : Status.OUTCOME_UNKNOWN;
-      core.loop.execute(
-          () ->
-              callback.accept(
-                  ClientReply.newBuilder()
-                      .setStatus(status)
-                      .setMessage("the client is closed")
-                      .build()));
+      refuseCall(callback, status, "the client is closed");
+    } else if (origin != Call.Origin.RESUMED && byteCount > maxBytes) {
+      refuseCall(
+          callback,
+          Status.INVALID_ARGUMENT,
+          "the request has " + byteCount + " bytes; the limit is " + maxBytes);
     } else {
       call.start();
     }
     return call;
+  }
+
+  private void refuseCall(Consumer<ClientReply> callback, Status status, String message) {
+    ClientReply refusal = ClientReply.newBuilder().setStatus(status).setMessage(message).build();
+    core.loop.execute(() -> callback.accept(refusal));
   }
 }

@@ -34,6 +34,10 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
   final Set<String> frozenAddresses = new HashSet<>();
   final Set<String> killedAddresses = new HashSet<>();
   final Set<String> lapsedAddresses = new HashSet<>();
+
+  /** The namenodes that know only the first table. */
+  final Set<String> staleAddresses = new HashSet<>();
+
   Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
   @Nullable String refusal;
   Duration latency = Duration.ofMillis(1);
@@ -78,11 +82,16 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
     return new ScriptedConnection(address, handler);
   }
 
+  @Override
+  public int getMaxRequestBytes() {
+    return 64 << 10;
+  }
+
   private long getServerMicros() {
     return SERVER_EPOCH_MICROS + clockErrorMicros + getMonotonicNanos() / 1_000;
   }
 
-  private RoutingReply.Builder answerRouting(RoutingRequest request) {
+  private RoutingReply.Builder answerRouting(RoutingRequest request, int knownOwnerIndex) {
     var reply =
         RoutingReply.newBuilder()
             .setPartitionCount(PARTITION_COUNT)
@@ -92,9 +101,9 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
     }
     var table =
         RoutingTable.newBuilder()
-            .setVersion(ownerIndex + 1L)
+            .setVersion(knownOwnerIndex + 1L)
             .addRunLengths(PARTITION_COUNT)
-            .addRunOwners(ownerIndex + 1);
+            .addRunOwners(knownOwnerIndex + 1);
     for (String address : NAMENODES) {
       table.addInstances(
           RoutedInstance.newBuilder().setAddress(address).setInstanceId(address.hashCode()));
@@ -141,7 +150,9 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
         coordinatorQueryCount += address.equals(COORDINATOR) ? 1 : 0;
         deliverReply(
             reply.setRoutingReply(
-                answerRouting(request.getRoutingRequest())
+                answerRouting(
+                        request.getRoutingRequest(),
+                        staleAddresses.contains(address) ? 0 : ownerIndex)
                     .setLeaseLapsed(lapsedAddresses.contains(address))));
       }
     }

@@ -378,4 +378,37 @@ class SessionTest {
         .containsExactly(0, 2, 0);
     assertThat(outcomes).containsExactly(Status.OK);
   }
+
+  @Test
+  void leavesANamenodeThatIsCutOffFromTheCoordinators() {
+    Session session = core.openSession(ClientMode.DIRECT);
+    createFile(session);
+    cluster.advanceMillis(100);
+    String isolatedAddress = cluster.getOwner();
+    cluster.lapsedAddresses.addAll(ScriptedCluster.NAMENODES);
+    cluster.staleAddresses.addAll(ScriptedCluster.NAMENODES);
+    cluster.replaceOwner();
+    int queryCount = cluster.coordinatorQueryCount;
+    cluster.script =
+        attempt ->
+            attempt.reply(
+                cluster.coordinatorQueryCount > queryCount
+                        && !attempt.address().equals(isolatedAddress)
+                    ? Status.OK
+                    : Status.UNAVAILABLE);
+    createFile(session);
+    cluster.advanceMillis(3_000);
+    assertThat(outcomes).containsExactly(Status.OK, Status.OK);
+  }
+
+  @Test
+  void oversizedRequestIsRefusedWithoutAnAttempt() {
+    core.openSession(ClientMode.DIRECT)
+        .execute(
+            Requests.setAttributes(PATH, update -> update.setOwner("x".repeat(70_000))),
+            this::recordOutcome);
+    cluster.advanceMillis(100);
+    assertThat(outcomes).containsExactly(Status.INVALID_ARGUMENT);
+    assertThat(cluster.attempts).isEmpty();
+  }
 }

@@ -185,6 +185,11 @@ public final class Autoscaler {
     if (resources.starved() && demand.instanceCount > coreCount) {
       demand =
           new Demand(coreCount, demand.cause + ", limited to the core count because CPU is short");
+    } else if (computeWindowMedian(0, FleetSample::queueingDelayMicros) > targetDelayMicros) {
+      // Growth must stop before starvation, because the instances that are starting add to it.
+      demand =
+          new Demand(
+              Math.min(demand.instanceCount, Math.max(coreCount, desiredCount)), demand.cause);
     }
     if (clampToLimits(demand.instanceCount) > desiredCount
         && samples.stream().anyMatch(this::isStoreBottleneck)) {

@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -120,6 +121,10 @@ public final class FleetController {
     return pool.completeResumptions();
   }
 
+  public Set<String> getFailingInvokerAddresses() {
+    return processes.getFailingAddresses();
+  }
+
   public PoolStatus createPoolStatus() {
     return pool.createStatus();
   }
@@ -190,8 +195,10 @@ public final class FleetController {
     pool.updateStates();
     pool.updateSize(desiredCount, limits);
     List<Instance> active = new ArrayList<>(fleet.listInstances(InstanceState.ACTIVE));
+    // Evaluated once, because a lifetime can end during the sort.
+    Set<Instance> expired = active.stream().filter(this::isExpired).collect(Collectors.toSet());
     active.sort(
-        Comparator.comparing((Instance instance) -> !isExpired(instance))
+        Comparator.comparing((Instance instance) -> !expired.contains(instance))
             .thenComparingLong(
                 instance -> -Math.round(instance.getQueueingDelay().getSmoothedMicros() / 1_000))
             .thenComparingDouble(instance -> instance.getLoad().operationRate()));
@@ -209,15 +216,24 @@ public final class FleetController {
             + (int) Math.ceil(MAX_REPLACED_FRACTION * limits.getMaxInstances());
     long missingCount = (long) desiredCount - active.size() - countStartingInstances();
     boolean satisfied = addInstances(missingCount, replacedCount, maxProcessCount);
-    if (!satisfied
-        && replacedCount > 0
-        && active.size() > 1
-        && active.size() == platform.getCapacity()) {
-      // The replacement cannot come first on a full platform.
-      fleet.changeState(active.getFirst(), InstanceState.DRAINING);
+    if (!satisfied && replacedCount > 0 && active.size() > 1) {
+      drainIfPlatformIsFull(active);
     }
     fleet.getInstances().forEach(instance -> advanceShutdown(instance, ownerIds));
     pool.refillPool(maxProcessCount);
+  }
+
+  /** The replacement cannot come first if {@code active} instances fill all reachable machines. */
+  private void drainIfPlatformIsFull(List<Instance> active) {
+    Set<Long> reachableIds = processes.listReachableIds();
+    List<Instance> reachable =
+        active.stream().filter(instance -> reachableIds.contains(instance.getId())).toList();
+    if (reachable.size() >= platform.getCapacity()) {
+      reachable.stream()
+          .filter(this::isExpired)
+          .findFirst()
+          .ifPresent(instance -> fleet.changeState(instance, InstanceState.DRAINING));
+    }
   }
 
   /**

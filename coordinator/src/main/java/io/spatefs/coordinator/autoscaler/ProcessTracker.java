@@ -4,10 +4,12 @@ import io.spatefs.coordinator.RunningClock;
 import io.spatefs.coordinator.fleet.Fleet;
 import io.spatefs.coordinator.fleet.Instance;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.platform.Host;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,6 +34,9 @@ final class ProcessTracker {
   /** Applies while a replacement waits for room. A shorter pause ends before one could serve. */
   private static final Duration EARLY_KILL_DELAY = Duration.ofSeconds(3);
 
+  /** After a failed start, other hosts are preferred for this long. */
+  private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
+
   private record Silence(long sinceNanos, boolean starting) {}
 
   private final EventLoop loop;
@@ -39,6 +44,12 @@ final class ProcessTracker {
   private final Fleet fleet;
   private final FunctionPlatform platform;
   private final Map<Long, Silence> silences = new LinkedHashMap<>();
+
+  /** The invoker's address of each requested instance that has not renewed yet. */
+  private final Map<Long, String> startAddresses = new LinkedHashMap<>();
+
+  /** The time of the last start of each invoker, if that has failed. */
+  private final Map<String, Long> failureNanos = new LinkedHashMap<>();
 
   ProcessTracker(EventLoop loop, RunningClock clock, Fleet fleet, FunctionPlatform platform) {
     this.loop = loop;
@@ -62,6 +73,20 @@ final class ProcessTracker {
       silences.put(instanceId, new Silence(clock.getNanos(), true));
     }
     return accepted;
+  }
+
+  /** Requests an instance on {@code host}, and returns whether the platform accepted that. */
+  boolean requestStart(long instanceId, Host host, boolean train) {
+    boolean accepted = platform.startInstance(instanceId, host, train);
+    if (accepted) {
+      startAddresses.put(instanceId, host.address());
+    }
+    return accepted;
+  }
+
+  /** Returns the addresses of the invokers whose last start ended without a first renewal. */
+  Set<String> getFailingAddresses() {
+    return Collections.unmodifiableSet(failureNanos.keySet());
   }
 
   /** Omits spares. */
@@ -115,6 +140,7 @@ final class ProcessTracker {
   /** Forgets the observations of an earlier term as the assigner. */
   void clear() {
     silences.clear();
+    startAddresses.clear();
   }
 
   void checkProcesses() {
@@ -138,6 +164,24 @@ final class ProcessTracker {
             entry ->
                 !listedIds.contains(entry.getKey())
                     && clock.hasElapsed(entry.getValue().sinceNanos, LISTING_TIMEOUT));
-    fleet.getStartingSpareIds().retainAll(streamStartingIds().collect(Collectors.toSet()));
+    Set<Long> startingIds = streamStartingIds().collect(Collectors.toSet());
+    fleet.getStartingSpareIds().retainAll(startingIds);
+    recordStartResults(startingIds);
+  }
+
+  private void recordStartResults(Set<Long> startingIds) {
+    startAddresses.forEach(
+        (instanceId, address) -> {
+          if (fleet.findInstance(instanceId) != null) {
+            failureNanos.remove(address);
+          } else if (!startingIds.contains(instanceId)) {
+            failureNanos.put(address, clock.getNanos());
+          }
+        });
+    startAddresses.keySet().retainAll(startingIds);
+    failureNanos.values().removeIf(nanos -> clock.hasElapsed(nanos, FAILURE_RETENTION));
+    // An unavailable invoker is reported as such, and its successor starts afresh.
+    platform.listUnavailableInvokers().forEach(failureNanos::remove);
+    startAddresses.values().removeAll(platform.listUnavailableInvokers());
   }
 }

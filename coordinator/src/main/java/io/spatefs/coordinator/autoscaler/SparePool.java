@@ -70,6 +70,7 @@ final class SparePool {
   private int size;
 
   private int desiredCount;
+  private boolean enabled;
   private OptionalLong lastBusyNanos = OptionalLong.empty();
 
   SparePool(
@@ -100,6 +101,7 @@ final class SparePool {
             + limits.getMaxInstances() / INSTANCES_PER_RESERVE_SPARE;
     int defaultSize =
         (int) Math.min(usableCount, platform.getCoreCount() / HostUsage.CORES_PER_BUSY_INSTANCE);
+    enabled = configuredSize.orElse((int) usableCount) > 0;
     size = platform.listHosts().isEmpty() ? 0 : configuredSize.orElse(defaultSize);
     desiredCount =
         Math.min(
@@ -253,12 +255,15 @@ final class SparePool {
     }
     return hosts.stream()
         .filter(usage -> usage.host().acceptsStart())
-        .min(HostUsage.SERVICE_ORDER.thenComparing(HostUsage.SPARE_ORDER))
+        .min(
+            Comparator.comparing((HostUsage usage) -> isFailing(usage.host()))
+                .thenComparing(HostUsage.SERVICE_ORDER)
+                .thenComparing(HostUsage.SPARE_ORDER))
         .filter(
             usage ->
                 processes.startInstance(
                     id ->
-                        platform.startInstance(
+                        processes.requestStart(
                             id, usage.host(), size > 0 && !isBusy() && usage.allowsTraining())))
         .isPresent();
   }
@@ -271,7 +276,7 @@ final class SparePool {
             usage ->
                 processes.startInstance(
                     id ->
-                        platform.startInstance(id, usage.host(), true)
+                        processes.requestStart(id, usage.host(), true)
                             && fleet.getStartingSpareIds().add(id)))
         .isPresent();
   }
@@ -319,7 +324,8 @@ final class SparePool {
   private List<HostUsage> measureHosts() {
     List<Host> hosts = platform.listHosts();
     Set<String> avoidedNames = avoidedHosts.get();
-    Predicate<Host> avoided = host -> avoidedNames.contains(RoutingView.getHost(host.address()));
+    Predicate<Host> avoided =
+        host -> isFailing(host) || avoidedNames.contains(RoutingView.getHost(host.address()));
     boolean busy = isBusy();
     boolean allAvoided = hosts.stream().allMatch(avoided);
     return hosts.stream()
@@ -327,13 +333,19 @@ final class SparePool {
         .toList();
   }
 
+  private boolean isFailing(Host host) {
+    return processes.getFailingAddresses().contains(host.address());
+  }
+
   PoolStatus createStatus() {
-    PoolStatus.Builder status = PoolStatus.newBuilder().setDesiredCount(desiredCount);
+    PoolStatus.Builder status =
+        PoolStatus.newBuilder().setDesiredCount(desiredCount).setEnabled(enabled);
     for (InstanceProcess process : platform.listReachableInstances()) {
       Instance instance = fleet.findInstance(process.getInstanceId());
-      if (instance == null
-          ? fleet.getStartingSpareIds().contains(process.getInstanceId())
-          : instance.isSpare()) {
+      if (process.getSuspended()
+          || (instance == null
+              ? fleet.getStartingSpareIds().contains(process.getInstanceId())
+              : instance.isSpare())) {
         status.addSpares(process);
       }
     }

@@ -41,6 +41,9 @@ public final class Fleet {
   /** Above this, an event loop is delayed by its own work. */
   private static final double MAX_STARVED_UTILIZATION = 0.5;
 
+  /** A longer lease prevents lapses, but every request still waits for a renewal. */
+  private static final Duration MAX_STARVATION_DELAY = Duration.ofMillis(50);
+
   private final RunningClock clock;
   private final Duration silenceTimeout;
   private final Duration suspicionDelay;
@@ -54,7 +57,7 @@ public final class Fleet {
 
   public Fleet(RunningClock clock, Duration leaseDuration) {
     this.clock = clock;
-    starvationDelay = leaseDuration.dividedBy(5);
+    starvationDelay = Collections.min(List.of(leaseDuration.dividedBy(5), MAX_STARVATION_DELAY));
     Timeouts timeouts = new Timeouts(leaseDuration.toNanos());
     silenceTimeout = Duration.ofNanos(timeouts.getReassignmentNanos());
     suspicionDelay = Duration.ofNanos(timeouts.getSuspicionNanos());

@@ -112,6 +112,12 @@ class AutoscalerTest {
   }
 
   @Test
+  void rateDoesNotGrowAFleetThatAlreadyWaitsForItsCores() {
+    addSamples(50, new FleetSample(6_000_000, 20_000, 0.1, 0, 0, 0, 0));
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
+  }
+
+  @Test
   void connectionsGrowTheFleet() {
     addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0, 0));
 

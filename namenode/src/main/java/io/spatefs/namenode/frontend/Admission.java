@@ -182,6 +182,7 @@ public final class Admission {
     try {
       procedure = procedures.createProcedure(request, principal, responder);
     } catch (OperationException e) {
+      procedures.auditRefusal(request, principal, e.toReply());
       responder.accept(e.toReply());
       return;
     }

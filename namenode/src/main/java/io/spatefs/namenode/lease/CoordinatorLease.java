@@ -227,6 +227,9 @@ public final class CoordinatorLease implements Lease {
   }
 
   private void handleGrant(int coordinatorIndex, SentRenewal renewal, Grant grant) {
+    if (grant.getExitRequested()) {
+      loop.haltProcess();
+    }
     renewalTimer.recordGrant(renewal.sequence(), loop.getMonotonicNanos());
     fleetClock.addSample(grant.getFleetTimeMicros());
     renewalInterval = Duration.ofNanos(grant.getRenewalIntervalMicros() * 1_000L);

@@ -11,6 +11,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.LocateReply;
@@ -30,15 +31,26 @@ public record WriterPathTracker(Operation<ClientReply.Builder> operation, Client
     try {
       EntryRow parent = transaction.resolveParent(Principal.SERVER, path);
       EntryRow entry = transaction.findEntry(parent, Name.ofEntry(path));
-      // An upload is logged under its destination while it has a temporary name beside it.
       return (entry != null && entry.getId() == request.getExpectedId())
-          || (request.hasLocator() && parent.getId() == request.getLocator().getDirectoryId());
+          || hasTemporaryName(transaction, parent, request.getLocator());
     } catch (OperationException e) {
       if (Statuses.isRetryable(e.getStatus())) {
         throw e;
       }
       return false;
     }
+  }
+
+  /** An upload is logged under its destination while it has a temporary name beside it. */
+  private static boolean hasTemporaryName(
+      Transaction transaction, EntryRow parent, EntryLocator locator) {
+    EntryRow file =
+        parent.getId() == locator.getDirectoryId()
+            ? transaction.findEntry(parent, Arguments.decodeName(locator.getName()))
+            : null;
+    return file != null
+        && file.getContent().getWritersList().stream()
+            .anyMatch(writer -> writer.getTemporaryName().equals(locator.getName()));
   }
 
   @Override

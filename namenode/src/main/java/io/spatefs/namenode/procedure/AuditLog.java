@@ -1,20 +1,32 @@
 package io.spatefs.namenode.procedure;
 
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.ClientReplyOrBuilder;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.Status;
 
-/** Receives every mutation that this instance decides, before it is durable. */
+/** Receives every mutation that this instance decides or refuses for good. */
 public interface AuditLog {
-  AuditLog DISABLED = (_, _, _, _, _) -> {};
+  AuditLog DISABLED = (_, _) -> {};
+
+  /** How far a mutation has come. */
+  enum Stage {
+    /** It is decided, but takes effect only if its commit succeeds. */
+    PENDING,
+    /** Its status is final. */
+    COMPLETED,
+    /** A retry has received its stored outcome. */
+    REPEATED
+  }
 
   /**
-   * {@code pathCurrent} is false if the request's path no longer leads to the file that it wrote.
+   * {@code pathCurrent} is false if the request's path may not lead to the file that it changed.
    */
-  void record(
+  record Event(
       long timeMicros,
       Principal principal,
       ClientRequest request,
       boolean pathCurrent,
-      Status status);
+      ClientReplyOrBuilder reply) {}
+
+  void record(Event event, Stage stage);
 }

@@ -86,12 +86,12 @@ class ClientProcedure implements Procedure<ClientReply.Builder> {
   }
 
   @Override
-  public final ClientReply.Builder createError(OperationException error) {
+  public ClientReply.Builder createError(OperationException error) {
     return error.toReply();
   }
 
   @Override
-  public final void respond(ClientReply.Builder reply) {
+  public void respond(ClientReply.Builder reply) {
     responder.accept(reply);
   }
 

@@ -1,18 +1,13 @@
 package io.spatefs.namenode.procedure;
 
-import com.google.protobuf.ByteString;
 import io.spatefs.namenode.error.OperationException;
-import io.spatefs.namenode.ops.WriterPathTracker;
 import io.spatefs.namenode.resolve.RequestClass;
 import io.spatefs.namenode.txn.Operation;
 import io.spatefs.namenode.txn.OwnerTransaction;
-import io.spatefs.namenode.txn.Transaction;
-import io.spatefs.protocol.EntryPaths;
 import io.spatefs.protocol.Statuses;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
-import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutationProcedure extends ClientProcedure {
   private final DeduplicationTable outcomes;
-  private final AuditLog auditLog;
+  private final MutationAudit audit;
   private final boolean poll;
   private DeduplicationTable.@Nullable Registration registration;
 
@@ -33,10 +28,10 @@ final class MutationProcedure extends ClientProcedure {
       Principal principal,
       Consumer<ClientReply.Builder> responder,
       DeduplicationTable outcomes,
-      AuditLog auditLog) {
+      MutationAudit audit) {
     super(operation, request, principal, responder);
     this.outcomes = outcomes;
-    this.auditLog = auditLog;
+    this.audit = audit;
     this.poll = operation.isPoll();
   }
 
@@ -52,13 +47,10 @@ final class MutationProcedure extends ClientProcedure {
         throw new OperationException(
             Status.INVALID_ARGUMENT, "the request id was used with other data");
       }
+      audit.recordOutcome(earlier.toBuilder(), AuditLog.Stage.REPEATED);
       return earlier.toBuilder();
     }
-    // A write finds its file without its path, which the rename of an ancestor makes obsolete.
-    boolean pathCurrent =
-        auditLog == AuditLog.DISABLED
-            || !request.hasCommitContent()
-            || WriterPathTracker.isPathCurrent(transaction, request);
+    audit.checkPath(transaction);
     ClientReply.Builder reply = runOperation(transaction).setFingerprint(request.getFingerprint());
     // A retry's error is stored too, or a delayed earlier attempt could still execute (E2).
     boolean stored =
@@ -69,7 +61,7 @@ final class MutationProcedure extends ClientProcedure {
           if (stored) {
             outcomes.storeOutcome(registered, reply.build());
           }
-          audit(transaction, pathCurrent, reply);
+          audit.recordDecision(reply, stored);
         });
     return reply;
   }
@@ -87,23 +79,17 @@ final class MutationProcedure extends ClientProcedure {
     }
   }
 
-  private void audit(Transaction transaction, boolean pathCurrent, ClientReply.Builder reply) {
-    if (auditLog != AuditLog.DISABLED
-        && reply.getStatus() != Status.REDIRECT
-        && reply.getContent().getResult() != ContentReply.Result.MOVED) {
-      ClientRequest.Builder logged = getRequest().toBuilder();
-      boolean found = !pathCurrent && reply.getContent().hasPath();
-      if (found) {
-        logged.setPath(
-            ByteString.copyFromUtf8(EntryPaths.formatPath(reply.getContent().getPath())));
-      }
-      auditLog.record(
-          transaction.getTimeMicros(),
-          getPrincipal(),
-          logged.build(),
-          pathCurrent || found,
-          reply.getStatus());
-    }
+  @Override
+  public ClientReply.Builder createError(OperationException error) {
+    ClientReply.Builder reply = super.createError(error);
+    audit.recordOutcome(reply, AuditLog.Stage.COMPLETED);
+    return reply;
+  }
+
+  @Override
+  public void respond(ClientReply.Builder reply) {
+    audit.logOutcome();
+    super.respond(reply);
   }
 
   @Override

@@ -87,8 +87,21 @@ public final class Procedures {
     Consumer<ClientReply.Builder> sender =
         reply -> responder.accept(restoreFence.addRestoreId(reply));
     return ClientRequests.isMutation(request)
-        ? new MutationProcedure(operation, request, principal, sender, outcomes, auditLog)
+        ? new MutationProcedure(operation, request, principal, sender, outcomes, createAudit(request, principal))
         : new ClientProcedure(operation, request, principal, sender);
+  }
+
+  /** Logs {@code request} if it is a mutation, which has been refused before it could run. */
+  public void auditRefusal(ClientRequest request, Principal principal, ClientReply.Builder reply) {
+    if (ClientRequests.isMutation(request)) {
+      MutationAudit audit = createAudit(request, principal);
+      audit.recordOutcome(reply, AuditLog.Stage.COMPLETED);
+      audit.logOutcome();
+    }
+  }
+
+  private MutationAudit createAudit(ClientRequest request, Principal principal) {
+    return new MutationAudit(auditLog, environment.clock(), principal, request);
   }
 
   public Procedure<?> createProcedure(

@@ -139,9 +139,10 @@ final class AotCache {
     command.add("-XX:ThreadPriorityPolicy=0");
     command.addAll(arguments);
     Process process =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        ProcessRecord.startProcess(
+            record,
+            new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()));
     try {
-      ProcessRecord.write(record, process.toHandle());
       if (!process.waitFor(STEP_TIMEOUT) || process.exitValue() != 0) {
         throw new IOException("the step " + arguments.getFirst() + " failed; see " + log);
       }

@@ -1,8 +1,8 @@
 package io.spatefs.platform.invoker;
 
+import io.spatefs.platform.local.ProcessStat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,15 +99,13 @@ final class ExitDetector {
 
   /** A thread that cannot be read proves nothing, so it counts as not exiting. */
   private static ThreadStatus readStatus(Path threadDirectory) {
-    try {
-      String line = Files.readString(threadDirectory.resolve("stat"), StandardCharsets.ISO_8859_1);
-      String[] fields = line.substring(line.lastIndexOf(')') + 2).split(" ", 19);
-      return new ThreadStatus(
-          Long.parseLong(fields[1]),
-          (Long.parseLong(fields[6]) & EXITING_FLAG) != 0,
-          Integer.parseInt(fields[17]));
-    } catch (IOException _) {
-      return new ThreadStatus(0, false, 0);
-    }
+    return ProcessStat.readStat(threadDirectory)
+        .map(
+            stat ->
+                new ThreadStatus(
+                    Long.parseLong(stat.getField(4)),
+                    (Long.parseLong(stat.getField(9)) & EXITING_FLAG) != 0,
+                    Integer.parseInt(stat.getField(20))))
+        .orElse(new ThreadStatus(0, false, 0));
   }
 }

@@ -123,12 +123,12 @@ final class InstanceProcesses {
             .redirectOutput(resolveFile(instanceId, port, LOG_SUFFIX).toFile());
     // glibc otherwise gives each thread an arena, which keeps the JIT compiler's freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-    Process child = builder.start();
+    Process child;
     try {
-      child.getOutputStream().close();
-      ProcessRecord.write(resolveFile(instanceId, port, ProcessRecord.SUFFIX), child.toHandle());
+      child =
+          ProcessRecord.startProcess(resolveFile(instanceId, port, ProcessRecord.SUFFIX), builder);
     } catch (IOException e) {
-      child.destroyForcibly();
+      exitedLogs.add(resolveFile(instanceId, port, LOG_SUFFIX));
       throw e;
     }
     exits.watchProcess(child, exitCallback);

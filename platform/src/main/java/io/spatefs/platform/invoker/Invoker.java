@@ -36,6 +36,8 @@ public final class Invoker implements AutoCloseable {
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(2);
 
+  private static final int MAX_STALLED_HEARTBEAT_COUNT = 2;
+
   /** The resident memory of a lightly loaded instance, for the default capacity. */
   private static final long INSTANCE_BYTES = 200L << 20;
 
@@ -64,6 +66,9 @@ public final class Invoker implements AutoCloseable {
   private List<InstanceProcess> running;
   private InvokerState publishedState = InvokerState.getDefaultInstance();
   private boolean starting;
+
+  /** The heartbeats since a process task last completed. */
+  private int stalledHeartbeatCount;
 
   /** Adopts the instances that {@code directory} records. Blocks. */
   public Invoker(
@@ -94,8 +99,13 @@ public final class Invoker implements AutoCloseable {
   public void start() {
     network.listen(address, new RequestHandler());
     publishChanges();
-    loop.scheduleRepeating(HEARTBEAT_INTERVAL, () -> subscribers.forEach(this::sendState));
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeats);
     checkExits();
+  }
+
+  private void sendHeartbeats() {
+    stalledHeartbeatCount++;
+    subscribers.forEach(this::sendState);
   }
 
   private void checkExits() {
@@ -159,6 +169,7 @@ public final class Invoker implements AutoCloseable {
             loop.execute(
                 () -> {
                   running = listed;
+                  stalledHeartbeatCount = 0;
                   callback.accept(succeeded);
                   publishChanges();
                 });
@@ -205,7 +216,11 @@ public final class Invoker implements AutoCloseable {
     subscribers.forEach(subscriber -> subscriber.send(report));
   }
 
+  /** An invoker that can start nothing, as on a hung disk, is silent and so becomes unavailable. */
   private void sendState(Connection subscriber) {
+    if (stalledHeartbeatCount > MAX_STALLED_HEARTBEAT_COUNT) {
+      return;
+    }
     subscriber.send(
         Envelope.newBuilder()
             .setInvoker(InvokerMessage.newBuilder().setState(publishedState))

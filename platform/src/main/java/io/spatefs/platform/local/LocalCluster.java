@@ -74,7 +74,7 @@ public final class LocalCluster implements AutoCloseable {
       for (Path path : listMatches(files.directory(), "{logs,run,store-[0-9]*,invoker-[0-9]*}")) {
         PrivateFiles.restrictTree(path);
       }
-      boolean wasRunning = !findAllProcesses().isEmpty();
+      Set<ProcessHandle> previousProcesses = Set.copyOf(findAllProcesses());
       try {
         prepareContentDirectory(previousConfig == null);
         startServers();
@@ -82,13 +82,30 @@ public final class LocalCluster implements AutoCloseable {
           startCollector();
         }
       } catch (IOException | RuntimeException e) {
-        if (!wasRunning) {
-          killAll();
+        endNewProcesses(previousProcesses);
+        if (previousProcesses.isEmpty()) {
           restoreFiles(previousConfig);
         }
         throw e;
       }
     }
+  }
+
+  /** The namenodes of an invoker that was running already are its own, and stay. */
+  private void endNewProcesses(Set<ProcessHandle> previousProcesses) throws IOException {
+    List<ProcessHandle> roles = findRecorded(files.directory().resolve(RECORD_DIRECTORY), "");
+    List<ProcessHandle> storeNodes = findRunning(Role.STORE);
+    roles.removeAll(storeNodes);
+    roles.removeAll(previousProcesses);
+    Processes.killAll(roles);
+    if (findRunning(Role.INVOKER).isEmpty()) {
+      List<ProcessHandle> children = findStartedByInvokers("");
+      children.removeAll(previousProcesses);
+      Processes.killAll(children);
+    }
+    // SIGKILL would lose their proof of a clean stop.
+    storeNodes.removeAll(previousProcesses);
+    Processes.terminateAll(storeNodes);
   }
 
   /** Returns the existing cluster in {@code directory}, running or not. */

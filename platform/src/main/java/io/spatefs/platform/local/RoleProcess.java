@@ -72,24 +72,12 @@ public final class RoleProcess {
     }
     PrivateFiles.createDirectory(getLogFile().resolveSibling(""));
     PrivateFiles.createFile(getLogFile());
-    Process process =
+    ProcessRecord.startProcess(
+        getRecordFile(),
         new ProcessBuilder(buildCommand())
             .directory(files.directory().toFile())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-            .start();
-    try {
-      process.getOutputStream().close();
-      // The record must hold the command line that setsid and sh replace themselves with.
-      while (process.isAlive()
-          && !process.info().commandLine().orElse("").startsWith(getJavaCommand() + " -")) {
-        Processes.pauseBetweenPolls();
-      }
-      ProcessRecord.write(getRecordFile(), process.toHandle());
-    } catch (IOException e) {
-      process.destroyForcibly();
-      throw e;
-    }
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile())));
   }
 
   /** Ends the process as a service manager would, and waits for its exit. */

@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.InstanceSignal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs an invoker and a pool over real sockets, with {@code sleep} as the instance. */
 @SuppressWarnings("NullAway.Init")
@@ -38,6 +41,7 @@ class InvokerTest {
   private Invoker invoker;
   private NettyRuntime poolRuntime;
   private InvokerPool pool;
+  private InstanceCommand command = SLEEP;
 
   @BeforeEach
   void startPool() throws Exception {
@@ -120,6 +124,43 @@ class InvokerTest {
   }
 
   @Test
+  void instanceWhoseExecutableWasReplacedIsAdopted() throws Exception {
+    Path executable = Files.copy(Path.of("/bin/sleep"), directory.resolve("sleep"));
+    command = (_, _) -> List.of(executable.toString(), "100");
+    ProcessHandle instance = startInstance(1);
+    waitUntil(() -> instance.info().command().orElse("").endsWith("/sleep"));
+    stopInvoker();
+    waitUntil(() -> pool.listHosts().isEmpty());
+    Files.delete(executable);
+    startInvoker();
+    waitUntil(() -> !pool.listHosts().isEmpty());
+
+    assertThat(signalInstance(1, InstanceSignal.KILL)).isTrue();
+  }
+
+  @ParameterizedTest(name = "connectionClosed={0}")
+  @ValueSource(booleans = {true, false})
+  void lostOrHungInvokerHasNoCapacityAndNoQueuedStart(boolean connectionClosed) throws Exception {
+    CompletableFuture<List<String>> arguments = new CompletableFuture<>();
+    command = (_, _) -> arguments.join();
+    try {
+      waitUntil(() -> pool.startInstance(1));
+      waitUntil(() -> pool.listInstances().size() == 1);
+      if (connectionClosed) {
+        invokerRuntime.close();
+      }
+      waitUntil(() -> !pool.listUnavailableInvokers().isEmpty());
+
+      assertThat(
+              poolRuntime.callAndWait(
+                  () -> List.of(pool.listInstances().size(), pool.getCapacity())))
+          .containsExactly(0, 0);
+    } finally {
+      arguments.complete(List.of("true"));
+    }
+  }
+
+  @Test
   void suspensionOutlastsInvokerRestart() throws Exception {
     Path statusFile = Path.of("/proc/" + startInstance(1).pid() + "/status");
     assertThat(signalInstance(1, InstanceSignal.SUSPEND)).isTrue();
@@ -166,7 +207,12 @@ class InvokerTest {
     invokerRuntime = NettyRuntime.createOperator(settings);
     invoker =
         new Invoker(
-            invokerRuntime, invokerRuntime, settings, getInvokerAddress(), directory, SLEEP);
+            invokerRuntime,
+            invokerRuntime,
+            settings,
+            getInvokerAddress(),
+            directory,
+            (request, address) -> command.buildArguments(request, address));
     invokerRuntime.runAndWait(invoker::start);
   }
 

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
   public static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class), Path.of(""));
 
+  /** Its nanoseconds fit in a long. */
+  private static final Duration MAX_DURATION = Duration.ofDays(100_000);
+
+  private static final int MAX_PORT = 65_535;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9})\\s*(ms|s|m|h|d)");
   private static final Map<String, ChronoUnit> UNITS =
       Map.of(
@@ -151,7 +155,15 @@ public final class Settings {
   }
 
   public Duration getDuration(Setting setting) {
-    return parseDuration(setting.getKey(), getString(setting));
+    Duration duration = parseDuration(setting.getKey(), getString(setting));
+    if (duration.compareTo(MAX_DURATION) > 0) {
+      throw createError(
+          setting.getKey(), getString(setting), "at most " + MAX_DURATION.toDays() + "d");
+    }
+    if (duration.isZero() && setting == Setting.OUTCOME_RETENTION) {
+      throw createError(setting.getKey(), getString(setting), "a positive duration");
+    }
+    return duration;
   }
 
   public Path getPath(Setting setting) {
@@ -161,9 +173,15 @@ public final class Settings {
   /** Returns a comma-separated list of {@code host:port}. */
   public List<String> getAddresses(Setting setting) {
     List<String> addresses = List.of(getString(setting).split("\\s*,\\s*"));
+    if (addresses.isEmpty()) {
+      throw createError(setting.getKey(), getString(setting), "host:port");
+    }
     for (String address : addresses) {
       if (!address.matches("[^\\s;]+:\\d{1,5}")) {
         throw createError(setting.getKey(), address, "host:port");
+      }
+      if (Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)) > MAX_PORT) {
+        throw createError(setting.getKey(), address, "a port of at most " + MAX_PORT);
       }
     }
     return addresses;

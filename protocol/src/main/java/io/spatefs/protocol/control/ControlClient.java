@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.SignalRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking operator calls to the assigning coordinator. Thread-safe. */
@@ -56,6 +58,28 @@ public final class ControlClient implements AutoCloseable {
   /** Returns the state of the fleet. Load reports are up to half a second old. */
   public FleetStatus getStatus() throws IOException {
     return callAssigner(CoordinatorMessage.newBuilder().setGetStatus(true)).getStatus();
+  }
+
+  /** Returns how far the coordinators' median is ahead of the local clock, if one of them knows. */
+  public Optional<Duration> findMedianOffset() {
+    CompletableFuture<Optional<Duration>> offset = new CompletableFuture<>();
+    AtomicInteger pendingCount = new AtomicInteger(addresses.size());
+    RpcClient.Callback callback =
+        reply -> {
+          long micros =
+              reply == null ? 0 : reply.getCoordinator().getHeartbeat().getMinMedianMicros();
+          if (micros != 0) {
+            offset.complete(
+                Optional.of(Duration.of(micros - runtime.getWallClockMicros(), ChronoUnit.MICROS)));
+          } else if (pendingCount.decrementAndGet() == 0) {
+            offset.complete(Optional.empty());
+          }
+        };
+    Envelope.Builder request = Envelope.newBuilder();
+    request.getCoordinatorBuilder().getHeartbeatBuilder().setTableVersion(Long.MAX_VALUE);
+    runtime.execute(
+        () -> addresses.forEach(address -> rpc.call(address, request, SHORT_TIMEOUT, callback)));
+    return offset.join();
   }
 
   /** Returns false if the instance has exited or its invoker is unreachable. */

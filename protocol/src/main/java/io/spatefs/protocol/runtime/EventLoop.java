@@ -18,6 +18,9 @@ public interface EventLoop {
    */
   default void setMedianWallClock(long micros) {}
 
+  /** Ends the process at once, if this is the loop of a server that has one of its own. */
+  default void haltProcess() {}
+
   RandomGenerator getRandom();
 
   /** Returns zeros on a loop that has no process of its own, such as a simulated one. */

@@ -17,6 +17,11 @@ public interface Network {
    */
   void listen(String address, Handler handler);
 
+  /** Returns the size of the largest envelope that servers accept on the outbound connections. */
+  default int getMaxRequestBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Receives the events of connections. */
   interface Handler {
     /** An inbound connection has been authenticated. */

@@ -1,12 +1,16 @@
 package io.spatefs.protocol.security;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.TokenClaims;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,11 +56,12 @@ public final class ClusterSecret extends Credentials {
 
   /** Replaces the secret in {@code file}. Its lock keeps concurrent updates from being lost. */
   public static void updateFile(Path file, UnaryOperator<ClusterSecret> update) throws IOException {
-    try (var lockFile =
-        FileChannel.open(
-            Path.of(file.toRealPath() + ".lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE)) {
+    // Not ".lock", which earlier releases created readable, so that any account may hold it.
+    Path lockPath = PrivateFiles.createFile(Path.of(file.toRealPath() + ".update-lock"));
+    // The secret's owner must be able to open a file that root has created.
+    Files.getFileAttributeView(lockPath, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+        .setOwner(Files.getOwner(file));
+    try (var lockFile = FileChannel.open(lockPath, StandardOpenOption.WRITE)) {
       lockFile.lock();
       update.apply(read(file)).write(file);
     }

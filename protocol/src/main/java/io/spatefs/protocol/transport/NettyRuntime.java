@@ -167,6 +167,13 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void haltProcess() {
+    if (failStop) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -259,7 +266,21 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       public void listen(String address, Handler handler) {
         NettyRuntime.this.listen(address, handler);
       }
+
+      @Override
+      public int getMaxRequestBytes() {
+        return getFrameLimit(identity.get());
+      }
     };
+  }
+
+  @Override
+  public int getMaxRequestBytes() {
+    return getFrameLimit(credentials.get());
+  }
+
+  private static int getFrameLimit(Credentials sender) {
+    return sender instanceof Token ? FrameCodec.MAX_USER_REQUEST_BYTES : FrameCodec.MAX_FRAME_BYTES;
   }
 
   @Override

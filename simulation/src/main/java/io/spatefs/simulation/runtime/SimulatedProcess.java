@@ -226,6 +226,11 @@ public final class SimulatedProcess implements EventLoop {
     crashListeners.add(listener);
   }
 
+  @Override
+  public void haltProcess() {
+    crash();
+  }
+
   public void crash() {
     if (alive) {
       scheduler.traceEvent(() -> "FAULT " + name + " exits");

@@ -6,6 +6,7 @@ import io.spatefs.coordinator.Coordinator;
 import io.spatefs.coordinator.assignment.TablePublisher;
 import io.spatefs.namenode.lease.CoordinatorLease;
 import io.spatefs.platform.FunctionPlatform;
+import io.spatefs.platform.Host;
 import io.spatefs.protocol.RoutingTables;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -41,6 +42,8 @@ import java.util.stream.IntStream;
 final class ControlPlane implements FunctionPlatform {
   static final int PARTITION_COUNT = 256;
 
+  static final String FAILING_ADDRESS = "failing:1";
+
   final Scheduler scheduler;
   final SimulatedNetwork network;
   final SimulatedProcess[] coordinators = new SimulatedProcess[3];
@@ -53,6 +56,9 @@ final class ControlPlane implements FunctionPlatform {
 
   /** The instances of a machine whose invoker does not answer. */
   List<Long> unreachableIds = List.of();
+
+  /** If set, the platform has a second, larger machine, which accepts each start and fails it. */
+  boolean hasFailingHost;
 
   private final Settings settings;
 
@@ -169,6 +175,20 @@ final class ControlPlane implements FunctionPlatform {
           lease.activate();
         });
     return true;
+  }
+
+  @Override
+  public boolean startInstance(long instanceId, Host host, boolean train) {
+    return host.address().equals(FAILING_ADDRESS) || startInstance(instanceId);
+  }
+
+  @Override
+  public List<Host> listHosts() {
+    return hasFailingHost
+        ? List.of(
+            new Host("healthy:1", 8, 0, holders.stream().map(holder -> holder.id).toList(), true),
+            new Host(FAILING_ADDRESS, 16, 0, List.of(), true))
+        : List.of();
   }
 
   @Override

@@ -385,6 +385,33 @@ class FleetTest {
     assertThat(plane.listOwnerIds()).containsOnly(plane.holders.getFirst().id);
   }
 
+  @Test
+  void hostThatFailsAStartIsReportedAndAvoided() {
+    plane.hasFailingHost = true;
+    plane.holders.getLast().process.crash();
+    plane.assertWithinMillis(5_000, () -> plane.holders.size() == 5);
+
+    assertThat(
+            plane
+                .callAssigner(CoordinatorMessage.newBuilder().setGetStatus(true))
+                .getStatus()
+                .getFailingInvokerAddressesList())
+        .containsExactly(ControlPlane.FAILING_ADDRESS);
+  }
+
+  @Test
+  void instanceThatNoInvokerCanStopExitsAfterItsReplacement() {
+    LeaseHolder orphan = plane.holders.getLast();
+    plane.unreachableIds = List.of(orphan.id);
+    forbidStoppingOwners();
+    CoordinatorMessage.Builder expiry = CoordinatorMessage.newBuilder();
+    expiry.getExpireBuilder().addInstanceIds(orphan.id);
+    plane.callAssigner(expiry);
+
+    plane.assertWithinMillis(30_000, () -> !orphan.process.isAlive());
+    assertThat(plane.holders).hasSize(5);
+  }
+
   private void forbidStoppingOwners() {
     plane.holders.forEach(
         holder ->
