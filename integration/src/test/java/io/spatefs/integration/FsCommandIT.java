@@ -98,6 +98,10 @@ class FsCommandIT {
     Cli.Result usage = runFs("du -s --inodes ~" + asAlice);
     usage.assertError(root + "/a", "permission denied");
     assertThat(usage.output()).startsWith("4\t");
+    readOutput("chmod 744 ~/a");
+    runFs("du ~/a" + asAlice).assertError("hidden", "permission denied");
+    runFs("ls -l ~/a" + asAlice).assertError("hidden", "permission denied");
+    readOutput("chmod 700 ~/a");
     assertThat(runFs("chmod -R 750 ~" + asAlice).exitStatus()).isEqualTo(1);
     assertThat(readOutput("stat -c %a ~/a ~/b/f")).containsExactly("700", "750");
   }

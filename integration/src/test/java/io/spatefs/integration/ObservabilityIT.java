@@ -75,6 +75,19 @@ class ObservabilityIT {
   }
 
   @Test
+  void statusReportsGarbageBacklog() throws IOException {
+    String path = SharedCluster.createDirectory() + "/deleted";
+    Cli.runInProcess(cluster, "fs", "put", "pom.xml", path).requireOutput();
+    client.delete(path);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(Cli.runInProcess(cluster, "status").requireOutput())
+                    .containsPattern("Backlog: [1-9][0-9,]* garbage records"));
+  }
+
+  @Test
   void statusReportsLatencyOfReads() {
     await()
         .atMost(TIMEOUT)

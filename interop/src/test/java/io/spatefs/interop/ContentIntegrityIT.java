@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.ContentException;
+import io.spatefs.client.content.DataSeeker;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
@@ -15,6 +16,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.ReadExtentPageRequest;
@@ -192,6 +194,32 @@ class ContentIntegrityIT extends ContentsFixture {
     try (OpenFile file = alice.contents.openForRead(path)) {
       assertThat(alice.contents.findSource(file.getSnapshot())).isNotNull();
     }
+  }
+
+  /** The checksum of earlier bytes stands for damage on the source's disk. */
+  @Test
+  void detectsDamagedSourceWithUnchangedAttributes() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "GATTACA".repeat(1000));
+    ExternalSource intact =
+        ExternalSources.addChecksum(ExternalSources.describeFile(source, false), DataSeeker.NONE);
+    Files.writeString(source, "CATTACA".repeat(1000));
+    ExternalSource damaged =
+        intact.toBuilder().mergeFrom(ExternalSources.describeFile(source, false)).build();
+    root.client.execute(
+        Requests.create(
+            SpatePath.parse(path),
+            0666,
+            false,
+            options ->
+                options
+                    .setAdopted(ExternalSources.createContent(damaged))
+                    .setSize(damaged.getSize())));
+    assertThatThrownBy(() -> readText(path)).hasMessageContaining("checksum differs");
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.truncate(7);
+      assertThatThrownBy(file::rewrite).hasMessageContaining("checksum differs");
+    }
+    root.client.delete(path);
   }
 
   @Test

@@ -111,22 +111,17 @@ class ContentOutageIT {
   @Test
   void keepsWriterThatCouldNotRenewWithItsToken() throws Exception {
     Duration leaseTimeout = Duration.ofSeconds(4);
-    replaceToken("bob", Duration.ofSeconds(4));
     try (JavaDriver writer = connectUser("bob", "content.lease.timeout=1s");
         OpenFile file = createWithRecord(writer, "/renewed")) {
       GarbageCollector collector =
           new GarbageCollector(
               root.client, root.contents.getBlobStore(), Duration.ZERO, leaseTimeout);
       collector.collectPartition(0);
-      while (catchThrowable(() -> writer.client.stat("/")) == null) {
-        Thread.sleep(100);
-      }
+      revokeToken(writer);
       Thread.sleep(leaseTimeout.toMillis());
       collector.collectPartition(0);
-      replaceToken("bob", Duration.ofDays(1));
-      while (catchThrowable(() -> writer.client.stat("/")) != null) {
-        Thread.sleep(100);
-      }
+      replaceToken("bob");
+      waitForTokenValidity(writer, true);
       // Longer than leaseTimeout, so the writer survives only if its renewals resume.
       for (int pass = 0; pass < 10; pass++) {
         Thread.sleep(500);
@@ -137,11 +132,42 @@ class ContentOutageIT {
     assertThat(root.readFile("/renewed")).isEqualTo("A".getBytes(UTF_8));
   }
 
-  private static void replaceToken(String user, Duration lifetime) throws IOException {
+  /** Under a caller's id, a refused token is an unknown outcome of a request that never ran. */
+  @Test
+  void neverPublishesDiscardedEdit() throws Exception {
+    long micros = root.client.create("/discarded", 0666, false).getCtimeMicros();
+    try (JavaDriver writer = new JavaDriver(cluster.getUserConfig("carol"));
+        OpenFile file = writer.contents.withRequestIds(3, micros).openForWrite("/discarded")) {
+      file.append(UTF_8.encode("A"));
+      revokeToken(writer);
+      assertThatThrownBy(file::publish).isInstanceOf(OutcomeUnknownException.class);
+      file.discardPendingEdit();
+      replaceToken("carol");
+      waitForTokenValidity(writer, true);
+      file.renewWriter();
+    }
+    assertThat(root.getSize("/discarded")).isZero();
+  }
+
+  private static void revokeToken(JavaDriver user) throws Exception {
+    Path tokenFile =
+        cluster.getOperatorConfig().resolveSibling(user.client.getPrincipal().user() + ".token");
+    TestCluster.runSpate(cluster.getOperatorConfig(), "token", "revoke", tokenFile.toString());
+    waitForTokenValidity(user, false);
+  }
+
+  private static void waitForTokenValidity(JavaDriver user, boolean expected)
+      throws InterruptedException {
+    while ((catchThrowable(() -> user.client.stat("/")) == null) != expected) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static void replaceToken(String user) throws IOException {
     Path tokenFile = Settings.load(cluster.getUserConfig(user)).getPath(Setting.TOKEN_FILE);
     Path newFile = tokenFile.resolveSibling("new.token");
     ClusterSecret.read(Settings.load(cluster.getOperatorConfig()).getPath(Setting.SECRET_FILE))
-        .issueToken(user, List.of(user, "lab"), false, lifetime)
+        .issueToken(user, List.of(user, "lab"), false, Duration.ofDays(1))
         .write(newFile);
     Files.move(newFile, tokenFile, StandardCopyOption.ATOMIC_MOVE);
   }

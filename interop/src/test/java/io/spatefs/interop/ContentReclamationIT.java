@@ -3,6 +3,7 @@ package io.spatefs.interop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -204,11 +205,15 @@ class ContentReclamationIT extends ContentsFixture {
     alice.writeFile(path, "old".getBytes(UTF_8));
     Process put = startPut();
     try {
+      long endNanos;
       try (OutputStream input = put.getOutputStream()) {
         input.write(createBytes(1 << 20));
+        endNanos = System.nanoTime();
       }
       Thread.sleep(20);
       put.toHandle().destroy();
+      assumeTrue(
+          System.nanoTime() - endNanos < 200_000_000, "the test was paused before its signal");
       put.waitFor();
     } finally {
       put.destroyForcibly();

@@ -275,6 +275,20 @@ class GatewayIT {
   }
 
   @Test
+  void repeatsOutcomeOfRenameAfterSourceIsLinkedAgain() throws IOException {
+    try (JavaDriver alice = new JavaDriver(cluster.getUserConfig("alice"))) {
+      alice.client.link(path, path + "2");
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThat(
+                sendWithKey(
+                    first, "PUT", "RENAME&renameoptions=OVERWRITE&destination=" + path + "3", ""))
+            .isEqualTo("200 ");
+        alice.client.link(path + "2", path + "x".repeat(attempt));
+      }
+    }
+  }
+
+  @Test
   void refusesExpiredTokenThatItHasServed() throws Exception {
     String token =
         ClusterSecret.read(Settings.load(cluster.getOperatorConfig()).getPath(Setting.SECRET_FILE))

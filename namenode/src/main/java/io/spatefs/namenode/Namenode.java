@@ -355,6 +355,10 @@ public final class Namenode implements Network.Handler, Lease.Listener {
         .setHeldPeerMessageCount(gate.getTotalHeldPeerMessageCount())
         .setUnservedPartitionCount(ownership.countUnservedPartitions())
         .setOwnedPartitionCount(ownership.countOwnedPartitions())
+        .setGarbageRecordCount(
+            ownership.sumHeaders(
+                header -> header.getGarbageEndIndex() - header.getGarbageStartIndex()))
+        .setPendingRecordCount(ownership.sumHeaders(header -> header.getPendingRecordCount()))
         .setCacheBytes(cache.getByteCount() + sharers.getByteCount())
         .setCacheEntryCount(cache.getEntryCount());
   }

@@ -18,6 +18,7 @@ public record ClusterStatus(
     boolean ready,
     List<String> problems,
     Load load,
+    Backlog backlog,
     Autoscaler autoscaler,
     List<Deployment> deployments,
     List<Instance> instances,
@@ -31,6 +32,9 @@ public record ClusterStatus(
   /** Percentiles are those of the slowest instance. The hit rate is null without operations. */
   public record Load(
       double operationsPerSecond, double readP99Ms, double writeP99Ms, @Nullable Double hitRate) {}
+
+  /** The records that wait for the collector, and for the namenodes' background work. */
+  public record Backlog(long garbageRecordCount, long pendingRecordCount) {}
 
   public record Autoscaler(
       int desiredInstances,
@@ -87,6 +91,7 @@ public record ClusterStatus(
         ready,
         problems,
         load,
+        backlog,
         autoscaler,
         deployments,
         instances,

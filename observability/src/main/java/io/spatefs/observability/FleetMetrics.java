@@ -128,7 +128,7 @@ final class FleetMetrics {
     }
   }
 
-  private static long sumReports(FleetStatus fleet, ToLongFunction<LoadReport> field) {
+  static long sumReports(FleetStatus fleet, ToLongFunction<LoadReport> field) {
     return StatusAssembler.selectReporting(fleet.getInstancesList()).stream()
         .map(InstanceStatus::getReport)
         .mapToLong(field)

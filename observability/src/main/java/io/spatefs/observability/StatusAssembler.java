@@ -40,6 +40,9 @@ final class StatusAssembler {
                     .anyMatch(instance -> instance.getState() == InstanceState.ACTIVE),
             listProblems(fleet, store, fleetErrors),
             sumLoad(instances),
+            new ClusterStatus.Backlog(
+                FleetMetrics.sumReports(fleet, LoadReport::getGarbageRecordCount),
+                FleetMetrics.sumReports(fleet, LoadReport::getPendingRecordCount)),
             new ClusterStatus.Autoscaler(
                 fleet.getDesiredInstanceCount(),
                 fleet.getStartingInstanceCount(),

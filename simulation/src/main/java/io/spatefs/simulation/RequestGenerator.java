@@ -180,7 +180,12 @@ final class RequestGenerator {
       append
           .setLocator(content.getLocator())
           .getCommitContentBuilder()
-          .setWriter(moved ? ClientRequests.getWriter(request) : content.getContent().getWriters(0))
+          .setWriter(
+              moved
+                  ? ClientRequests.getWriter(request).toBuilder()
+                      .setMoveCount(content.getMoveCount())
+                      .build()
+                  : content.getContent().getWriters(0))
           .setEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1))
           .setClose(scheduler.drawBoolean(0.1));
       appends.add(append);

@@ -139,6 +139,25 @@ class TimeRepairScenarioTest {
     assertThat(sendAttempt(request).getStatus()).isEqualTo(Status.OK);
   }
 
+  @Test
+  void expiredCallerChosenIdDoesNotRunAgainWhenItsTimeComes() {
+    long leadMicros = 45_000_000;
+    advanceFleetTime(leadMicros);
+    long micros = SimulatedProcess.getTrueMicros(scenario.scheduler) + leadMicros;
+    ClientRequest.Builder request =
+        createFile(FILE).setSessionId(1).setAttempt(2).setTimestampMicros(micros);
+    assertThat(sendAttempt(request.build()).getStatus()).isEqualTo(Status.OK);
+    scenario.scheduler.runFor(25 * Scheduler.SECOND);
+    runSuccessfully(scenario.second, Requests.delete(FILE, false));
+
+    repairTime();
+    scenario.waitUntil(() -> SimulatedProcess.getTrueMicros(scenario.scheduler) > micros);
+
+    assertThat(sendAttempt(request.build()).getStatus()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    assertThat(sendAttempt(request.setTimestampMicros(micros + 1).build()).getStatus())
+        .isEqualTo(Status.OK);
+  }
+
   /** Returns the create's first attempt, which a retry has overtaken. */
   private ClientRequest createAndDeleteFile(long delayNanos) {
     var outcome = scenario.startOperation(createFile(FILE));

@@ -3,6 +3,7 @@ package io.spatefs.admin.time;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.KeyRange;
 import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.protocol.CallerIdTimes;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.TimeRepairPlan;
 
@@ -41,7 +42,7 @@ public final class PartitionRepair {
             writer.writeRow(key, mapped, header.toBuilder().setTimeRepair(progress).build());
           }
         });
-    return header.toBuilder()
+    return CallerIdTimes.retainExpiredTimes(header, plan.getNowMicros())
         .clearTimeRepair()
         .setTimeEpoch(plan.getTimeEpoch())
         .setOutcomeHorizonMicros(Math.min(header.getOutcomeHorizonMicros(), plan.getNowMicros()))

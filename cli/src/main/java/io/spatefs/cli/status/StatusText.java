@@ -107,6 +107,12 @@ final class StatusText {
               autoscaler.maxInstances(),
               autoscaler.startingInstances(),
               lastAction));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "Backlog: %,d garbage records, %,d unfinished reclamations and transactions",
+              status.backlog().garbageRecordCount(),
+              status.backlog().pendingRecordCount()));
       if (!status.pool().spares().isEmpty()) {
         lines.add(formatPool(status.pool()));
       }

@@ -35,6 +35,7 @@ final class ExtentCopier {
       addToBatch(extent);
       return;
     }
+    blobs.getReader(extent).verifyBeforeCopy();
     // A source or a blob of format 1 may be a sparse file.
     boolean maybeSparse =
         !extent.hasSeal() && !blobs.getUnpublishedKeys().contains(extent.getBlobKey());

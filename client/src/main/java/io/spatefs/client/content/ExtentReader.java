@@ -12,6 +12,9 @@ interface ExtentReader extends Closeable {
   /** Fills {@code destination} with the bytes of {@code extent} from {@code blobOffset} on. */
   void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
 
+  /** Verifies the bytes that reads do not verify, because a copy gets a new checksum. */
+  default void verifyBeforeCopy() throws IOException {}
+
   static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
     return open(store, SourceOpener.DIRECT, fileId, extent);
   }

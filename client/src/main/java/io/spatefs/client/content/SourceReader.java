@@ -3,6 +3,7 @@ package io.spatefs.client.content;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.ExternalSourceOrBuilder;
@@ -50,6 +51,8 @@ final class SourceReader implements ExtentReader {
   private final Path path;
   private final SourceOpener opener;
   private final long fileId;
+  private final SequentialChecksum sequentialChecksum;
+  private boolean checksumVerified;
   private FileChannel channel;
   private Path descriptor = DESCRIPTORS;
   private long verifiedCtimeNanos;
@@ -62,6 +65,7 @@ final class SourceReader implements ExtentReader {
     this.source = source;
     this.opener = opener;
     this.fileId = fileId;
+    sequentialChecksum = new SequentialChecksum(source.getSize());
     path = ExternalSources.getPath(source);
     verifiedCtimeNanos = VERIFIED_CTIMES.getOrDefault(source, source.getCtimeNanos());
     channel = openChannel();
@@ -82,6 +86,21 @@ final class SourceReader implements ExtentReader {
     ByteBuffer range = destination.slice();
     readUnverified(blobOffset, destination);
     verifyIfCtimeChanged(blobOffset, range);
+    // Damage on the source's disk changes no attribute.
+    if (!source.getChecksum().isEmpty()) {
+      ByteString actual = sequentialChecksum.addRead(blobOffset, range);
+      if (actual != null && !actual.equals(source.getChecksum())) {
+        throw createChangedException(path, "its checksum differs");
+      }
+    }
+  }
+
+  @Override
+  public void verifyBeforeCopy() throws IOException {
+    if (!checksumVerified && !source.getChecksum().isEmpty()) {
+      visitData(DataSeeker.NONE, (offset, run) -> {});
+      checksumVerified = true;
+    }
   }
 
   /** Visits all data. If this throws, the visited bytes may be wrong. */

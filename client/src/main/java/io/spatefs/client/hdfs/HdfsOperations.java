@@ -8,8 +8,6 @@ import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.EntryRows;
-import io.spatefs.protocol.HardLinks;
-import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
@@ -158,11 +156,8 @@ public final class HdfsOperations {
   public void renameExactly(SpatePath source, SpatePath destination, boolean overwrite)
       throws SpateException {
     ClientReply reply = contents.executeMutation(Requests.rename(source, destination, overwrite));
-    Attributes moved = Messages.parse(Attributes.parser(), reply.getAttributes());
     // POSIX reports success, and keeps both names, if they are hard links to one file.
-    if (overwrite
-        && HardLinks.getLinkCount(moved) > 1
-        && findAttributes(source).getId() == moved.getId()) {
+    if (reply.getExisted()) {
       throw new OperationFailedException(
           Status.ALREADY_EXISTS, source + " and " + destination + " are the same file");
     }

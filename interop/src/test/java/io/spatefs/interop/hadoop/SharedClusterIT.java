@@ -101,7 +101,8 @@ class SharedClusterIT {
   @Test
   void refusesTrashThatAnotherUserPrepared() throws IOException {
     operator.delete(new Path("/user"), true);
-    FileSystem.mkdirs(alice, bob.getTrashRoot(file), PUBLIC);
+    FileSystem.mkdirs(operator, bob.getTrashRoot(file), PUBLIC);
+    operator.setOwner(bob.getTrashRoot(file), "alice", null);
     bob.create(file).close();
     assertThatThrownBy(() -> new Trash(bob, bob.getConf()).moveToTrash(file))
         .hasStackTraceContaining("belongs to alice");
@@ -212,6 +213,28 @@ class SharedClusterIT {
             .getAddress(Setting.COORDINATOR_ADDRESSES, 0));
     assertThatThrownBy(() -> FileSystem.newInstance(URI.create("spate://archive/"), configuration))
         .hasMessageContaining("fs.spate.config.archive");
+  }
+
+  @Test
+  void refusesListingWithoutSearchPermission() throws IOException {
+    alice.create(file).close();
+    operator.setPermission(directory, new FsPermission("744"));
+    assertThatThrownBy(() -> bob.listStatus(directory)).isInstanceOf(AccessControlException.class);
+  }
+
+  @Test
+  void reservesHomeDirectoryForItsUser() throws IOException {
+    Path home = bob.getHomeDirectory();
+    operator.delete(home.getParent(), true);
+    alice.mkdirs(file);
+    assertThatThrownBy(() -> alice.mkdirs(bob.getTrashRoot(file))).hasMessageContaining("reserved");
+    operator.delete(home.getParent(), true);
+    assertThatThrownBy(() -> alice.rename(file, home.getParent())).hasMessageContaining("reserved");
+    alice.mkdirs(alice.getHomeDirectory());
+    assertThatThrownBy(() -> alice.mkdirs(home)).hasMessageContaining("reserved");
+    assertThatThrownBy(() -> alice.rename(file, home)).hasMessageContaining("reserved");
+    assertThatThrownBy(() -> alice.createSymlink(file, home, false))
+        .hasMessageContaining("reserved");
   }
 
   private static long countClientThreads() {

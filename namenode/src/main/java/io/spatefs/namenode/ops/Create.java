@@ -107,6 +107,9 @@ final class Create extends UnlinkingOperation {
     EntryLocation location = locateWrittenName(transaction, requested);
     EntryRow parent = location.directory();
     boolean temporary = hasTemporaryName();
+    if (replaced == null) {
+      requireUnreservedPath(parent, path);
+    }
     boolean unlinks = replaced != null && !temporary && replacesLink(replaced);
     requireCreatable(
         parent, replaced == null || unlinks ? null : Inodes.readFile(transaction, replaced));
@@ -185,6 +188,13 @@ final class Create extends UnlinkingOperation {
     Inodes.unlink(transaction, link, conditions);
   }
 
+  void requireUnreservedPath(EntryRow parent, SpatePath created) {
+    // The directory /user gets the root's owner, whoever creates it.
+    if (type != EntryType.DIRECTORY || created.getDepth() > 1) {
+      HomeDirectories.requireUnreservedPath(principal, parent, created);
+    }
+  }
+
   int getMode() {
     return mode;
   }
@@ -244,7 +254,10 @@ final class Create extends UnlinkingOperation {
     if (options.hasGroup()) {
       entry.setGroup(options.getGroup());
     }
-    if (request.getMkdir().getHomeRoot() && parent.getId() == RecordKeys.ROOT_ID) {
+    if (type == EntryType.DIRECTORY
+        && parent.getId() == RecordKeys.ROOT_ID
+        && (request.getMkdir().getHomeRoot()
+            || (!principal.superuser() && path.startsWith(SpatePath.HOME_ROOT)))) {
       entry.setOwner(parent.getOwner()).setGroup(parent.getGroup()).setMode(parent.getMode());
     }
     AttributeRules.restrictCreationMode(entry, principal);

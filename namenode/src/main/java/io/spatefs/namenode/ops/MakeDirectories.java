@@ -60,6 +60,9 @@ final class MakeDirectories extends ClientOperation {
 
     EntryRow entry = first.build();
     for (int depth = firstDepth; ; depth++) {
+      if (depth <= 2) {
+        leafCreation.requireUnreservedPath(location.directory(), path.getPrefix(depth));
+      }
       transaction.recordPath(location.directory(), path.getPrefix(depth - 1));
       ByteString encoded = location.addEntry(transaction.getWrites(), entry);
       if (depth == lastDepth) {

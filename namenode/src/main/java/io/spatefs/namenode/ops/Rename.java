@@ -64,6 +64,7 @@ final class Rename extends UnlinkingOperation {
     Arguments.require(!destination.startsWith(path), "a directory cannot be moved into itself");
     Permissions.requireRemovable(principal, source.directory(), file);
     Permissions.requireAccess(principal, target.directory(), Permissions.WRITE);
+    HomeDirectories.requireUnreservedPath(principal, target.directory(), destination);
     if (path.startsWith(destination)) {
       EntryRow ancestor = target.getEntry(transaction);
       PutEntry.requireReplaceable(entry.getType(), ancestor, request.getRename().getReplace());
@@ -123,6 +124,7 @@ final class Rename extends UnlinkingOperation {
       }
       // POSIX: both names stay.
       transaction.discardWrites();
+      return createReply(file.toByteString()).setExisted(true);
     }
     return createReply((HardLinks.isLink(entry) ? file : moved).toByteString());
   }

@@ -25,6 +25,7 @@ import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHandoff;
+import io.spatefs.protocol.wire.PartitionHeaderOrBuilder;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.RoutedInstance;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,16 @@ public final class Ownership implements OwnedPartitions {
   public int countOwnedPartitions() {
     return (int)
         IntStream.range(0, states.length).filter(partition -> getOwned(partition) != null).count();
+  }
+
+  /** Returns the sum of {@code field} over the headers of the owned partitions. */
+  public long sumHeaders(ToLongFunction<PartitionHeaderOrBuilder> field) {
+    long sum = 0;
+    for (int partition = 0; partition < states.length; partition++) {
+      OwnedPartition owned = getOwned(partition);
+      sum += owned == null ? 0 : field.applyAsLong(owned.getLog().getHeader());
+    }
+    return sum;
   }
 
   public int countUnservedPartitions() {

@@ -8,6 +8,7 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.lease.Lease;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.txn.OwnerTransaction;
+import io.spatefs.protocol.CallerIdTimes;
 import io.spatefs.protocol.ClientRequests;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
@@ -80,7 +81,9 @@ final class DeduplicationTable {
     long timestampMicros = request.getTimestampMicros();
     PartitionHeader.Builder header = transaction.getPartition().getLog().getHeader();
     boolean current =
-        (!request.hasTimeEpoch() || request.getTimeEpoch() >= header.getTimeEpoch())
+        (request.hasTimeEpoch()
+                ? request.getTimeEpoch() >= header.getTimeEpoch()
+                : !CallerIdTimes.isExpired(header, timestampMicros))
             && (timestampMicros <= clock.getLastMicros() + retentionMicros
                 || timestampMicros <= clock.readMicros() + retentionMicros);
     if (request.getAttempt() != 1 && current) {
@@ -158,6 +161,9 @@ final class DeduplicationTable {
         .setFleetTimeMicros(lease.getFleetTimeMicros())
         .setNewestOutcomeMicros(
             Math.max(header.getNewestOutcomeMicros(), registration.id.timestampMicros));
+    if (!registration.procedure.getRequest().hasTimeEpoch()) {
+      CallerIdTimes.recordTime(header, registration.id.timestampMicros);
+    }
     Mutation row =
         Mutation.newBuilder()
             .setTable(Table.OUTCOMES)
