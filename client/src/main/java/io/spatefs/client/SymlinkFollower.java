@@ -32,12 +32,16 @@ final class SymlinkFollower {
   /** Makes a resumed mutation's next id a function of its last. Redirects use the bits above. */
   private static final long SEQUENCE_STEP = 1L << 40;
 
+  private static final int MAX_RESUMED_COUNT = 256;
   private static final int SHARED_STICKY_BITS = 01002;
 
   private final ClientSession session;
   private final Supplier<MountPoints> mountPoints;
   private final ClientRequest purpose;
   private int linkCount;
+
+  /** The number of requests that were sent under ids derived from that of {@code purpose}. */
+  private int resumedCount;
 
   /** Follows only the links that {@code purpose} may follow, also in the reads that it needs. */
   SymlinkFollower(ClientSession session, Supplier<MountPoints> mountPoints, ClientRequest purpose) {
@@ -49,7 +53,7 @@ final class SymlinkFollower {
   /** If a link was followed, the reply has {@code resolved_path}. */
   CompletableFuture<ClientReply> execute(ClientRequest request, boolean resumed) {
     return Futures.recover(
-        resumed ? session.resume(request) : session.execute(request),
+        sendRequest(request, resumed),
         failure ->
             failure.getSymlink() == null
                 ? failedFuture(failure)
@@ -60,7 +64,7 @@ final class SymlinkFollower {
   /** Runs a mutation that a link fails with {@code PERMISSION_DENIED}, naming the link's target. */
   CompletableFuture<ClientReply> executeWithoutLinks(ClientRequest request, boolean resumed) {
     return Futures.recover(
-        resumed ? session.resume(request) : session.execute(request),
+        sendRequest(request, resumed),
         failure ->
             failure.getSymlink() == null
                 ? failedFuture(failure)
@@ -85,6 +89,57 @@ final class SymlinkFollower {
                   execute(Requests.getChildChangeTime(path).build(), false)
                       .thenApply(reply -> reply.toBuilder().setExisted(true).build()),
                   unused -> failedFuture(failure))
+              : failedFuture(failure);
+        });
+  }
+
+  private CompletableFuture<ClientReply> sendRequest(ClientRequest request, boolean resumed) {
+    if (!resumed) {
+      return session.execute(request);
+    }
+    if (resumedCount == MAX_RESUMED_COUNT) {
+      return failedFuture(
+          new OperationFailedException(Status.INVALID_PATH, "too many levels of symbolic links"));
+    }
+    long sequence = purpose.getSequence() + SEQUENCE_STEP * resumedCount++;
+    return request.getOperationCase() == purpose.getOperationCase()
+        ? session.resume(request.toBuilder().setSequence(sequence).build())
+        : probeDirectory(SpatePath.decode(request.getPath()), sequence);
+  }
+
+  /**
+   * Resolves {@code directory} with a mutation below it that always fails. Unlike that of a read,
+   * its outcome is stored, so every retry continues at the same directory.
+   */
+  private CompletableFuture<ClientReply> probeDirectory(SpatePath directory, long sequence) {
+    CompletableFuture<ClientReply> outcome =
+        Futures.catchInvalidPath(
+                () ->
+                    session.resume(
+                        Requests.setAttributes(directory.resolve(".spate-probe"))
+                            .setExpectedId(Long.MAX_VALUE)
+                            .setSessionId(purpose.getSessionId())
+                            .setSequence(sequence)
+                            .setTimestampMicros(purpose.getTimestampMicros())
+                            .build()))
+            .exceptionallyCompose(
+                failure ->
+                    // The caller has to resume its own request.
+                    failedFuture(
+                        failure instanceof OutcomeUnknownException unknown
+                            ? new OutcomeUnknownException(
+                                requireNonNull(unknown.getMessage()), purpose, unknown.isExpired())
+                            : failure));
+    return Futures.recover(
+        outcome,
+        failure -> {
+          int missingDepth = failure.getReply().getMissingDepth();
+          boolean reached =
+              failure.getStatus() == Status.ID_MISMATCH
+                  || (failure.getStatus() == Status.NOT_FOUND
+                      && (missingDepth == 0 || missingDepth > directory.getDepth()));
+          return reached
+              ? completedFuture(ClientReply.getDefaultInstance())
               : failedFuture(failure);
         });
   }
@@ -214,7 +269,7 @@ final class SymlinkFollower {
       next.getMkdirBuilder().clearHomeRoot().setRequiredDepth(target.getDepth() + depthBelowLink);
     }
     if (resumed) {
-      next.setSequence(request.getSequence() + SEQUENCE_STEP).setAttempt(0);
+      next.setAttempt(0);
     }
     ByteString resolvedPath = next.getPath();
     UnaryOperator<ClientReply> addPath =
@@ -266,7 +321,7 @@ final class SymlinkFollower {
   }
 
   private CompletableFuture<SpatePath> resolveDirectory(SpatePath path) {
-    return execute(Requests.getChildChangeTime(path).build(), false)
+    return execute(Requests.getChildChangeTime(path).build(), resumedCount > 0)
         .thenApply(reply -> Requests.getResolvedPath(path, reply));
   }
 

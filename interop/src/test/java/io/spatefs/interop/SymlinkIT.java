@@ -300,6 +300,28 @@ class SymlinkIT {
   }
 
   @Test
+  void resumesMutationOnceAfterLinkInTargetHasChanged() throws IOException {
+    for (String target : List.of("current/", "current/sub/..")) {
+      long micros = client.createSymlink(root + "/output", target).getCtimeMicros();
+      var request =
+          Requests.create(SpatePath.parse(root + "/output/f" + micros), 0644, false)
+              .setSessionId(root.hashCode())
+              .setSequence(1)
+              .setTimestampMicros(micros)
+              .build();
+      for (int version = 0; version < 4; version++) {
+        client.mkdirs(root + "/v" + version + "/sub");
+        client.createSymlink(root + "/current", "v" + version);
+        client.withSymlinksFollowed().resume(request);
+        client.delete(root + "/current");
+        assertThat(java.listNames(root + "/v" + version).contains("f" + micros))
+            .isEqualTo(version == 0);
+      }
+      client.delete(root + "/output");
+    }
+  }
+
+  @Test
   void refusesSuperuserAttributeChangeThroughForeignLink() throws IOException {
     try (HadoopDriver superuser = new HadoopDriver(cluster.getOperatorConfig().toString())) {
       var link = new org.apache.hadoop.fs.Path(root + "/staged/file");
