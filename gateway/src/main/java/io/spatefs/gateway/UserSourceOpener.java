@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
 import io.spatefs.admin.source.LocalAcls;
+import io.spatefs.admin.source.LocalDirectory;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.SourceOpener;
@@ -14,12 +15,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.SecureDirectoryStream;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Set;
 
 /**
  * Opens an adopted source only if its permissions, and those of its directories, admit {@code
@@ -39,33 +36,29 @@ record UserSourceOpener(Principal user) implements SourceOpener {
     unchecked.close();
     Path source = requireNonNull(path.getParent()).toRealPath().resolve(path.getFileName());
     Path root = requireNonNull(source.getRoot());
-    try (var directory = Files.newDirectoryStream(root)) {
-      return openBelow((SecureDirectoryStream<Path>) directory, root, source);
+    return openBelow(root, root, source);
+  }
+
+  /** {@code route} leads to {@code ancestor} of {@code source} through its checked parent. */
+  private FileChannel openBelow(Path route, Path ancestor, Path source) throws IOException {
+    try (LocalDirectory directory = LocalDirectory.open(route)) {
+      if (!Files.readSymbolicLink(directory.getLink()).equals(ancestor)) {
+        throw new IOException(ancestor + " was replaced while an adopted source was opened");
+      }
+      requireAccess(directory.getLink().resolve("."), ancestor, SEARCH);
+      Path name = source.getName(ancestor.getNameCount());
+      Path childRoute = directory.getLink().resolve(name);
+      if (!ancestor.resolve(name).equals(source)) {
+        return openBelow(childRoute, ancestor.resolve(name), source);
+      }
+      requireAccess(childRoute, source, READ);
+      return ExternalSources.openChannel(childRoute);
     }
   }
 
-  private FileChannel openBelow(
-      SecureDirectoryStream<Path> directory, Path directoryPath, Path source) throws IOException {
-    requireAccess(
-        directoryPath, directory.getFileAttributeView(PosixFileAttributeView.class), SEARCH);
-    Path name = source.getName(directoryPath.getNameCount());
-    Path child = directoryPath.resolve(name);
-    if (child.equals(source)) {
-      requireAccess(
-          source,
-          directory.getFileAttributeView(name, PosixFileAttributeView.class, NOFOLLOW_LINKS),
-          READ);
-      return (FileChannel)
-          directory.newByteChannel(name, Set.of(StandardOpenOption.READ, NOFOLLOW_LINKS));
-    }
-    try (SecureDirectoryStream<Path> next = directory.newDirectoryStream(name, NOFOLLOW_LINKS)) {
-      return openBelow(next, child, source);
-    }
-  }
-
-  private void requireAccess(Path path, PosixFileAttributeView view, int access)
-      throws IOException {
-    PosixFileAttributes local = view.readAttributes();
+  private void requireAccess(Path route, Path path, int access) throws IOException {
+    PosixFileAttributes local =
+        Files.readAttributes(route, PosixFileAttributes.class, NOFOLLOW_LINKS);
     int mode =
         PosixFilePermissions.toString(local.permissions())
             .chars()
@@ -74,7 +67,7 @@ record UserSourceOpener(Principal user) implements SourceOpener {
         Attributes.newBuilder()
             .setOwner(local.owner().getName())
             .setGroup(local.group().getName())
-            .setMode(LocalAcls.restrictMode(mode, path))
+            .setMode(LocalAcls.restrictMode(mode, route))
             .build();
     if (!user.hasAccess(attributes, access)) {
       throw new OperationFailedException(

@@ -305,13 +305,42 @@ class GatewayIT {
 
   @Test
   void servesAdoptedSourceOnlyToItsReaders(@TempDir Path sources) throws IOException {
+    importSource(sources);
+    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).isEqualTo("200 secret");
+    Files.setAttribute(sources, "unix:mode", 0700);
+    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).startsWith("403 ");
+    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN", key, new byte[0]))
+        .startsWith("403 ");
+  }
+
+  @Test
+  void servesAdoptedSourceBelowSearchOnlyDirectory(@TempDir Path sources) throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can drop capabilities");
+    importSource(sources);
+    Files.setAttribute(sources, "unix:mode", 0111);
+    String url =
+        cluster
+            .startServer(
+                List.of(
+                    "setpriv",
+                    "--bounding-set=-dac_override,-dac_read_search",
+                    "--inh-caps=-all",
+                    TestCluster.SPATE,
+                    "gateway",
+                    "--config=" + cluster.getOperatorConfig(),
+                    "--listen=127.0.0.1:0"))
+            .replace("serving ", "");
+    assertThat(
+            new WebHdfsDriver(url, first.token())
+                .sendRequest("GET", directory + "/imported/f?op=OPEN"))
+        .isEqualTo("200 secret");
+  }
+
+  private void importSource(Path sources) throws IOException {
     Files.setAttribute(sources, "unix:mode", 0755);
     Files.setAttribute(Files.writeString(sources.resolve("f"), "secret"), "unix:mode", 0644);
     TestCluster.runSpate(
         cluster.getOperatorConfig(), "import", "--tree=" + sources, directory + "/imported");
-    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).isEqualTo("200 secret");
-    Files.setAttribute(sources, "unix:mode", 0700);
-    assertThat(first.sendRequest("GET", directory + "/imported/f?op=OPEN")).startsWith("403 ");
   }
 
   /** Some clients accept a body that is shorter than its {@code Content-Length}. */

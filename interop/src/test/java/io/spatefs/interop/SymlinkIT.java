@@ -310,12 +310,13 @@ class SymlinkIT {
               .setTimestampMicros(micros)
               .build();
       for (int version = 0; version < 4; version++) {
-        client.mkdirs(root + "/v" + version + "/sub");
-        client.createSymlink(root + "/current", "v" + version);
+        // Directories at the top level are spread over the partitions.
+        String directory = root + "-v" + version;
+        client.mkdirs(directory + "/sub");
+        client.createSymlink(root + "/current", directory);
         client.withSymlinksFollowed().resume(request);
         client.delete(root + "/current");
-        assertThat(java.listNames(root + "/v" + version).contains("f" + micros))
-            .isEqualTo(version == 0);
+        assertThat(java.listNames(directory).contains("f" + micros)).isEqualTo(version == 0);
       }
       client.delete(root + "/output");
     }

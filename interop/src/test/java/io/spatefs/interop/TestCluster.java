@@ -172,7 +172,7 @@ public final class TestCluster {
   }
 
   /** Returns the line that the server prints when it is ready. */
-  private String startServer(List<String> command) throws IOException {
+  String startServer(List<String> command) throws IOException {
     Process server =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     servers.add(server);

@@ -12,10 +12,10 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
-/** The POSIX access ACLs of local files, of which the JDK shows only the mask. */
+/** The access ACLs of local files, of which the JDK shows only the mask. */
 public final class LocalAcls {
   private static final MethodHandle SET =
       LibC.bindFunction("lsetxattr", ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT);
@@ -25,10 +25,14 @@ public final class LocalAcls {
 
   /** Returns {@code mode} without the bits that grant anybody more than the ACL of {@code file}. */
   public static int restrictMode(int mode, Path file) throws IOException {
-    return PosixAcl.restrictMode(mode, readAcl(file));
+    int restricted = mode;
+    for (ExtendedAttribute acl : LocalXattrs.readAll(file, SourcePermissions.ACL_NAMES::contains)) {
+      restricted = SourcePermissions.restrictByAccess(restricted, acl, Files.isDirectory(file));
+    }
+    return restricted;
   }
 
-  /** Gives {@code copy} the ACL of {@code original}, or removes its own if that has none. */
+  /** Gives {@code copy} the POSIX ACL of {@code original}, or removes its own if that has none. */
   public static void copyAcl(Path original, Path copy) throws IOException {
     ByteString acl = readAcl(original);
     if (acl.equals(readAcl(copy))) {
@@ -36,9 +40,7 @@ public final class LocalAcls {
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
-      byte[] pathBytes = LocalPaths.getBytes(copy);
-      MemorySegment path =
-          arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(pathBytes, pathBytes.length + 1));
+      MemorySegment path = LocalXattrs.allocateString(arena, LocalPaths.getBytes(copy));
       MemorySegment name = arena.allocateFrom(PosixAcl.XATTR_NAME);
       MemorySegment value = arena.allocateFrom(JAVA_BYTE, acl.toByteArray());
       long result =

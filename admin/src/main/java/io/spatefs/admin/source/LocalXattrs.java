@@ -81,7 +81,7 @@ final class LocalXattrs {
     return Math.max(0, length);
   }
 
-  private static MemorySegment allocateString(Arena arena, byte[] bytes) {
+  static MemorySegment allocateString(Arena arena, byte[] bytes) {
     return arena.allocateFrom(JAVA_BYTE, Arrays.copyOf(bytes, bytes.length + 1));
   }
 }

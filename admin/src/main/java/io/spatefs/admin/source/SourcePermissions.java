@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 final class SourcePermissions {
   private static final int SET_GROUP_ID = 02000;
-  private static final Set<String> ACL_NAMES =
+  static final Set<String> ACL_NAMES =
       Set.of(PosixAcl.XATTR_NAME, PosixAcl.DEFAULT_XATTR_NAME, Nfs4Acl.XATTR_NAME);
 
   private final Consumer<String> warnings;
@@ -51,7 +51,7 @@ final class SourcePermissions {
     }
   }
 
-  private static int restrictByAccess(int mode, ExtendedAttribute acl, boolean directory) {
+  static int restrictByAccess(int mode, ExtendedAttribute acl, boolean directory) {
     if (isNfs4Acl(acl)) {
       return Nfs4Acl.parse(acl.getValue()).restrictMode(mode, directory);
     }

@@ -85,7 +85,9 @@ public final class FileContents implements AutoCloseable {
                     .setTimestampMicros(timestampMicros)
                     .setFingerprint(fingerprint.getAsLong())
                     .build());
-    return new FileContents(client, blobStore, clusterCheck, executor, leases);
+    FileContents view = new FileContents(client, blobStore, clusterCheck, executor, leases);
+    view.setSourceOpener(sourceOpener);
+    return view;
   }
 
   public SpateClient getClient() {
