@@ -9,6 +9,7 @@ import static io.spatefs.store.TestPostgres.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -139,6 +140,18 @@ class PostgresFailoverTest {
         cluster.startInProcess(0);
         assertThat(cluster.getStore().commit(0, 1, 1)).isEqualTo(DURABLE);
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("nothing tells a node of the promotion of a standby that is not in its URL")
+  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    try (TestCluster cluster = startCluster(postgres.getUrl().replaceAll(",[^/]*", ""))) {
+      cluster.getStore().claim(0, 0, 1);
+      postgres.promoteStandby();
+      PostgresFaultTest.assertRefused(
+          cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), "commits are refused");
     }
   }
 }

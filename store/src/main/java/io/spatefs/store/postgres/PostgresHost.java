@@ -154,7 +154,13 @@ final class PostgresHost implements AutoCloseable {
       queuedProbe = null;
     }
     State state = queryState();
-    lastState = state;
+    synchronized (this) {
+      lastState = state;
+      // Callers that arrived during this probe must not wait for a second timeout.
+      if (state.role == Role.UNKNOWN && queuedProbe != null) {
+        queuedProbe.complete(state);
+      }
+    }
     return state;
   }
 
