@@ -14,14 +14,6 @@
       <artifactId>spate-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.spatefs</groupId>
-      <artifactId>spate-admin</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

@@ -13,7 +13,6 @@ import io.spatefs.cli.status.StatusCommand;
 import io.spatefs.cli.status.TopCommand;
 import io.spatefs.coordinator.CoordinatorCommand;
 import io.spatefs.fuse.MountCommand;
-import io.spatefs.gateway.GatewayCommand;
 import io.spatefs.platform.invoker.InvokerCommand;
 import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Settings;

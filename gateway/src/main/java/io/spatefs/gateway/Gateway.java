@@ -6,12 +6,15 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.SourceOpener;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +38,19 @@ public final class Gateway implements AutoCloseable {
    * Starts serving, over TLS unless {@code tlsContext} is null.
    *
    * @param clientScheme the scheme of redirects, unless a proxy's header says https
+   * @param sourceOpeners returns an opener that applies the permissions of adopted sources to a
+   *     user
    */
   public Gateway(
       Settings settings,
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
-      String clientScheme)
+      String clientScheme,
+      Function<Principal, SourceOpener> sourceOpeners)
       throws IOException {
     this.clientScheme = clientScheme;
     idleTimeout = new IdleTimeout(settings.getDuration(Setting.CONTENT_LEASE_TIMEOUT));
-    clients = new UserClients(settings);
+    clients = new UserClients(settings, sourceOpeners);
     try {
       server =
           tlsContext == null

@@ -7,8 +7,10 @@ import io.spatefs.client.SpateException;
 import io.spatefs.client.content.BlobStore;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.FileContents;
+import io.spatefs.client.content.SourceOpener;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.security.Token;
 import io.spatefs.protocol.transport.NettyRuntime;
@@ -16,6 +18,7 @@ import io.spatefs.protocol.wire.Status;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * One client per token. The gateway has no rights of its own: the servers authenticate each token
@@ -26,6 +29,7 @@ final class UserClients implements AutoCloseable {
   private static final int MAX_CLIENT_COUNT = 256;
 
   private final Settings settings;
+  private final Function<Principal, SourceOpener> sourceOpeners;
   private final BlobStore blobStore;
   private final NettyRuntime runtime;
   private final Map<String, UserClient> clients = new LinkedHashMap<>(16, 0.75f, true);
@@ -45,7 +49,7 @@ final class UserClients implements AutoCloseable {
                   .withSymlinksFollowedByReads(),
               blobStore,
               settings);
-      contents.setSourceOpener(new UserSourceOpener(contents.getClient().getPrincipal()));
+      contents.setSourceOpener(sourceOpeners.apply(contents.getClient().getPrincipal()));
     }
 
     FileContents getContents() {
@@ -74,7 +78,8 @@ final class UserClients implements AutoCloseable {
     }
   }
 
-  UserClients(Settings settings) {
+  UserClients(Settings settings, Function<Principal, SourceOpener> sourceOpeners) {
+    this.sourceOpeners = sourceOpeners;
     this.settings = settings;
     settings.getAddresses(Setting.COORDINATOR_ADDRESSES);
     blobStore = new DirectoryBlobStore(settings);

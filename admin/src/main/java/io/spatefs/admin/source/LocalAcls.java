@@ -24,7 +24,7 @@ public final class LocalAcls {
   private LocalAcls() {}
 
   /** Returns {@code mode} without the bits that grant anybody more than the ACL of {@code file}. */
-  public static int restrictMode(int mode, Path file) throws IOException {
+  static int restrictMode(int mode, Path file) throws IOException {
     int restricted = mode;
     for (ExtendedAttribute acl : LocalXattrs.readAll(file, SourcePermissions.ACL_NAMES::contains)) {
       restricted = SourcePermissions.restrictByAccess(restricted, acl, Files.isDirectory(file));

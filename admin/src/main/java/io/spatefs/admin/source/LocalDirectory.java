@@ -11,12 +11,12 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /** A descriptor of a local directory. Unlike the JDK's, it needs no read permission. */
-public record LocalDirectory(int descriptor) implements AutoCloseable {
+record LocalDirectory(int descriptor) implements AutoCloseable {
   private static final int O_PATH_AND_CLOEXEC = 012000000;
   private static final MethodHandle OPEN = LibC.bindFunction("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = LibC.bindFunction("close", JAVA_INT);
 
-  public static LocalDirectory open(Path directory) throws IOException {
+  static LocalDirectory open(Path directory) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       MemorySegment path = LocalXattrs.allocateString(arena, LocalPaths.getBytes(directory));
@@ -30,7 +30,7 @@ public record LocalDirectory(int descriptor) implements AutoCloseable {
   }
 
   /** Returns a symbolic link that leads to this directory wherever it is moved. */
-  public Path getLink() {
+  Path getLink() {
     return Path.of("/proc/self/fd/" + descriptor);
   }
 

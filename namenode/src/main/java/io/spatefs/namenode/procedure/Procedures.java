@@ -87,7 +87,8 @@ public final class Procedures {
     Consumer<ClientReply.Builder> sender =
         reply -> responder.accept(restoreFence.addRestoreId(reply));
     return ClientRequests.isMutation(request)
-        ? new MutationProcedure(operation, request, principal, sender, outcomes, createAudit(request, principal))
+        ? new MutationProcedure(
+            operation, request, principal, sender, outcomes, createAudit(request, principal))
         : new ClientProcedure(operation, request, principal, sender);
   }
 

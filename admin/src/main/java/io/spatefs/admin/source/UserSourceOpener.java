@@ -1,10 +1,8 @@
-package io.spatefs.gateway;
+package io.spatefs.admin.source;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
-import io.spatefs.admin.source.LocalAcls;
-import io.spatefs.admin.source.LocalDirectory;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.SourceOpener;
@@ -22,7 +20,7 @@ import java.nio.file.attribute.PosixFilePermissions;
  * Opens an adopted source only if its permissions, and those of its directories, admit {@code
  * user}. Each name is opened relative to the checked directory, so a rename cannot bypass a check.
  */
-record UserSourceOpener(Principal user) implements SourceOpener {
+public record UserSourceOpener(Principal user) implements SourceOpener {
   private static final int READ = 4;
   private static final int SEARCH = 1;
 

@@ -1,6 +1,8 @@
-package io.spatefs.gateway;
+package io.spatefs.cli;
 
 import com.google.common.net.HostAndPort;
+import io.spatefs.admin.source.UserSourceOpener;
+import io.spatefs.gateway.Gateway;
 import io.spatefs.protocol.config.ConfigOptions;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Option;
 
 /** {@code spate gateway}. */
 @Command(name = "gateway", description = "Serves WebHDFS until it is interrupted.")
-public final class GatewayCommand implements Callable<Integer> {
+final class GatewayCommand implements Callable<Integer> {
   private static final int DEFAULT_PORT = 9870;
 
   @Mixin ConfigOptions config = new ConfigOptions();
@@ -64,7 +66,12 @@ public final class GatewayCommand implements Callable<Integer> {
     SSLContext tlsContext = keyStoreFile == null ? null : loadTlsContext(keyStoreFile);
     String clientScheme = tlsContext != null || (allowHttp && !redirectToHttp) ? "https" : "http";
     try (Gateway gateway =
-        new Gateway(config.loadSettings(), socketAddress, tlsContext, clientScheme)) {
+        new Gateway(
+            config.loadSettings(),
+            socketAddress,
+            tlsContext,
+            clientScheme,
+            UserSourceOpener::new)) {
       System.out.println(
           "serving "
               + (tlsContext == null ? "http://" : "https://")
