@@ -154,4 +154,22 @@ class PostgresFailoverTest {
           cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), "commits are refused");
     }
   }
+
+  @Test
+  void standbyThatStopsReceivingStopsCommits() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      // A promotion ends the receiver first, and the recovery last.
+      postgres.executeSql(STANDBY, "ALTER SYSTEM SET primary_conninfo = ''");
+      postgres.executeSql(STANDBY, "SELECT pg_reload_conf()");
+      TestCluster.pollUntil(
+          "the receiver has ended",
+          () -> !postgres.executeSql(STANDBY, "SELECT FROM pg_stat_wal_receiver"));
+      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
+      PostgresFaultTest.assertRefused(cluster, commit, "has not received");
+      postgres.stopServer(STANDBY);
+      assertThat(commit.join()).isEqualTo(DURABLE);
+    }
+  }
 }

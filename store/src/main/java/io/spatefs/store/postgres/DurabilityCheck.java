@@ -13,10 +13,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Decides whether a commit that PostgreSQL reported as successful may be acknowledged.
@@ -84,7 +86,7 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
   /** Throws if a commit would be refused. Returns whether it would wait for a standby. */
   boolean probeServer(Connection connection, ShardSchema schema) throws SQLException {
     ServerState state = readValidState(connection, schema);
-    Survey survey = requireCurrentPrimary(state.startTime);
+    Survey survey = awaitListedStandbys(state);
     awaitSilentHosts(connection, survey, state.flushedLsn);
     boolean waiting = standbyRequired && !state.hasStandby;
     if (!waiting) {
@@ -122,10 +124,40 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
     if (standbyRequired && !state.replicated) {
       awaitStandby(connection, state.flushedLsn);
     }
-    Survey survey = requireCurrentPrimary(state.startTime);
+    Survey survey = awaitListedStandbys(state);
     awaitSilentHosts(connection, survey, state.flushedLsn);
     selector.recordUse(survey);
     return state.loadTime.equals(loadTime);
+  }
+
+  /** A standby that is being promoted calls itself a standby, but receives no further commit. */
+  private Survey awaitListedStandbys(ServerState state) throws SQLException {
+    long lsn = LogSequenceNumber.valueOf(state.flushedLsn).asLong();
+    long startNanos = System.nanoTime();
+    while (true) {
+      boolean overdue = System.nanoTime() - startNanos >= STANDBY_TIMEOUT.toNanos();
+      Survey survey = requireCurrentPrimary(state.startTime);
+      // One that has never followed this timeline cannot have its commits, so it may not be
+      // promoted.
+      List<PostgresHost> lagging =
+          survey.listHosts(Role.STANDBY).stream()
+              .filter(
+                  host ->
+                      host.getProgress().timelineNumber()
+                              == survey.getPrimaryState().timeline().number()
+                          && host.getProgress().lsn() < lsn)
+              .toList();
+      if (failoverFenced || !standbyRequired || lagging.isEmpty()) {
+        return survey;
+      }
+      if (overdue) {
+        throw new NotDurableException(
+            "the PostgreSQL standby "
+                + lagging.getFirst()
+                + " has not received the last commit, and may be in a promotion; let it catch up, stop it, or see store.postgres.failover.fenced");
+      }
+      Uninterruptibles.sleepUninterruptibly(STANDBY_POLL_INTERVAL);
+    }
   }
 
   private Survey requireCurrentPrimary(String startTime) throws SQLException {

@@ -50,6 +50,9 @@ final class PostgresHost implements AutoCloseable {
           + START_TIME_SQL
           + " WHERE NOT pg_is_in_recovery()";
 
+  private static final String STANDBY_SQL =
+      "SELECT (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0'";
+
   private static final int SOCKET_TIMEOUT_SECONDS = 30;
   private static final int PROBE_TIMEOUT_SECONDS = 3;
 
@@ -76,6 +79,9 @@ final class PostgresHost implements AutoCloseable {
     }
   }
 
+  /** How far a standby has the log, and the last timeline on which it was seen streaming. */
+  record Progress(long timelineNumber, long lsn) {}
+
   private final PGSimpleDataSource dataSource;
   private final PGSimpleDataSource probeSource;
   private final ExecutorService prober =
@@ -84,6 +90,7 @@ final class PostgresHost implements AutoCloseable {
   private @Nullable CompletableFuture<State> queuedProbe;
   private @Nullable Connection probeConnection;
   private volatile @Nullable State lastState;
+  private volatile Progress progress = new Progress(0, 0);
 
   PostgresHost(Settings settings, String url) {
     dataSource = createDataSource(settings, url, SOCKET_TIMEOUT_SECONDS);
@@ -126,6 +133,10 @@ final class PostgresHost implements AutoCloseable {
     return dataSource.getConnection();
   }
 
+  Progress getProgress() {
+    return progress;
+  }
+
   /** Returns none if the name cannot be resolved. */
   Set<InetAddress> resolveAddresses() {
     try {
@@ -158,7 +169,9 @@ final class PostgresHost implements AutoCloseable {
       lastState = state;
       // Callers that arrived during this probe must not wait for a second timeout.
       if (state.role == Role.UNKNOWN && queuedProbe != null) {
+        // That cancels their probe.
         queuedProbe.complete(state);
+        queuedProbe = null;
       }
     }
     return state;
@@ -172,10 +185,17 @@ final class PostgresHost implements AutoCloseable {
       }
       try (PreparedStatement query = probeConnection.prepareStatement(PRIMARY_SQL);
           ResultSet row = query.executeQuery()) {
-        return row.next()
-            ? new State(
-                Role.PRIMARY, new Timeline(row.getLong(1), row.getLong(2)), row.getString(3))
-            : new State(Role.STANDBY, "it is a standby");
+        if (row.next()) {
+          return new State(
+              Role.PRIMARY, new Timeline(row.getLong(1), row.getLong(2)), row.getString(3));
+        }
+      }
+      try (PreparedStatement query = probeConnection.prepareStatement(STANDBY_SQL);
+          ResultSet row = query.executeQuery()) {
+        row.next();
+        long timelineNumber = row.getLong(1) == 0 ? progress.timelineNumber : row.getLong(1);
+        progress = new Progress(timelineNumber, row.getLong(2));
+        return new State(Role.STANDBY, "it is a standby");
       }
     } catch (SQLException e) {
       closeProbeConnection();

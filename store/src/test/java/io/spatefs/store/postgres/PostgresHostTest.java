@@ -3,7 +3,6 @@ package io.spatefs.store.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.config.Settings;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +10,9 @@ import org.junit.jupiter.api.Test;
 
 class PostgresHostTest {
   @Test
-  void failedProbeAlsoAnswersTheCallersBehindIt() throws IOException {
-    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  void failedProbeAlsoAnswersTheCallersBehindIt() throws Exception {
+    var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    try (silent;
         var host =
             new PostgresHost(
                 Settings.DEFAULTS,
@@ -26,6 +26,11 @@ class PostgresHostTest {
       }
       assertThat(first.join().role()).isEqualTo(PostgresHost.Role.UNKNOWN);
       assertThat(second).isCompletedWithValue(first.join());
+
+      silent.close();
+      while (host.fetchState().join().role() == PostgresHost.Role.UNKNOWN) {
+        Thread.sleep(10);
+      }
     }
   }
 }
