@@ -8,6 +8,7 @@ import io.spatefs.namenode.instance.Environment;
 import io.spatefs.namenode.instance.FleetView;
 import io.spatefs.namenode.ops.Operations;
 import io.spatefs.namenode.ownership.Ownership;
+import io.spatefs.namenode.ownership.TimeRepairWatch;
 import io.spatefs.namenode.partition.OwnedPartition;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.procedure.AuditLog;
@@ -40,6 +41,7 @@ final class Components implements PeerClient, Ownership.Listener {
   final TransactionParticipant participant;
   final Procedures procedures;
   final OperationExecutor executor;
+  private final TimeRepairWatch repairWatch;
   private final TransactionCoordinator coordinator;
   private final Reclaimer reclaimer;
 
@@ -83,12 +85,14 @@ final class Components implements PeerClient, Ownership.Listener {
             new ListingScheduler(),
             TransactionServices.createRowCache());
     procedures = new Procedures(services, participant, reclaimer, fleet.getInstanceId(), auditLog);
+    repairWatch = new TimeRepairWatch(environment);
     executor = new OperationExecutor(services, fleet, ownership);
   }
 
   void start() {
     executor.start();
     procedures.startExpiry(ownership);
+    repairWatch.start();
   }
 
   @Override

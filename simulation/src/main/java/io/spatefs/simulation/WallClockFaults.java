@@ -74,8 +74,12 @@ final class WallClockFaults {
 
   /** Ends all servers, which restart by themselves, and does what {@code repair-time} does. */
   void repairTime() {
+    repairTime(cluster.getNamenodes());
+  }
+
+  void repairTime(List<SimulatedProcess> stoppedNamenodes) {
     scheduler.traceEvent(() -> "FAULT time is repaired");
-    cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    stoppedNamenodes.forEach(SimulatedProcess::crash);
     cluster.getCoordinators().forEach(SimulatedProcess::crash);
     for (int partition = 0; partition < cluster.getPartitionCount(); partition++) {
       claimPartition(partition);

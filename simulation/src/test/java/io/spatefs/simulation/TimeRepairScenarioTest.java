@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,6 +85,39 @@ class TimeRepairScenarioTest {
                     assertThat(scenario.getStatStatus(directory.resolve("f")))
                         .isEqualTo(Status.NOT_FOUND)))
         .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
+  void namenodeThatSurvivesARepairExitsAndDoesNotUndoIt() {
+    assertRepairHolds(0);
+  }
+
+  @Test
+  @ExpectedFailure("its first renewal brings the future time back")
+  void namenodeThatIsPausedDuringARepairDoesNotUndoIt() {
+    assertRepairHolds(5 * Scheduler.SECOND);
+  }
+
+  private void assertRepairHolds(long pauseNanos) {
+    advanceFleetTime(YEAR_MICROS);
+    runSuccessfully(scenario.first, createFile(FILE));
+    List<SimulatedProcess> stopped = new ArrayList<>(scenario.cluster.getNamenodes());
+    SimulatedProcess survivor = stopped.removeLast();
+
+    survivor.freeze(pauseNanos, SimulatedProcess.StoppedClocks.NONE);
+    // Its connection to the store takes longer than those to the coordinators.
+    scenario.cluster.getStore().startOutage(_ -> true, survivor::equals, 2 * pauseNanos);
+    // The operator starts the servers after the command has ended.
+    scenario.cluster.setProcessListener(
+        process -> process.freeze(Scheduler.SECOND, SimulatedProcess.StoppedClocks.NONE));
+    new WallClockFaults(scenario.cluster).repairTime(stopped);
+    scenario.scheduler.runFor(15 * Scheduler.SECOND);
+
+    runSuccessfully(scenario.first, Requests.stat(SpatePath.ROOT));
+    assertThat(
+            runSuccessfully(scenario.first, createFile(SpatePath.parse("/later"))).getCtimeMicros())
+        .isCloseTo(SimulatedProcess.getTrueMicros(scenario.scheduler), within(1_000_000L));
+    assertThat(survivor.isAlive()).isFalse();
   }
 
   @Test
