@@ -53,9 +53,6 @@ public final class FleetController {
   /** Long enough for a load report to reflect every table that assigned it a partition. */
   private static final Duration MIN_DRAIN_DURATION = Duration.ofSeconds(1);
 
-  /** After this time, successors take over whatever has not been handed off. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
-
   /** Replacement starts between these fractions of the lifetime, which spreads it over time. */
   private static final double MIN_LIFETIME_FRACTION = 0.7;
 
@@ -319,9 +316,11 @@ public final class FleetController {
     long sinceNanos = instance.getStateChangeNanos();
     switch (instance.getState()) {
       case DRAINING -> {
-        boolean empty = instance.getReport().getOwnedPartitionCount() == 0;
+        // While the store refuses commits, no successor can serve the partitions that it still
+        // owns.
         if (!ownerIds.contains(instance.getId())
-            && clock.hasElapsed(sinceNanos, empty ? MIN_DRAIN_DURATION : DRAIN_TIMEOUT)) {
+            && instance.getReport().getOwnedPartitionCount() == 0
+            && clock.hasElapsed(sinceNanos, MIN_DRAIN_DURATION)) {
           fleet.changeState(instance, InstanceState.DRAINED);
         }
       }

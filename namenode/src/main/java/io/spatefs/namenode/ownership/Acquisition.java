@@ -98,6 +98,13 @@ final class Acquisition {
     ownership.advanceAcquisition(new OwnershipState.Transferring(this));
   }
 
+  /** Runs {@code callback} once the store has accepted a claim that changes nothing. */
+  void awaitWritableStore(Runnable callback) {
+    environment
+        .store()
+        .claim(partition, Long.MAX_VALUE, generation, unlessCancelled(_ -> callback.run()));
+  }
+
   /** Claims the partition without the recorded owner's help. */
   void takeOver() {
     markTransferring();
@@ -176,7 +183,7 @@ final class Acquisition {
     } else if (recorded.getOwner().getInstanceId() == fleet.getInstanceId()) {
       claim(PartitionHandoff.getDefaultInstance());
     } else {
-      handoffs.request(recorded.getOwner(), this);
+      handoffs.requestIfClaimable(recorded.getOwner(), this);
     }
   }
 

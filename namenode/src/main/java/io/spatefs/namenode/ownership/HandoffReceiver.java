@@ -65,14 +65,27 @@ final class HandoffReceiver {
     nextRequestNanos = environment.loop().getMonotonicNanos();
   }
 
-  void request(LeaseId owner, Acquisition acquisition) {
-    // An owner that the routing table omits has exited, is silent or is isolated.
-    if (!fleet.isListed(owner.getInstanceId()) || owner.getAddress().equals(fleet.getAddress())) {
+  /** An owner that released a partition which nobody can claim would stop its reads too. */
+  void requestIfClaimable(LeaseId owner, Acquisition acquisition) {
+    if (needsTakeover(owner)) {
+      acquisition.takeOver();
+    } else {
+      acquisition.markQueued();
+      acquisition.awaitWritableStore(() -> request(owner, acquisition));
+    }
+  }
+
+  /** An owner that the routing table omits has exited, is silent or is isolated. */
+  private boolean needsTakeover(LeaseId owner) {
+    return !fleet.isListed(owner.getInstanceId()) || owner.getAddress().equals(fleet.getAddress());
+  }
+
+  private void request(LeaseId owner, Acquisition acquisition) {
+    if (needsTakeover(owner)) {
       acquisition.takeOver();
       return;
     }
     donors.computeIfAbsent(owner, Donor::new).queue.add(acquisition);
-    acquisition.markQueued();
     scheduleRequest();
   }
 
@@ -182,6 +195,7 @@ final class HandoffReceiver {
       if (reply.getStalePartitionsList().contains(partition) || !fleet.isAssigned(partition)) {
         acquisition.restart();
       } else {
+        acquisition.markQueued();
         request(donor.owner, acquisition);
       }
     }

@@ -9,7 +9,9 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.store.InMemoryStore;
 import io.spatefs.store.MetadataStore;
+import io.spatefs.store.MetadataStore.CommitResult;
 import io.spatefs.store.PartitionRules;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class SimulatedStore {
   private final InMemoryStore follower = new InMemoryStore();
   private final Queue<Function<InMemoryStore, ?>> unreplicatedWrites = new ArrayDeque<>();
   private final List<Outage> outages = new ArrayList<>();
+  private long writeRefusalEndNanos;
   private long writeCount;
   private long readCount;
   private LinkFaults faults;
@@ -68,6 +71,11 @@ public final class SimulatedStore {
     Outage outage = new Outage(partitions, callers, scheduler.getNanos() + durationNanos);
     outages.add(outage);
     scheduler.schedule(durationNanos, () -> outages.remove(outage));
+  }
+
+  /** Delays all claims and commits, and serves reads, as PostgreSQL without a standby does. */
+  public void refuseWrites(long durationNanos) {
+    writeRefusalEndNanos = scheduler.getNanos() + durationNanos;
   }
 
   /** Returns the store client of {@code process}. */
@@ -147,6 +155,11 @@ public final class SimulatedStore {
 
     private <T> void sendWrite(
         int partition, Object request, Function<InMemoryStore, T> write, Consumer<T> callback) {
+      if (scheduler.getNanos() < writeRefusalEndNanos) {
+        process.schedule(
+            Duration.ofMillis(100), () -> sendWrite(partition, request, write, callback));
+        return;
+      }
       sendCall(partition, request, () -> applyWrite(write), callback);
       process.addOutput(() -> writeListener.accept(process));
     }
