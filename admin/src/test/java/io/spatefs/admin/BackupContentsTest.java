@@ -9,10 +9,15 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
+import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -298,6 +303,30 @@ class BackupContentsTest {
       String output = source.runCommand(1, new FsckCommand(), "--shard=0/2", merge);
       second.get();
       return output;
+    }
+  }
+
+  @Test
+  void rowsOfOneAdoptedFileShareTheirRestoredPages() throws Exception {
+    Path sparse = Files.createDirectory(directory.resolve("sparse"));
+    Files.writeString(sparse.resolve("file"), ("\0".repeat(4096) + "x".repeat(4096)).repeat(100));
+    source.runCommand(new ImportCommand(), "--bulk", "--tree", sparse, "/sparse");
+    // An unfinished rename has a second row of the file in its destination's partition.
+    try (StoreAdmin admin = new StoreAdmin(source.loadSettings());
+        PartitionLoader loader = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION)) {
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodeEntryKey(RecordKeys.ROOT_ID, new byte[] {'r'}),
+          Objects.requireNonNull(source.readNamespace().get("/sparse/file")).toByteString());
+      loader.commitHeader(loader.getHeader());
+    }
+    source.runCommand(new BackupCommand(), backup);
+    try (TestStore target = startTarget()) {
+      target.runCommand(new RestoreCommand(), backup);
+      assertThat(target.readNamespace().get("/r"))
+          .matches(file -> file.getContent().getExtents(0).hasPage())
+          .isEqualTo(target.readNamespace().get("/sparse/file"));
+      assertThat(target.readFile("/r").equals(Files.readString(sparse.resolve("file")))).isTrue();
     }
   }
 }

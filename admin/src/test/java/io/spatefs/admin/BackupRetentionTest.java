@@ -9,6 +9,10 @@ import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.store.RestoreMarker;
+import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreCut;
+import java.io.Closeable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -140,5 +144,75 @@ class BackupRetentionTest {
         .hasMessageContaining("generation-000002");
     assertThatThrownBy(() -> source.runCommand(new BackupCommand(), backup))
         .hasMessageContaining("generation-000002");
+  }
+
+  @Test
+  void corruptLatestManifestBlocksNeitherEarlierGenerationsNorLaterOnes() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    Files.writeString(backup.resolve("generation-000002/manifest.json"), "{");
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+          .hasMessageContaining("is corrupt");
+      target.runCommand(new RestoreCommand(), "--generation=1", backup);
+      assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
+    }
+    assertThat(source.runCommand(1, new RestoreCommand(), "--list", backup))
+        .matches("(?s)1\t.*\n2\t.*is corrupt.*");
+    assertThat(source.runCommand(new BackupCommand(), backup))
+        .contains("generation-000003 is complete");
+  }
+
+  @Test
+  void restoreNamesAnAdoptedFileWhoseCopyIsUnreadable() throws Exception {
+    List<Path> damagedCopies = new ArrayList<>();
+    List<Path> earlierCopies = TestStore.listBlobs(backup);
+    source.runCommand(
+        new ImportCommand(), "--bulk", "--tree", directory.resolve("tree"), "/adopted");
+    source.runCommand(new BackupCommand(), backup);
+    for (Path copy : TestStore.listBlobs(backup)) {
+      if (!earlierCopies.contains(copy)) {
+        // EISDIR stands for EIO.
+        Files.delete(copy);
+        damagedCopies.add(Files.createDirectory(copy));
+      }
+    }
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      assertThat(target.runCommand(1, new RestoreCommand(), backup)).contains("/adopted/file: ");
+      Files.delete(damagedCopies.getFirst());
+      assertThat(target.runCommand(new RestoreCommand(), backup))
+          .contains("1 files still need their adopted source");
+      assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
+    }
+  }
+
+  @Test
+  void restoreMarksEveryPartitionBeforeItCopiesContents() throws Exception {
+    try (TestStore target = new TestStore(directory.resolve("target"));
+        StoreAdmin admin = new StoreAdmin(target.loadSettings())) {
+      Path blob = directory.resolve("source").relativize(source.findBlob("/copied/file"));
+      Files.createDirectories(directory.resolve("target").resolve(blob).resolve("obstacle"));
+      assertThatThrownBy(
+              () -> target.runCommand(new RestoreCommand(), "--take-over-contents", backup))
+          .hasMessageContaining("cannot write");
+      try (StoreCut cut = admin.openCut()) {
+        assertThatThrownBy(
+                () ->
+                    RestoreMarker.requireAbsent(
+                        cut.readState(TestStore.PARTITION_COUNT - 1).getHeader()))
+            .hasMessage(RestoreMarker.ERROR_MESSAGE);
+      }
+    }
+  }
+
+  @Test
+  void restoreRevivesNoBlobWhileACollectorIsDeleting() throws Exception {
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      try (Closeable _ = target.getBlobStore().beginDeletion()) {
+        assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+            .hasMessageContaining("a collector");
+      }
+      target.runCommand(new RestoreCommand(), backup);
+      assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.BulkImport;
@@ -302,5 +303,21 @@ class BulkImportTest {
           .hasMessageContaining("is running");
     }
     assertThat(store.readNamespace()).doesNotContainKey("/refused");
+  }
+
+  @Test
+  void syntheticImportOfVersion01IsReplacedAndNotResumed() throws Exception {
+    SourceTree withoutContents = new SyntheticTree(SyntheticNamespace.parse("files=500"), false);
+    interruptImport(
+        Reflection.newProxy(
+            SourceTree.class,
+            (_, method, arguments) ->
+                method.getName().equals("getIdentity")
+                    ? SyntheticNamespace.parse("files=500").toString()
+                    : method.invoke(withoutContents, arguments)),
+        "/upgraded",
+        false);
+    runImport("--synthetic", "files=500", "/upgraded");
+    assertImported("files=500", "/upgraded");
   }
 }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
@@ -132,5 +133,38 @@ class ImportedSourceTest {
     }
     assertThat(store.runCommand(1, new BackupCommand(), directory.resolve("backup")))
         .contains("/adopted/file: ", "its checksum differs");
+  }
+
+  @Test
+  void refusesToSkipTheChecksumsOfAWritableSource() {
+    assertThatThrownBy(
+            () ->
+                store.runCommand(
+                    new ImportCommand(),
+                    "--dry-run",
+                    "--skip-checksums",
+                    "--tree",
+                    tree,
+                    "/unchecked"))
+        .hasMessageContaining("read-only");
+  }
+
+  @Test
+  void keepsTheNanosecondsOfAnMtimeAfter2262() throws Exception {
+    assertThat(
+            new ProcessBuilder("touch", "--date=@10000000000.123456789", file.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    String stored =
+        new String(
+            new ProcessBuilder("date", "--reference=" + file, "+%N")
+                .start()
+                .getInputStream()
+                .readAllBytes(),
+            StandardCharsets.UTF_8);
+    store.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/distant");
+    assertThat(Timestamps.getMtime(readEntry("/distant/file")).get(ChronoField.NANO_OF_SECOND))
+        .isEqualTo(Integer.parseInt(stored.strip()));
   }
 }

@@ -59,22 +59,24 @@ class RestoredTokensTest {
   }
 
   @Test
-  void refusesToKeepTokensIfRevocationsMayBeLost() throws Exception {
+  void keepsNoTokenIfRevocationsMayBeLost() throws Exception {
     ClusterSecret installed = ClusterSecret.read(sourceSecret);
     source.runCommand(new ImportCommand(), "--bulk", "--synthetic", "files=1", "/data");
     source.runCommand(new BackupCommand(), backup);
     List<String> targetLines = Files.readAllLines(targetSecret);
 
+    ClusterSecret.parse(targetLines).mergeSecret(installed).write(targetSecret);
     Files.delete(sourceSecret);
-    assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
-        .hasMessageContaining("--keep-tokens");
-    // A reinstallation puts an outdated copy at the original's path.
-    installed.write(sourceSecret);
     assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
         .hasMessageContaining("--keep-tokens");
     assertThat(target.readNamespace()).isEmpty();
 
-    target.runCommand(new RestoreCommand(), "--no-secret", backup);
+    ClusterSecret.parse(targetLines).write(targetSecret);
+    // A reinstallation puts an outdated copy at the original's path.
+    installed.write(sourceSecret);
+    assertThat(target.runCommand(new RestoreCommand(), backup)).contains("--keep-tokens");
     assertThat(Files.readAllLines(targetSecret)).isEqualTo(targetLines);
+    target.runCommand(new RestoreCommand(), "--keep-tokens", backup);
+    assertThat(Files.readAllLines(targetSecret)).containsAll(installed.formatLines());
   }
 }

@@ -303,14 +303,15 @@ class BackupIT {
     }
   }
 
-  /** Makes a restore fail midway, by claiming the last partition once it has claimed the first. */
+  /** Makes a restore fail midway, by claiming the last partition once it has marked that. */
   private static void interruptRestore(LocalCluster cluster, Path backup)
       throws InterruptedException {
     try (StoreAdmin store = new StoreAdmin(cluster.loadSettings())) {
       var restore =
           CompletableFuture.supplyAsync(
               () -> Cli.runInProcess(cluster, "restore", "--threads=1", backup.toString()));
-      while (store.readState(0).getEpoch() == 0 && !restore.isDone()) {
+      while (store.readState(store.getPartitionCount() - 1).getHeader().isEmpty()
+          && !restore.isDone()) {
         Thread.sleep(1);
       }
       PartitionLoader.open(store, store.getPartitionCount() - 1).close();

@@ -148,7 +148,7 @@ public final class BackupCommand implements Callable<Integer> {
     if (backup.listGenerations().isEmpty()) {
       return;
     }
-    Manifest previous = backup.openGeneration(null).manifest();
+    Manifest previous = backup.openLatestReadable().manifest();
     checkArgument(
         previous.formatVersion() == Manifest.FORMAT_VERSION,
         "%s holds a backup of format %s, which the version that wrote it could no longer restore; choose another directory",

@@ -121,6 +121,18 @@ record BackupDirectory(Path root) {
     return new Generation(directory, Manifest.readFrom(directory));
   }
 
+  /** Skips damaged manifests, unless all are. */
+  Generation openLatestReadable() throws IOException {
+    for (int number : listGenerations().descendingKeySet()) {
+      try {
+        return openGeneration(number);
+      } catch (IOException _) {
+        // An earlier generation identifies the cluster too.
+      }
+    }
+    return openGeneration(null);
+  }
+
   /** Deletes what interrupted commands left, and returns the next generation's new directory. */
   Path createGeneration() throws IOException {
     for (Path directory : listNumberedDirectories().values()) {

@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.DataRuns;
+import io.spatefs.protocol.config.FileErrors;
 import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,25 +77,38 @@ record BlobArchive(Path root) {
       channel = FileChannel.open(path, StandardOpenOption.READ);
     } catch (NoSuchFileException _) {
       throw new ContentException(ContentException.Kind.MISSING, "the backup has no " + path);
+    } catch (IOException e) {
+      throw createReadFailure(path, e);
     }
     long length = Math.max(0, channel.size() - TRAILER_BYTES);
     return new CheckedInputStream(
         ByteStreams.limit(Channels.newInputStream(channel), length), new CRC32C()) {
       @Override
       public int read(byte[] buffer, int offset, int count) throws IOException {
-        int readCount = super.read(buffer, offset, count);
-        if (readCount < 0) {
-          ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
-          if (length == 0
-              || channel.read(trailer, length) < TRAILER_BYTES
-              || trailer.getInt(0) != (int) getChecksum().getValue()) {
-            throw new ContentException(
-                ContentException.Kind.DAMAGED, path + " is truncated or corrupt");
+        try {
+          int readCount = super.read(buffer, offset, count);
+          if (readCount >= 0 || matchesTrailer()) {
+            return readCount;
           }
+        } catch (IOException e) {
+          throw createReadFailure(path, e);
         }
-        return readCount;
+        throw new ContentException(
+            ContentException.Kind.DAMAGED, path + " is truncated or corrupt");
+      }
+
+      private boolean matchesTrailer() throws IOException {
+        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
+        return length > 0
+            && channel.read(trailer, length) == TRAILER_BYTES
+            && trailer.getInt(0) == (int) getChecksum().getValue();
       }
     };
+  }
+
+  private static ContentException createReadFailure(Path path, IOException cause) {
+    return new ContentException(
+        ContentException.Kind.DAMAGED, "cannot read " + path + ": " + FileErrors.getReason(cause));
   }
 
   /** Reads the whole copy, and throws {@link ContentException} if it is missing or damaged. */

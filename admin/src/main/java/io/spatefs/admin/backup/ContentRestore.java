@@ -5,7 +5,6 @@ import io.spatefs.admin.content.ContentCheck;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.content.DerivedBlobs;
 import io.spatefs.admin.content.FileScanner;
-import io.spatefs.admin.content.PageWriter;
 import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.DataRuns;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Copies blobs from the archive to the content directory. The copy of an adopted source becomes a
@@ -33,13 +33,15 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   private final ContentDirectory directory;
   private final BlobArchive archive;
   private final ByteString keySeed;
+  private final LongAdder remainingSourceCount = new LongAdder();
   private final Set<Path> changedDirectories = ConcurrentHashMap.newKeySet();
-  private final SourceReplacements replacements = new SourceReplacements();
+  private final SourceReplacements replacements;
 
   ContentRestore(ContentDirectory directory, BlobArchive archive, ByteString keySeed) {
     this.directory = directory;
     this.archive = archive;
     this.keySeed = keySeed;
+    replacements = new SourceReplacements(keySeed);
   }
 
   @Override
@@ -49,6 +51,9 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     ContentCheck check = new ContentCheck(directory, false);
     if (!archive.hasObject(fileId, key)) {
       check.processStorage(fileId, extents);
+      if (ExtentMap.isExternal(extent)) {
+        remainingSourceCount.increment();
+      }
     } else if (ExtentMap.isExternal(extent)) {
       replaceSource(fileId, key, extents);
     } else if (!extent.hasSeal() || !isIntact(fileId, extents)) {
@@ -97,6 +102,10 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
     changedDirectories.add(blob.resolveSibling(""));
   }
 
+  long getRemainingSourceCount() {
+    return remainingSourceCount.sum();
+  }
+
   void syncDirectories() throws IOException {
     if (!replacements.isEmpty()) {
       new DerivedBlobs(directory.getBlobStore(), keySeed).deleteTemporaryBlobs();
@@ -109,9 +118,14 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   /** Finds the saved pages that the rewriters replace. Valid after all files' tasks. */
   void findObsoletePages(Generation generation, int threadCount, FileScanner.PageRows savedPages) {
     if (!replacements.isEmpty()) {
-      generation.readEntries(
+      generation.readPartitions(
           threadCount,
-          entry -> replacements.classifyPages(entry.attributes(), savedPages::loadPage));
+          (partition, _, rows) ->
+              Generation.visitEntries(
+                  rows,
+                  entry ->
+                      replacements.classifyPages(
+                          partition, entry.attributes(), savedPages::loadPage)));
     }
   }
 
@@ -122,9 +136,9 @@ final class ContentRestore implements FileScanner.StorageTask, AutoCloseable {
   /** Returns the rewriter for the rows that go to {@code loader}. Valid after all files' tasks. */
   RowRewriter createRewriter(
       FileScanner.PageRows savedPages, int partition, PartitionLoader loader) {
-    PageWriter newPages = new PageWriter(keySeed, partition, loader);
+
     return new RowRewriter(
-        file -> replacements.convertContent(file, savedPages::loadPage, newPages));
+        file -> replacements.convertContent(file, savedPages::loadPage, partition, loader));
   }
 
   @Override

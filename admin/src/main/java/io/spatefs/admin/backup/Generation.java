@@ -97,7 +97,7 @@ record Generation(Path directory, Manifest manifest) {
     readPartitions(threadCount, (_, _, rows) -> visitEntries(rows, visitor));
   }
 
-  private static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
+  static void visitEntries(Iterator<Mutation> rows, Consumer<StoredEntry> visitor) {
     while (rows.hasNext()) {
       Mutation row = rows.next();
       if (row.getTable() == Table.NAMESPACE) {

@@ -1,6 +1,7 @@
 package io.spatefs.admin.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.ContentDirectory;
@@ -10,6 +11,7 @@ import io.spatefs.admin.storage.OfflineStore;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
 import io.spatefs.client.content.ClusterMarker;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -23,6 +25,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,16 +89,10 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private int readBackup(BackupDirectory backup) throws IOException {
-    Generation generation = backup.openGeneration(generationNumber);
     if (listOnly) {
-      for (int number : backup.listGenerations().keySet()) {
-        Manifest manifest = backup.openGeneration(number).manifest();
-        getOutput()
-            .println(
-                number + "\t" + manifest.startTime() + "\t" + manifest.contents().getDescription());
-      }
-      return 0;
+      return printGenerations(backup);
     }
+    Generation generation = backup.openGeneration(generationNumber);
     String subject = "the backup of " + generation.manifest().startTime();
     if (verifyOnly) {
       ContentScope scope = metadataOnly ? ContentScope.NONE : generation.manifest().contents();
@@ -110,6 +107,23 @@ public final class RestoreCommand implements Callable<Integer> {
             getOutput(),
             subject + " is restored" + (metadataOnly ? ", without contents" : ""),
             subject + " is loaded, but lacks the bytes of");
+  }
+
+  private int printGenerations(BackupDirectory backup) throws IOException {
+    var _ = backup.openLatestReadable();
+    int exitStatus = 0;
+    for (int number : backup.listGenerations().keySet()) {
+      try {
+        Manifest manifest = backup.openGeneration(number).manifest();
+        getOutput()
+            .println(
+                number + "\t" + manifest.startTime() + "\t" + manifest.contents().getDescription());
+      } catch (IOException e) {
+        getOutput().println(number + "\t" + e.getMessage());
+        exitStatus = 1;
+      }
+    }
+    return exitStatus;
   }
 
   private ScanResult verifyBackup(BlobArchive archive, Generation generation, ContentScope scope)
@@ -161,6 +175,10 @@ public final class RestoreCommand implements Callable<Integer> {
       storeRestore.markIncomplete();
       if (marker != null) {
         marker.replaceFile(clusterId, StoreAddresses.listQualified(settings));
+        // A collector that starts to delete from now on sees the new id.
+        checkState(
+            !CollectionLock.isDeleting(marker.directory()),
+            "a collector of the previous cluster is deleting blobs in content.directory; stop it, and repeat the restore");
       }
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
@@ -184,6 +202,13 @@ public final class RestoreCommand implements Callable<Integer> {
                 progress.addCount(1);
               });
       restore.syncDirectories();
+      if (restore.getRemainingSourceCount() > 0) {
+        getOutput()
+            .printf(
+                Locale.ROOT,
+                "warning: %,d files still need their adopted source, because the backup has no copy of it%n",
+                restore.getRemainingSourceCount());
+      }
       getOutput().println(progress.formatProgress());
       return result;
     }

@@ -16,12 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds a backup's keys to the secret {@code file}, with every revocation that can be found. */
 record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
+  private static final String UNKNOWN_REVOCATIONS =
+      "its secret file is gone or was replaced, and with it the revocations since the backup";
+
   /**
    * @param omitKeys adds no key. The file may have the original's already
    * @param keepTokens accepts that the revocations since the backup are unknown
    */
   void mergeSecret(boolean omitKeys, boolean keepTokens) throws IOException {
-    Generation latest = backup.openGeneration(null);
+    Generation latest = backup.openLatestReadable();
     List<Manifest> manifests = readManifests();
     List<SecretVersion> versions =
         new ArrayList<>(manifests.stream().map(SecretRestore::getVersion).toList());
@@ -31,16 +34,24 @@ record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
             .filter(lines -> !omitKeys && !lines.isEmpty())
             .findFirst()
             .map(ClusterSecret::parse);
-    if (saved.isEmpty()
-        && versions.stream().noneMatch(SecretVersion.readFrom(file)::sharesKeyWith)) {
+    boolean hasOriginalKey =
+        versions.stream().anyMatch(SecretVersion.readFrom(file)::sharesKeyWith);
+    if (saved.isEmpty() && !hasOriginalKey) {
 
       return;
     }
     SecretVersion original = findOriginalVersion(latest.findSecretPath());
     boolean complete = original.isSameOrLaterThan(versions.getFirst());
-    checkArgument(
-        complete || keepTokens,
-        "the original's secret file is gone or was replaced, so a token that was revoked after the backup would be valid again; restore with a new secret.file and --no-secret, and issue new tokens, or pass --keep-tokens and repeat those revocations");
+    if (!complete && !keepTokens) {
+      checkArgument(
+          !hasOriginalKey,
+          "secret.file has a key of the original, but %s; use a new secret.file and issue new tokens, or pass --keep-tokens",
+          UNKNOWN_REVOCATIONS);
+      output.printf(
+          "warning: no token of the original is valid, because %s; issue new tokens, or repeat the restore with --keep-tokens before starting the cluster%n",
+          UNKNOWN_REVOCATIONS);
+      return;
+    }
     if (versions.stream().anyMatch(original::sharesKeyWith)) {
       versions.add(original);
     }

@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.FileContent;
+import io.spatefs.store.PartitionLoader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,12 @@ final class SourceReplacements implements AutoCloseable {
   /** Maps the row keys of those files' saved pages to {@link #OBSOLETE} or {@link #REFERENCED}. */
   private final ScratchTable pageStates = new ScratchTable();
 
+  private final RestoredTrees trees;
   private volatile boolean empty = true;
+
+  SourceReplacements(ByteString keySeed) {
+    trees = new RestoredTrees(keySeed);
+  }
 
   boolean isEmpty() {
     return empty;
@@ -61,10 +67,14 @@ final class SourceReplacements implements AutoCloseable {
    * Records which saved pages {@code file} references after its conversion. A transaction may have
    * left several rows of one file, which share pages and need not all be converted.
    */
-  void classifyPages(EntryRow file, StoredContents.PageLoader savedPages) {
+  void classifyPages(int partition, EntryRow file, StoredContents.PageLoader savedPages) {
     if (hasReplacement(file)) {
       FileContent content = file.getContent();
-      ByteString state = replaceSource(file, savedPages) == null ? REFERENCED : OBSOLETE;
+      FileContent flat = replaceSource(file, savedPages);
+      if (flat != null) {
+        trees.addReference(partition, file.getId(), flat);
+      }
+      ByteString state = flat == null ? REFERENCED : OBSOLETE;
       markPages(content.getExtentsList(), state, savedPages);
       markPages(content.getReferenceCountsList(), state, savedPages);
       markPages(content.getDetachedPagesList(), REFERENCED, savedPages);
@@ -94,9 +104,11 @@ final class SourceReplacements implements AutoCloseable {
 
   /** Returns the contents of {@code file}, in new trees if a blob has replaced its source. */
   FileContent convertContent(
-      EntryRow file, StoredContents.PageLoader savedPages, PageWriter newPages) {
+      EntryRow file, StoredContents.PageLoader savedPages, int partition, PartitionLoader loader) {
     FileContent flat = hasReplacement(file) ? replaceSource(file, savedPages) : null;
-    return flat == null ? file.getContent() : newPages.packContent(flat);
+    return flat == null
+        ? file.getContent()
+        : trees.packContent(partition, file.getId(), flat, loader);
   }
 
   private boolean hasReplacement(EntryRow file) {
@@ -178,7 +190,8 @@ final class SourceReplacements implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (pageStates) {
+    try (pageStates;
+        trees) {
       table.close();
     }
   }

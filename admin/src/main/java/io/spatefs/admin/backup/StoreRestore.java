@@ -44,9 +44,19 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     }
   }
 
-  /** Makes the store unusable until {@link #loadPartitions} returns: every path needs the root. */
+  /** Makes the store unusable until {@link #loadPartitions} returns. */
   void markIncomplete() {
     commitMarker(Partitioning.ROOT_PARTITION, true);
+    // Pins, locks and writers need no path, and so do not pass the root.
+    commitOtherMarkers(true);
+  }
+
+  private void commitOtherMarkers(boolean incomplete) {
+    TaskForker.runRange(
+        MARKER_THREAD_COUNT,
+        Partitioning.ROOT_PARTITION + 1,
+        generation.manifest().partitionCount(),
+        partition -> commitMarker(partition, incomplete));
   }
 
   void loadPartitions(ContentRestore contents, ProgressMeter progress) throws IOException {
@@ -71,11 +81,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
             }
           });
     }
-    TaskForker.runRange(
-        MARKER_THREAD_COUNT,
-        Partitioning.ROOT_PARTITION + 1,
-        generation.manifest().partitionCount(),
-        partition -> commitMarker(partition, false));
+    commitOtherMarkers(false);
     commitMarker(Partitioning.ROOT_PARTITION, false);
   }
 

@@ -8,11 +8,9 @@ import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
-import io.spatefs.store.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,9 +53,7 @@ public final class DerivedBlobs {
           StoredContents.writeBlob(
               store, fileId, temporaryKey, material.substring(ExtentMap.KEY_BYTES), bytes);
       if (!extents.isEmpty()) {
-        Path path = store.getBlobPath(fileId, key);
-        Files.move(store.getBlobPath(fileId, temporaryKey), path, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(path.resolveSibling(""));
+        store.renameBlob(fileId, temporaryKey, key);
       }
       return extents.stream().map(extent -> extent.toBuilder().setBlobKey(key).build()).toList();
     } catch (IOException e) {
@@ -70,10 +66,14 @@ public final class DerivedBlobs {
   public void deleteTemporaryBlobs() throws IOException {
     ByteString prefix = getTemporaryPrefix();
     // The first bytes of a key select its subdirectory.
+    Path directory = store.getBlobPath(0, prefix).resolveSibling("");
+    // Only the owner of the content directory may list it.
+    if (!Files.isReadable(directory)) {
+      return;
+    }
     try (var files =
         Files.newDirectoryStream(
-            store.getBlobPath(0, prefix).resolveSibling(""),
-            "*-" + HexFormat.of().formatHex(prefix.toByteArray()) + "*")) {
+            directory, "*-" + HexFormat.of().formatHex(prefix.toByteArray()) + "*")) {
       for (Path file : files) {
         Files.deleteIfExists(file);
       }

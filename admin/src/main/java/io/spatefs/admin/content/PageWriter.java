@@ -15,16 +15,19 @@ import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.ReferenceCountItems;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gives contents their stored form without a namenode, and loads their pages into a partition. */
 public final class PageWriter {
   private final ByteString keySeed;
   private final int partition;
-  private final PartitionLoader loader;
+  private final @Nullable PartitionLoader loader;
   private long pageCount;
 
-  public PageWriter(ByteString keySeed, int partition, PartitionLoader loader) {
+  /** Without a {@code loader}, it only refers to the pages of a writer with equal arguments. */
+  public PageWriter(ByteString keySeed, int partition, @Nullable PartitionLoader loader) {
     this.keySeed = keySeed;
     this.partition = partition;
     this.loader = loader;
@@ -58,7 +61,8 @@ public final class PageWriter {
     }
     // In descending order, so that an interruption leaves no gap.
     while (storedCount > 0) {
-      loader.deleteRow(Table.NAMESPACE, RecordKeys.encodePageKey(deriveKey(--storedCount)));
+      Objects.requireNonNull(loader)
+          .deleteRow(Table.NAMESPACE, RecordKeys.encodePageKey(deriveKey(--storedCount)));
     }
   }
 
@@ -86,10 +90,12 @@ public final class PageWriter {
 
   private Extent writePage(List<Extent> children) {
     ByteString key = deriveKey(pageCount++);
-    loader.addRow(
-        Table.NAMESPACE,
-        RecordKeys.encodePageKey(key),
-        ExtentPage.newBuilder().addAllExtents(children).build().toByteString());
+    if (loader != null) {
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodePageKey(key),
+          ExtentPage.newBuilder().addAllExtents(children).build().toByteString());
+    }
     return ExtentPages.createParent(
         children, PageReference.newBuilder().setPartition(partition).setKey(key).build());
   }

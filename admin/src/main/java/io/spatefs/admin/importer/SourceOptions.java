@@ -69,7 +69,7 @@ final class SourceOptions {
   @Option(
       names = "--skip-checksums",
       description =
-          "Adopts files without reading them. Any change of a source's ctime then makes its file unreadable.")
+          "Adopts the files of a read-only mount without reading them. Any change of a source's ctime then makes its file unreadable.")
   private boolean skipChecksums;
 
   @Option(
@@ -96,6 +96,14 @@ final class SourceOptions {
     checkArgument(
         directory != null || !(copy || ownSource),
         "--copy and --own-source need --tree, or --listing with --source");
+    checkArgument(
+        !skipChecksums
+            || copy
+            || metadataOnly
+            || directory == null
+            || Files.getFileStore(directory).isReadOnly(),
+        "--skip-checksums needs a read-only mount, because a chmod or a new hard link in %s would make a file unreadable; omit it, or import a read-only snapshot",
+        directory);
     if (ownSource && directory != null && settings.isSet(Setting.CONTENT_DIRECTORY)) {
       Path contents = settings.getPath(Setting.CONTENT_DIRECTORY);
       checkArgument(

@@ -105,7 +105,9 @@ public final class DirectoryReader implements EntryReader {
       throws IOException {
     int mode = (Integer) requireNonNull(local.get("mode"));
     EntryType type = getType(mode);
-    Instant mtime = ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant();
+    Instant mtime =
+        LocalTimes.readExactMtime(
+            file, ((FileTime) requireNonNull(local.get("lastModifiedTime"))).toInstant());
     EntryRow.Builder attributes =
         EntryRow.newBuilder()
             .setType(type)

@@ -23,7 +23,8 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
 
   @Override
   public String getIdentity() {
-    return namespace + (readable ? "" : ",metadata-only");
+    // Version 0.1 wrote other rows, and had no suffix.
+    return namespace + (readable ? ",zeros" : ",metadata-only");
   }
 
   @Override

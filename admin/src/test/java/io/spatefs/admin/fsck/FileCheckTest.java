@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.UnreadableFile;
+import io.spatefs.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,12 @@ class FileCheckTest {
   void acceptsSparseFileAndTruncatedLoss() {
     assertThat(checkFile(30, 20, 2)).isEmpty();
     assertThat(checkFile(20, 20, 3)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("once a write has rebuilt the reference counts, a lost extent looks like a hole")
+  void reportsLostExtentAfterTheCountsWereRebuilt() {
+    assertThat(checkFile(30, 20, 2)).isNotEmpty();
   }
 
   /** Returns the causes of the reported problems. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -216,6 +217,13 @@ class ListingReaderTest {
       }
     }
     assertThat(flagged).containsExactlyInAnyOrder("/own", "/own/a", "/foreign/a/b", "/foreign/c");
+  }
+
+  @Test
+  @ExpectedFailure("a text listing cannot tell a name that imitates a line from two entries")
+  void nameCannotForgeAnEntryOfATextListing() throws IOException {
+    String name = "a,\nf,644,root,root,0,1,forged";
+    assertThat(readNames("f,644,u,g,0,1," + name + ",\n")).hasSize(1);
   }
 
   @Test

@@ -26,6 +26,11 @@ public interface BlobStore {
     return false;
   }
 
+  /** Keeps a restore from reviving blobs until the result is closed. */
+  default Closeable beginDeletion() throws IOException {
+    return () -> {};
+  }
+
   Capacity getCapacity() throws IOException;
 
   /** An open blob. Reads may be concurrent. */

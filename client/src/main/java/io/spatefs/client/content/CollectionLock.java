@@ -21,6 +21,7 @@ import java.util.Set;
  */
 public final class CollectionLock implements Closeable {
   private static final String FILE_NAME = "collection.lock";
+  private static final String DELETION_FILE_NAME = "deletion.lock";
 
   /**
    * Closing any descriptor of a file releases all of a process's locks on it, so they share one.
@@ -44,9 +45,23 @@ public final class CollectionLock implements Closeable {
 
   /** Needs read access to the lock file, which is private at first. Close the result once. */
   public static CollectionLock acquireShared(Path contentDirectory) throws IOException {
+    return lockFile(contentDirectory, FILE_NAME);
+  }
+
+  /** A collector holds this from its check of the directory's cluster to its last deletion. */
+  public static CollectionLock acquireForDeletion(Path contentDirectory) throws IOException {
+    return lockFile(contentDirectory, DELETION_FILE_NAME);
+  }
+
+  public static boolean isDeleting(Path contentDirectory) throws IOException {
+    return isFileLocked(contentDirectory, DELETION_FILE_NAME);
+  }
+
+  private static CollectionLock lockFile(Path contentDirectory, String fileName)
+      throws IOException {
     synchronized (HELD_LOCKS) {
       try {
-        Path file = prepareFile(contentDirectory);
+        Path file = prepareFile(contentDirectory, fileName);
         CollectionLock lock = HELD_LOCKS.get(file);
         if (lock == null) {
           lock = new CollectionLock(file);
@@ -65,8 +80,12 @@ public final class CollectionLock implements Closeable {
 
   /** Returns whether any process holds the lock. Needs the directory's owner. */
   public static boolean isHeld(Path contentDirectory) throws IOException {
+    return isFileLocked(contentDirectory, FILE_NAME);
+  }
+
+  private static boolean isFileLocked(Path contentDirectory, String fileName) throws IOException {
     synchronized (HELD_LOCKS) {
-      Path file = prepareFile(contentDirectory);
+      Path file = prepareFile(contentDirectory, fileName);
       if (HELD_LOCKS.containsKey(file)) {
         return true;
       }
@@ -78,7 +97,11 @@ public final class CollectionLock implements Closeable {
 
   /** Other users cannot open the file, because a lock of theirs would stop all reclamation. */
   static Path prepareFile(Path contentDirectory) throws IOException {
-    Path file = contentDirectory.toRealPath().resolve(FILE_NAME);
+    return prepareFile(contentDirectory, FILE_NAME);
+  }
+
+  private static Path prepareFile(Path contentDirectory, String fileName) throws IOException {
+    Path file = contentDirectory.toRealPath().resolve(fileName);
     if (!Files.exists(file)) {
       FileChannel.open(
               file,

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.client.content.BlobStore.WritableBlob;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -193,6 +195,22 @@ public final class DirectoryBlobStore implements BlobStore {
       clusterCheck.requireOwnDirectory(root);
     }
     return CollectionLock.isHeld(root);
+  }
+
+  /** Durably gives a sealed blob the key {@code newKey}, and replaces any blob that has it. */
+  public void renameBlob(long fileId, ByteString key, ByteString newKey) throws IOException {
+    Path path =
+        Files.move(
+            getBlobPath(fileId, key), getBlobPath(fileId, newKey), StandardCopyOption.ATOMIC_MOVE);
+    try (FileBlob blob = new FileBlob(path, openForReading(path))) {
+      blob.seal();
+    }
+  }
+
+  @Override
+  public Closeable beginDeletion() throws IOException {
+    requireInitialized();
+    return CollectionLock.acquireForDeletion(root);
   }
 
   @Override

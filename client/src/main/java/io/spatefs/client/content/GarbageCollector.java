@@ -16,6 +16,7 @@ import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.Status;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class GarbageCollector {
    * Returns the number of blobs deleted. A {@code partition} that is not above the previous one
    * starts a pass, which first expires the dead writers and reads the pins of all partitions.
    */
+  @SuppressWarnings("try") // Java 17 has no unnamed variables.
   public long collectPartition(int partition) throws IOException {
     if (pins == null || partition <= lastPartition) {
       pins = maintenance.startPass();
@@ -95,20 +97,25 @@ public final class GarbageCollector {
         .setMaxTimestampMicros(pins.completeMicros() - TimeUnit.MICROSECONDS.convert(retention));
     while (true) {
       ContentReply page = client.execute(request).getContent();
-      // CollectionLock must be tested after the records are fetched.
-      if (page.getGarbageCount() == 0 || blobStore.isCollectionSuspended()) {
+      if (page.getGarbageCount() == 0) {
         return deletedCount;
       }
-      request
-          .getCollectGarbageBuilder()
-          .clearDeferredIndexes()
-          .setCollectedEndIndex(page.getGarbageEndIndex());
-      long index = page.getGarbageEndIndex() - page.getGarbageCount();
-      for (Garbage garbage : page.getGarbageList()) {
-        if (pins.holds(garbage) || !collectRecord(garbage)) {
-          request.getCollectGarbageBuilder().addDeferredIndexes(index);
+      try (Closeable deletion = blobStore.beginDeletion()) {
+        // CollectionLock must be tested after the records are fetched.
+        if (blobStore.isCollectionSuspended()) {
+          return deletedCount;
         }
-        index++;
+        request
+            .getCollectGarbageBuilder()
+            .clearDeferredIndexes()
+            .setCollectedEndIndex(page.getGarbageEndIndex());
+        long index = page.getGarbageEndIndex() - page.getGarbageCount();
+        for (Garbage garbage : page.getGarbageList()) {
+          if (pins.holds(garbage) || !collectRecord(garbage)) {
+            request.getCollectGarbageBuilder().addDeferredIndexes(index);
+          }
+          index++;
+        }
       }
     }
   }

@@ -33,6 +33,7 @@ import java.util.Map;
  * the path could swap in a link, and make a gateway or a shared mount read a file for them.
  */
 final class SourceReader implements ExtentReader {
+  private static final long MAX_TICK_MILLIS = 2_000;
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
   private static final Path DESCRIPTOR_STATES = Path.of("/proc/self/fdinfo");
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -142,6 +143,9 @@ final class SourceReader implements ExtentReader {
     if (source.getChecksum().isEmpty() || ctimeNanos == verifiedCtimeNanos) {
       return;
     }
+    // A later edit within the same tick of the file system's clock would keep this ctime.
+    boolean settled =
+        Math.abs(System.currentTimeMillis() - ctimeNanos / 1_000_000) > MAX_TICK_MILLIS;
     range.put(0, new byte[range.limit()]);
     visitData(
         DataSeeker.NONE,
@@ -152,8 +156,10 @@ final class SourceReader implements ExtentReader {
             range.put((int) (start - offset), run, (int) (start - runOffset), (int) (end - start));
           }
         });
-    verifiedCtimeNanos = ctimeNanos;
-    VERIFIED_CTIMES.put(source, ctimeNanos);
+    if (settled) {
+      verifiedCtimeNanos = ctimeNanos;
+      VERIFIED_CTIMES.put(source, ctimeNanos);
+    }
   }
 
   private void readUnverified(long offset, ByteBuffer destination) throws IOException {
