@@ -1,0 +1,10 @@
+# A bulk copy needed the content directory's owner
+
+**Found by** the tester of these fixes, with `bulk-copy-needs-content-directory-owner`. It was a regression of the fix for paused bulk imports.
+
+**Cause.** `DerivedBlobs` opened and listed subdirectories of mode 1733.
+
+**Fix.** `DirectoryBlobStore.renameBlob` syncs the name as for any client, and only the owner deletes leftovers. A killed import by another account
+therefore leaves up to one temporary blob per thread.
+
+**Test.** Only the script, because the tests run under one account.

@@ -1,0 +1,11 @@
+# A paused collector deleted restored blobs
+
+**Found by** the second tester of the operator's tools, with `paused-collector-deletes-restored-blobs`. It woke up after an in-place restore, and
+deleted about 100 live blobs.
+
+**Cause.** It checked the directory's cluster once per page of garbage, and held nothing while it deleted.
+
+**Fix.** It holds `deletion.lock` shared from that check to the page's end. A restore replaces the directory's id, and then refuses to go on if the
+lock is held.
+
+**Test.** `BackupRetentionTest.restoreRevivesNoBlobWhileACollectorIsDeleting` failed before the fix, and passes with it.

@@ -1,0 +1,20 @@
+# Leads in import, backup, restore and PostgreSQL
+
+- **Fixed, each with a test that failed first.** `repair-time` missed staged publications and incomplete pin sets (`StoredTimesTest`). A running
+  namenode that survived it restored the future time (`TimeRepairScenarioTest`). A restore leaked the extent pages of a file that was being renamed
+  (`BackupContentsTest`). An edit in the tick of a source's verification was served (K18, `AdoptedSourceChangeTest`).
+- **The surviving namenode.** The first attempt had a restarted coordinator end any unknown instance whose time was ahead of all clocks. It was
+  withdrawn before it ran: after a plain restart of all coordinators that time must be adopted, or file times go back. Only the store knows of a
+  repair, so an instance without a lease now polls the root's header. One that is paused throughout still undoes the repair, which is an expected
+  failure.
+- **Overlapping ids of two restores (K18)** harm no client any more, because none outlives a restore. Ids above 2^53 are valid 64-bit integers in
+  every interface. Read, not run.
+- **No fix is possible**, and each has an expected failure. A lost extent whose reference counts were rebuilt has the same rows as a hole (K9). A name
+  that imitates lines gives the same text listing as two files; with `--source`, such a line no longer chooses a file's owner or set-id bits (K22). A
+  blob of format 1 has no checksum to compare (K22).
+- **Files of an unfinished bulk import are not reported.** Their blobs are synced before their rows, and fsck reports them from their publication on.
+  Read, not run.
+- **`LiveRows` on a deposed primary.** Connections now go to the latest timeline, and a bulk import's writes are conditional claims. Read, not run.
+- **PostgreSQL.** The URL's `options` are now kept; that has no test. Not tried, because none suspects a loss or a wrong answer: a warning fails each
+  commit, a cut connection keeps its locks until the keepalive, and a commit that always times out is retried for ever.
+- **fsck on many split directories** is slow but ends. That is speed work, and was left.
