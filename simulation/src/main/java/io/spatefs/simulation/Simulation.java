@@ -69,6 +69,9 @@ public final class Simulation {
     faults.startFaults();
     // An event, because runFor cannot return while nested freezes keep overlapping.
     scheduler.schedule(FAULT_PHASE_NANOS, faults::stopFaults);
+    for (long nanos = SECOND; nanos < FAULT_PHASE_NANOS; nanos += SECOND) {
+      scheduler.schedule(nanos, () -> ClusterChecker.runFsck(cluster));
+    }
     scheduler.runFor(FAULT_PHASE_NANOS);
     workload.stopClients(RECOVERY_TIMEOUT_NANOS, wallClocks::maskRepairedTimes);
     // Every directory must be readable and writable again, and the caches must agree with the

@@ -70,7 +70,10 @@ final class SummaryMerger {
 
   private synchronized void addRecords(ScanSummary summary) {
     int partition = summary.getPartition();
-    decisions.addAll(summary.getDecisionsList());
+    // An intent names its decision without the time.
+    summary
+        .getDecisionsList()
+        .forEach(decision -> decisions.add(decision.toBuilder().clearTimeMicros().build()));
     unpublishedImports.addAll(summary.getUnpublishedImportsList());
     summary.getProblemsList().forEach(problems::addGroup);
     if (summary.hasHeader()) {

@@ -85,7 +85,7 @@ public final class ClusterChecker {
     if (!stored.findOrphans().isEmpty()) {
       throw new AssertionError("orphans: " + stored.findOrphans());
     }
-    runFsck(cluster.getStore().getContents(), cluster.getPartitionCount());
+    runFsck(cluster);
   }
 
   private static Operation maskReply(Operation operation, UnaryOperator<Attributes> mask) {
@@ -128,8 +128,10 @@ public final class ClusterChecker {
     return rows;
   }
 
-  private static void runFsck(InMemoryStore store, int partitionCount) {
-    FsckReport report = Fsck.checkRows(copyRows(store, partitionCount), 1);
+  /** Checks what the store holds now, which must be consistent at any instant. */
+  public static void runFsck(SimulatedCluster cluster) {
+    FsckReport report =
+        Fsck.checkRows(copyRows(cluster.getStore().getContents(), cluster.getPartitionCount()), 1);
     if (!report.isClean()) {
       throw new AssertionError(report.toString());
     }
