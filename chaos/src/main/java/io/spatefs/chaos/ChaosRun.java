@@ -9,6 +9,7 @@ import io.spatefs.chaos.fault.Fleet;
 import io.spatefs.chaos.load.CheckedLoad;
 import io.spatefs.chaos.load.LoadOptions;
 import io.spatefs.chaos.load.Results;
+import io.spatefs.chaos.load.StallBounds;
 import io.spatefs.chaos.load.Stalls;
 import io.spatefs.chaos.scenario.Phases;
 import io.spatefs.chaos.scenario.Scenario;
@@ -72,6 +73,15 @@ final class ChaosRun {
       description = "Skips the final fsck, which reads the whole namespace.")
   boolean skipFsck;
 
+  @Option(
+      names = "--stall-margin",
+      paramLabel = "DURATION",
+      defaultValue = "5s",
+      description =
+          "Fails if a stall exceeds its documented bound by more. Use 0s on idle machines.")
+  Duration stallMargin = Duration.ZERO;
+
+  private List<String> stallViolations = List.of();
   private final Map<String, Object> reportFields = new TreeMap<>();
 
   /** Returns the exit status. */
@@ -80,7 +90,7 @@ final class ChaosRun {
     Settings settings = config.loadSettings();
     Report report = runScenario(scenario, settings);
     printLine(report.formatSummary());
-    boolean passed = (skipFsck || runFsck()) && report.hasPassed();
+    boolean passed = (skipFsck || runFsck()) && report.hasPassed() && stallViolations.isEmpty();
     reportFields.put("passed", passed);
     if (reportFile != null) {
       ReportFiles.write(reportFile, report, reportFields);
@@ -140,9 +150,18 @@ final class ChaosRun {
         load.stopAndCheck();
         Report report = monitor.createReport(conditions);
         summarizeRun(results, run.phases().summarize(report));
+        checkStalls(results.getStalls(), settings.getDuration(Setting.LEASE_DURATION));
         return report;
       }
     }
+  }
+
+  private void checkStalls(Stalls stalls, Duration lease) {
+    StallBounds.listViolations(stalls, lease, Duration.ZERO)
+        .forEach(line -> printLine("Over its documented bound: " + line));
+    stallViolations = StallBounds.listViolations(stalls, lease, stallMargin);
+    stallViolations.forEach(line -> printLine("Over --stall-margin: " + line));
+    reportFields.put("stall_violations", stallViolations);
   }
 
   private void summarizeRun(Results results, List<Phases.Summary> phases) {

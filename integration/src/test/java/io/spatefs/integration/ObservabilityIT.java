@@ -241,4 +241,13 @@ class ObservabilityIT {
         program.isPresent() || System.getenv("CI") != null, names[0] + " is not installed");
     return program.orElseThrow();
   }
+
+  /** /proc has no usable space. */
+  @Test
+  void statusReportsAFullContentDirectory() throws IOException {
+    assertThat(
+            Cli.runInProcess(SharedCluster.get(), "status", "--set=content.directory=/proc")
+                .requireOutput())
+        .contains("content.directory /proc is full");
+  }
 }

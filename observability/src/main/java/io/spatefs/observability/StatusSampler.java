@@ -6,6 +6,7 @@ import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.store.StoreAdmin;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class StatusSampler implements AutoCloseable {
 
   private final ControlClient control;
   private final StoreAdmin store;
+  private final ContentDirectoryCheck contents;
   private final StatusAssembler assembler = new StatusAssembler();
   private @Nullable Sample latest;
 
@@ -25,6 +27,7 @@ public final class StatusSampler implements AutoCloseable {
   public StatusSampler(Settings settings) {
     control = new ControlClient(settings, ControlClient.SHORT_TIMEOUT);
     store = new StoreAdmin(settings);
+    contents = new ContentDirectoryCheck(settings);
   }
 
   /** Returns the status. A server that does not answer appears among its problems. */
@@ -35,11 +38,11 @@ public final class StatusSampler implements AutoCloseable {
   synchronized Sample getSample() {
     if (latest == null || System.nanoTime() - latest.endNanos() > MAX_AGE.toNanos()) {
       FleetStatus fleet = FleetStatus.getDefaultInstance();
-      List<String> fleetErrors = List.of();
+      List<String> fleetErrors = new ArrayList<>(contents.listProblems());
       try {
         fleet = control.getStatus();
       } catch (IOException e) {
-        fleetErrors = List.of(String.valueOf(e.getMessage()));
+        fleetErrors.add(String.valueOf(e.getMessage()));
       }
       ClusterStatus status = assembler.assembleStatus(fleet, store.getStatus(), fleetErrors);
       latest = new Sample(System.nanoTime(), fleet, status);

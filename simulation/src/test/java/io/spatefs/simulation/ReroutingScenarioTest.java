@@ -58,6 +58,9 @@ class ReroutingScenarioTest {
         scenario.measureDuration(() -> scenario.waitUntil(() -> releasedCount >= 250));
 
     assertThat(duration).isLessThan(Duration.ofMillis(1500));
+    assertThat(scenario.measureDuration(() -> scenario.waitUntil(() -> releasedCount >= 1_000)))
+        .as("the other three quarters")
+        .isLessThan(Duration.ofMillis(3 * 1500));
     ClusterChecker.checkCluster(scenario.cluster);
   }
 
@@ -82,10 +85,13 @@ class ReroutingScenarioTest {
               return false;
             });
 
-    runSuccessfully(scenario.second, createFile(SpatePath.parse("/file")));
+    assertThat(
+            scenario.measureDuration(
+                () -> runSuccessfully(scenario.second, createFile(SpatePath.parse("/file")))))
+        .isLessThan(Duration.ofMillis(600));
 
     // The client also resends to the successor, which then drops the relayed attempt.
-    assertThat(refusals).isSubsetOf("superseded by a later attempt");
+    assertThat(refusals).hasSizeLessThanOrEqualTo(1).isSubsetOf("superseded by a later attempt");
     ClusterChecker.checkCluster(scenario.cluster);
   }
 }

@@ -126,6 +126,29 @@ class SparePoolScenarioTest {
     assertThat(suspended).hasSize(1).doesNotContainAnyElementsOf(recipients);
   }
 
+  /** A write to what it shares waits for the rest of its lease, as for a frozen sharer. */
+  @Test
+  void suspensionDelaysOperationsForOneLeaseAtMost() {
+    operator.resizeFleet(4);
+    scenario.scheduler.runFor(6 * SECOND);
+    assertFileStatus(Status.NOT_FOUND);
+    operator.resizeFleet(2);
+    scenario.waitUntil(() -> listSuspended().size() == 2);
+
+    assertThat(directories)
+        .map(
+            directory ->
+                scenario.measureDuration(
+                    () ->
+                        Scenario.runSuccessfully(
+                            scenario.second,
+                            Requests.setAttributes(directory, update -> update.setMode(0700)))))
+        .allMatch(duration -> duration.toMillis() < 350)
+        .filteredOn(duration -> duration.toMillis() > 50)
+        .hasSizeLessThanOrEqualTo(1);
+    ClusterChecker.checkCluster(scenario.cluster);
+  }
+
   private void assertFileStatus(Status expected) {
     assertThat(directories)
         .allSatisfy(

@@ -15,6 +15,8 @@ public final class Stalls {
 
   private final NavigableMap<Long, Fault> faultsByStartNanos = new ConcurrentSkipListMap<>();
 
+  private final LongAccumulator initialStallNanos = new LongAccumulator(Math::max, 0);
+
   /** One injected fault. */
   public static final class Fault {
     private final String kind;
@@ -51,12 +53,19 @@ public final class Stalls {
   void recordOperation(long startNanos, long endNanos) {
     Map.Entry<Long, Fault> entry =
         faultsByStartNanos.floorEntry(startNanos + (endNanos - startNanos) / 2);
-    if (entry != null) {
+    if (entry == null) {
+      initialStallNanos.accumulate(endNanos - startNanos);
+    } else {
       entry.getValue().longestNanos.accumulate(endNanos - startNanos);
       if (endNanos - startNanos >= SLOW_NANOS) {
         entry.getValue().lastSlowEndNanos.accumulate(endNanos);
       }
     }
+  }
+
+  /** Returns the longest operation before the first fault. */
+  double getInitialStallMillis() {
+    return initialStallNanos.get() / 1e6;
   }
 
   public Map<String, Summary> summarizeByKind() {

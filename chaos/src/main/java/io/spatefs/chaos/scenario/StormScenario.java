@@ -22,10 +22,11 @@ import picocli.CommandLine.Option;
 
 /**
  * Changes the mode of the directory that all load passes through, with none, one and many of its
- * sharers frozen. After each write another user's access below it must follow the new mode.
+ * sharers frozen, and then while the fleet shrinks and grows. After each write another user's
+ * access below it must follow the new mode.
  */
 public final class StormScenario implements Scenario {
-  private static final int PHASE_COUNT = 5;
+  private static final int PHASE_COUNT = 6;
   private static final int PROBES_PER_INSTANCE = 4;
   private static final int PROBE_PARALLELISM = 64;
 
@@ -64,22 +65,36 @@ public final class StormScenario implements Scenario {
         long endNanos = run.beginPhase(phase, PHASE_COUNT);
         Latencies latencies = new Latencies();
         do {
-          double latencyMillis = changeMode(run, frozenCount);
-          var probes =
-              Tasks.startAll(
-                  1, _ -> probeAccess(run, otherUser, instanceCount * PROBES_PER_INSTANCE));
-          int sharerCount = pollSharerCount(run);
-          probes.join();
-          writes.add(new Write(frozenCount, latencyMillis, sharerCount));
-          latencies.recordMicros(Math.round(latencyMillis * 1e3));
-          run.results().logEvent(writes.getLast().toString());
+          latencies.recordMicros(
+              Math.round(writeAndProbe(run, otherUser, frozenCount, instanceCount) * 1e3));
         } while (System.nanoTime() - endNanos < 0);
         fields.put(phase + "_p99_ms", latencies.getPercentileMillis(99));
         fields.put(phase + "_max_ms", latencies.getPercentileMillis(100));
       }
+      for (int size : List.of(Math.ceilDiv(instanceCount, 2), instanceCount)) {
+        long endNanos = run.beginPhase("writes_while_resizing_to_" + size, 2 * PHASE_COUNT);
+        run.injectFault("resize_fleet", () -> run.fleet().changeFixedSize(size));
+        do {
+          writeAndProbe(run, otherUser, 0, instanceCount);
+        } while (System.nanoTime() - endNanos < 0);
+      }
     }
     fields.put("storm_writes", writes);
     return fields;
+  }
+
+  /** Returns the latency of the write, in milliseconds. */
+  private double writeAndProbe(
+      ScenarioRun run, RecordingClient otherUser, int frozenCount, int instanceCount)
+      throws IOException {
+    double latencyMillis = changeMode(run, frozenCount);
+    var probes =
+        Tasks.startAll(1, _ -> probeAccess(run, otherUser, instanceCount * PROBES_PER_INSTANCE));
+    int sharerCount = pollSharerCount(run);
+    probes.join();
+    writes.add(new Write(frozenCount, latencyMillis, sharerCount));
+    run.results().logEvent(writes.getLast().toString());
+    return latencyMillis;
   }
 
   private boolean grantsAccess() {

@@ -9,6 +9,8 @@ import io.spatefs.protocol.wire.FleetLimits;
 import io.spatefs.protocol.wire.FleetStatus;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AutoscalerTest {
   private static final int CORE_COUNT = 100;
@@ -73,14 +75,16 @@ class AutoscalerTest {
     assertThat(autoscaler.getDesiredCount()).isEqualTo(10);
   }
 
-  @Test
-  void steepRiseResumesTheSparesInOneStepAndKeepsThemUntilTheLoadFalls() {
+  @ParameterizedTest
+  @CsvSource({"160, 0.35", "200, 0.55"})
+  void steepRiseResumesTheSparesInOneStepAndKeepsThemUntilTheLoadFalls(
+      int sampleCount, double utilization) {
     warmSpareCount = 30;
     FleetSample night = new FleetSample(3_000, 0, 0.1, 0, 0, 0, 0);
     addSamples(20, night);
 
-    for (int index = 1; index < 160; index++) {
-      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, 0.35, 0, 0, 0, 0));
+    for (int index = 1; index < sampleCount; index++) {
+      addSamples(1, new FleetSample(Math.min(250_000, 4_000 * index), 0, utilization, 0, 0, 0, 0));
       assertThat(autoscaler.getDesiredCount()).isIn(index < 2 ? 10 : 22, 22);
     }
     addSamples(50, night);

@@ -45,6 +45,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edge cases in which processes are killed or frozen, on a cluster of their own. */
 @Tag(FreshCluster.TAG)
@@ -134,12 +136,13 @@ class FaultIT extends NamespaceFixture {
     assertThat(listNames(root + "/" + renameCount)).isEqualTo(names);
   }
 
-  @Test
-  void reclamationAfterDeathOfServerSparesNewTree() throws Exception {
+  @ParameterizedTest(name = "directoryTimes={0}")
+  @ValueSource(booleans = {false, true})
+  void reclamationAfterDeathOfServerSparesNewTree(boolean directoryTimes) throws Exception {
     createFiles(root + "/tree/sub", DELETED_FILE_COUNT);
     ProcessHandle owner = findOwner(root);
     CompletableFuture<Attributes> delete =
-        second.getAsyncClient().withoutDirectoryTimes().delete(root + "/tree", true);
+        selectClient(second, directoryTimes).getAsyncClient().delete(root + "/tree", true);
     killNamenode(owner);
     delete.join();
     assertThat(listNames(root)).isEmpty();
@@ -152,8 +155,9 @@ class FaultIT extends NamespaceFixture {
   }
 
   /** Only an ordinary user's delete reads the subtree before it commits. */
-  @Test
-  void treeStaysWholeUntilDeleteCommitsWhenServerDies() throws Exception {
+  @ParameterizedTest(name = "directoryTimes={0}")
+  @ValueSource(booleans = {false, true})
+  void treeStaysWholeUntilDeleteCommitsWhenServerDies(boolean directoryTimes) throws Exception {
     first.mkdir(root + "/open", 0777);
     first.mkdir(root + "/open/tree", 0777);
     String directory = root + "/open/tree/sub";
@@ -165,7 +169,7 @@ class FaultIT extends NamespaceFixture {
       ProcessHandle owner = findOwner(directory);
       assertThat(
               runRace(
-                  () -> user.withoutDirectoryTimes().delete(root + "/open/tree", true),
+                  () -> selectClient(user, directoryTimes).delete(root + "/open/tree", true),
                   () -> {
                     Thread.sleep(TestSize.select(Duration.ZERO, Duration.ofSeconds(1)));
                     killNamenode(owner);

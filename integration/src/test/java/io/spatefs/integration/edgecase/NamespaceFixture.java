@@ -41,7 +41,7 @@ abstract class NamespaceFixture {
   private static final int MAX_CHECKED_CHILD_COUNT = 50_000;
 
   /** The timers of thousands of clients saturate a loop, which then throttles their reconnects. */
-  private static final int SESSIONS_PER_LOOP = 500;
+  private static final int SESSIONS_PER_LOOP = Integer.getInteger("sessionsPerLoop", 500);
 
   private final List<NettyRuntime> runtimes = new ArrayList<>();
 
@@ -100,6 +100,11 @@ abstract class NamespaceFixture {
       runConcurrently(batch.size(), index -> first.create(directory + "/" + batch.get(index)));
     }
     return names;
+  }
+
+  /** The default delete is a stat and then a delete. Without the stat, its races are tighter. */
+  static SpateClient selectClient(SpateClient client, boolean directoryTimes) {
+    return directoryTimes ? client : client.withoutDirectoryTimes();
   }
 
   /** Returns connected light sessions with sockets of their own. They end with the test. */

@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent operations that could leave a cycle, an orphan or a conflict. */
 class RaceIT extends NamespaceFixture {
@@ -52,15 +54,16 @@ class RaceIT extends NamespaceFixture {
     }
   }
 
-  @Test
-  void exactlyOneOfCreateAndParentDeleteSucceeds() throws Exception {
+  @ParameterizedTest(name = "directoryTimes={0}")
+  @ValueSource(booleans = {false, true})
+  void exactlyOneOfCreateAndParentDeleteSucceeds(boolean directoryTimes) throws Exception {
     for (int round = 0; round < ROUND_COUNT; round++) {
       String directory = root + "/" + round;
       first.mkdir(directory);
       assertThat(
               runRace(
                   () -> second.create(directory + "/f"),
-                  () -> first.withoutDirectoryTimes().delete(directory)))
+                  () -> selectClient(first, directoryTimes).delete(directory)))
           .isIn(List.of(Status.OK, Status.NOT_EMPTY), List.of(Status.NOT_FOUND, Status.OK));
     }
   }
@@ -122,12 +125,13 @@ class RaceIT extends NamespaceFixture {
     assertThat(statuses).containsOnly(Status.OK, Status.ALREADY_EXISTS).containsOnlyOnce(Status.OK);
   }
 
-  @Test
-  void recursiveDeleteIsImmediateAndSparesSiblings() throws Exception {
+  @ParameterizedTest(name = "directoryTimes={0}")
+  @ValueSource(booleans = {false, true})
+  void recursiveDeleteIsImmediateAndSparesSiblings(boolean directoryTimes) throws Exception {
     List<String> names = createFiles(root + "/tree/sub", 1500);
     assertThat(
             runRace(
-                () -> second.withoutDirectoryTimes().delete(root + "/tree", true),
+                () -> selectClient(second, directoryTimes).delete(root + "/tree", true),
                 () -> createFiles(root + "/sibling", 200)))
         .containsOnly(Status.OK);
     assertThat(

@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NettyRuntimeTest extends TransportFixture {
   @BeforeEach
@@ -47,8 +50,17 @@ class NettyRuntimeTest extends TransportFixture {
     assertThat(actual.equals(expected)).isTrue();
   }
 
-  @Test
-  void deferredSendsLeaveAnIdleLoop() throws InterruptedException {
+  @ParameterizedTest(name = "busy={0}")
+  @ValueSource(booleans = {false, true})
+  void deferredSendsAreFlushedOnAnIdleLoopAndOnABusyOne(boolean busy) throws InterruptedException {
+    if (busy) {
+      // A loop measures its utilization only after its first 1,000 flushes.
+      TestClient client = connect(secret);
+      for (int index = 0; index < 1_000; index++) {
+        client.assertEchoes(REQUEST);
+      }
+      saturateServer();
+    }
     List<TestClient> clients = new ArrayList<>();
     for (int index = 0; index < 12; index++) {
       clients.add(connect(secret));
@@ -62,6 +74,10 @@ class NettyRuntimeTest extends TransportFixture {
             .isEqualTo(REQUEST);
       }
     }
+  }
+
+  private void saturateServer() {
+    server.schedule(Duration.ofNanos(1), this::saturateServer);
   }
 
   @Test
