@@ -8,8 +8,8 @@ commits. `postgres-backup-reads-deposed-primary` and `postgres-returned-primary-
 at once.
 
 **Fix.** Each `PostgresHost` has its own data source and a probe connection. `PrimarySelector` takes the latest timeline, which `TimelineFile` stores.
-After each commit and cut, all hosts are asked again. A silent host cannot be told from a promoted one, so it stops commits, unless a synchronous
-standby at its address has flushed them, or it was last seen as a primary. A background probe reports a missing standby in `store status`.
+After each commit and cut, all hosts are asked again. A silent host cannot be told from a promoted one, so it stops commits, unless a standby at its
+address has flushed them, or it was last seen as a primary. A background probe reports a missing standby in `store status`.
 
 **Cost and limits.** One more round trip for each batch; not measured. A dead standby machine stops commits until it is unlisted;
 `store.postgres.failover.fenced` lifts that for those whose failover stops the old primary. A promoted standby that is unlisted, or whose connections

@@ -172,4 +172,16 @@ class PostgresFailoverTest {
       assertThat(commit.join()).isEqualTo(DURABLE);
     }
   }
+
+  @Test
+  void silentAsynchronousStandbyThatReplicatesStopsNoCommit() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    postgres.changeSetting("synchronous_standby_names", "server" + STANDBY);
+    try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        TestCluster cluster =
+            startCluster(
+                postgres.getUrl().replaceAll(":\\d+/", ":" + silent.getLocalPort() + "/"))) {
+      assertThat(cluster.getStore().claim(0, 0, 1).getEpoch()).isOne();
+    }
+  }
 }

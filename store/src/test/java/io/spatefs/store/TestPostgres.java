@@ -22,12 +22,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A real PostgreSQL primary with a synchronous standby, in a temporary directory. */
-final class TestPostgres implements AutoCloseable {
-  static final int PRIMARY = 0;
-  static final int STANDBY = 1;
+public final class TestPostgres implements AutoCloseable {
+  public static final int PRIMARY = 0;
+  public static final int STANDBY = 1;
 
   /** In the URL, but it runs only after {@link #createStandby}. */
-  static final int SECOND_STANDBY = 2;
+  public static final int SECOND_STANDBY = 2;
 
   /** PostgreSQL refuses to run as root. */
   private static final boolean NEEDS_OTHER_USER = System.getProperty("user.name").equals("root");
@@ -35,7 +35,7 @@ final class TestPostgres implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("spate-postgres-");
   private final List<String> addresses = TestCluster.findFreeAddresses(3);
 
-  TestPostgres() throws IOException {
+  public TestPostgres() throws IOException {
     try {
       startServers();
     } catch (IOException | RuntimeException | AssertionError e) {
@@ -48,9 +48,13 @@ final class TestPostgres implements AutoCloseable {
     if (NEEDS_OTHER_USER) {
       TestCluster.runCommand("chown", "nobody", directory.toString());
     }
-    runProgram("initdb", PRIMARY, "--no-sync", "--no-locale", "--auth=trust", "--username=spate");
-    startServer(PRIMARY);
+    createPrimary(PRIMARY);
     createStandby(STANDBY, PRIMARY);
+  }
+
+  public void createPrimary(int server) throws IOException {
+    runProgram("initdb", server, "--no-sync", "--no-locale", "--auth=trust", "--username=spate");
+    startServer(server);
   }
 
   /** Returns once {@code server} can be a synchronous standby. */
@@ -102,13 +106,13 @@ final class TestPostgres implements AutoCloseable {
         .findFirst();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "jdbc:postgresql://"
         + String.join(",", addresses)
         + "/postgres?user=spate&hostRecheckSeconds=0";
   }
 
-  void startServer(int server) throws IOException {
+  public void startServer(int server) throws IOException {
     runProgram(
         "pg_ctl",
         server,
@@ -118,7 +122,7 @@ final class TestPostgres implements AutoCloseable {
   }
 
   /** Stops without a checkpoint, as a crash does. */
-  void stopServer(int server) throws IOException {
+  public void stopServer(int server) throws IOException {
     runProgram("pg_ctl", server, "stop", "--mode=immediate");
   }
 
@@ -131,7 +135,7 @@ final class TestPostgres implements AutoCloseable {
         () -> executeSql("SELECT WHERE current_setting('%s') = '%s'".formatted(name, value)));
   }
 
-  void promoteStandby() throws IOException {
+  public void promoteStandby() throws IOException {
     runProgram("pg_ctl", STANDBY, "promote");
   }
 

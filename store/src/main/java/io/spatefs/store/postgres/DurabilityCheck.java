@@ -192,7 +192,7 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
               .collect(Collectors.joining(","));
       if (!awaitRow(
           connection,
-          "SELECT FROM pg_stat_replication WHERE sync_state <> 'async' AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('{%s}'::inet[]) HAVING count(*) >= %s"
+          "SELECT FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('{%s}'::inet[]) HAVING count(*) >= %s"
               .formatted(addressList, hostCount),
           lsn)) {
         throw new NotDurableException(

@@ -59,7 +59,8 @@ final class PrimarySelector implements AutoCloseable {
   Survey surveyHosts() throws SQLException {
     Map<PostgresHost, State> states = new LinkedHashMap<>();
     Maps.toMap(hosts, PostgresHost::fetchState)
-        .forEach((host, state) -> states.put(host, state.join()));
+        .forEach(
+            (host, state) -> states.put(host, usedTimeline.excludeReplacedSystem(state.join())));
     states.forEach(
         (host, state) -> {
           if (state.role() == Role.PRIMARY) {
@@ -87,9 +88,13 @@ final class PrimarySelector implements AutoCloseable {
       boolean later =
           known.timeline().systemId() == selected.timeline().systemId()
               && known.timeline().number() > selected.timeline().number();
+      // The timelines of two systems have no order.
+      State rival = other.getValue();
       boolean tied =
-          other.getValue().timeline().number() == selected.timeline().number()
-              && !other.getValue().equals(selected);
+          rival.role() == Role.PRIMARY
+              && !rival.equals(selected)
+              && (rival.timeline().systemId() != selected.timeline().systemId()
+                  || rival.timeline().number() == selected.timeline().number());
       if (later || tied) {
         throw new SQLException(
             "both %s and %s are primaries of PostgreSQL; make one a standby, or remove it from store.postgres.urls"

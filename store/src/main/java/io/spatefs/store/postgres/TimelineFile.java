@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -24,17 +26,21 @@ final class TimelineFile {
   /** Those that have not been seen as standbys since, and so cannot have been promoted. */
   private Set<String> primaries = Set.of();
 
+  private List<String> replacedSystemIds = List.of();
+
   TimelineFile(Path file) throws IOException {
     this.file = file;
     if (!Files.notExists(file)) {
       Matcher fields =
-          Pattern.compile("(-?\\d+) (\\d+) (\\S+)").matcher(Files.readString(file).strip());
+          Pattern.compile("(-?\\d+) (\\d+) (\\S+)((?: -?\\d+)*)")
+              .matcher(Files.readString(file).strip());
       if (!fields.matches()) {
         throw new IOException(
             file + " is malformed; expected a system identifier, a timeline and hosts");
       }
       latest = new Timeline(Long.parseLong(fields.group(1)), Long.parseLong(fields.group(2)));
       primaries = Set.copyOf(Splitter.on(',').splitToList(fields.group(3)));
+      replacedSystemIds = Splitter.on(' ').omitEmptyStrings().splitToList(fields.group(4));
     }
   }
 
@@ -45,6 +51,14 @@ final class TimelineFile {
           "the only primary of PostgreSQL has timeline %d, and lacks the commits of timeline %d; start the promoted server or, to give those commits up, delete %s and restart"
               .formatted(timeline.number(), latest.number(), file));
     }
+  }
+
+  /** Returns {@code state}, unless it is that of a server from before a major upgrade. */
+  synchronized PostgresHost.State excludeReplacedSystem(PostgresHost.State state) {
+    return replacedSystemIds.contains(Long.toString(state.timeline().systemId()))
+        ? new PostgresHost.State(
+            PostgresHost.Role.STOPPED, "another initdb has replaced it, as " + file + " records")
+        : state;
   }
 
   synchronized boolean wasPrimary(PostgresHost host) {
@@ -58,16 +72,27 @@ final class TimelineFile {
     hosts.add(survey.primary().toString());
     survey.listHosts(PostgresHost.Role.STANDBY).forEach(host -> hosts.remove(host.toString()));
     if (!timeline.equals(latest) || !hosts.equals(primaries)) {
+      List<String> replaced = new ArrayList<>(replacedSystemIds);
+      if (latest.systemId() != 0 && latest.systemId() != timeline.systemId()) {
+        replaced.add(Long.toString(latest.systemId()));
+      }
+      String line =
+          timeline.systemId()
+              + " "
+              + timeline.number()
+              + " "
+              + String.join(",", hosts)
+              + " "
+              + String.join(" ", replaced)
+              + "\n";
       try {
-        DurableFiles.replaceFile(
-            file,
-            (timeline.systemId() + " " + timeline.number() + " " + String.join(",", hosts) + "\n")
-                .getBytes(StandardCharsets.UTF_8));
+        DurableFiles.replaceFile(file, line.getBytes(StandardCharsets.UTF_8));
       } catch (IOException e) {
         throw new SQLException("cannot write " + file, e);
       }
       latest = timeline;
       primaries = hosts;
+      replacedSystemIds = replaced;
     }
   }
 }

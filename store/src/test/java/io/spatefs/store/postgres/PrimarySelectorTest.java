@@ -1,0 +1,42 @@
+package io.spatefs.store.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spatefs.protocol.config.Settings;
+import io.spatefs.store.TestPostgres;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+class PrimarySelectorTest {
+  @Test
+  void neverReturnsToTheServerFromBeforeAMajorUpgrade(@TempDir Path directory) throws Exception {
+    try (var postgres = new TestPostgres();
+        var selector =
+            new PrimarySelector(
+                Settings.DEFAULTS, postgres.getUrl(), directory.resolve("timeline"))) {
+      postgres.stopServer(TestPostgres.PRIMARY);
+      postgres.promoteStandby();
+      selector.recordUse(selector.surveyHosts());
+      postgres.stopServer(TestPostgres.STANDBY);
+      postgres.createPrimary(TestPostgres.SECOND_STANDBY);
+      PrimarySelector.Survey upgraded = selector.surveyHosts();
+      selector.recordUse(upgraded);
+
+      postgres.startServer(TestPostgres.STANDBY);
+      try (var restarted =
+              new PrimarySelector(
+                  Settings.DEFAULTS, postgres.getUrl(), directory.resolve("timeline"));
+          var added =
+              new PrimarySelector(Settings.DEFAULTS, postgres.getUrl(), directory.resolve("new"))) {
+        assertThat(restarted.surveyHosts().getPrimaryState()).isEqualTo(upgraded.getPrimaryState());
+        assertThatThrownBy(added::surveyHosts).hasMessageContaining("are primaries");
+        postgres.stopServer(TestPostgres.SECOND_STANDBY);
+        assertThatThrownBy(restarted::surveyHosts).hasMessageContaining("has replaced it");
+      }
+    }
+  }
+}
