@@ -6,10 +6,10 @@ revocation was ignored. That revocations after the backup are lost with the orig
 **Cause.** `SecretRestore` returned early without saved keys, and only warned about a missing original.
 
 **Fix.** Every manifest has the revocations and the secret file's ctime, and they are always merged. The original's keys are valid only if its file is
-unchanged or a later version, or with `--keep-tokens`. The ctime exposes a reinstalled copy at the same path. A reinstalled copy that has some later
-revocations passes for the current file, so the warning stays.
+unchanged, or with `--keep-tokens`. The ctime exposes a reinstalled copy at the same path.
 
 **Failed attempt.** The first fix refused every restore without the original's file. That broke the documented commands after a total loss, as two
-scripts showed. It now adds no key and warns, and refuses only if `secret.file` has one already.
+scripts showed. It now adds no key and warns, and refuses only if `secret.file` has one already. It also trusted a file with more revocations, and any
+file with a backup of format 3; the tester of these fixes revived a token through both (`restore-trusts-reinstalled-secret`).
 
 **Test.** `RestoredTokensTest` failed before the fix, and passes with it.

@@ -181,11 +181,12 @@ class BackupContentsTest {
     try (TestStore target = startTarget()) {
       Path movedFile = Files.move(sourceFile, directory.resolve("moved-secret"));
       assertThat(target.runCommand(new RestoreCommand(), "--keep-tokens", backup))
-          .contains("are valid again; repeat 'spate token revoke'");
+          .contains(
+              "are valid again unless the secret file records them; repeat 'spate token revoke'");
       assertThat(Files.readAllLines(directory.resolve("target/secret"))).contains(retiredKey);
 
       Files.move(movedFile, sourceFile);
-      assertThat(target.runCommand(new RestoreCommand(), backup))
+      assertThat(target.runCommand(new RestoreCommand(), "--keep-tokens", backup))
           .contains("kept the revocations in " + sourceFile);
       assertThat(Files.readAllLines(directory.resolve("target/secret")))
           .contains("revoked.0123456789abcdef")

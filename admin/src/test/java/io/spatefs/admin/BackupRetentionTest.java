@@ -7,18 +7,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -214,5 +220,24 @@ class BackupRetentionTest {
       target.runCommand(new RestoreCommand(), backup);
       assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
     }
+  }
+
+  @Test
+  void deletesTheBlobsThatOnlyDeletedGenerationsUsed() throws Exception {
+    source.runCommand(
+        new ImportCommand(), "--bulk", "--copy", "--tree", directory.resolve("tree"), "/later");
+    EntryRow top = Objects.requireNonNull(source.readNamespace().get("/copied"));
+    try (StoreAdmin admin = new StoreAdmin(source.loadSettings());
+        PartitionLoader loader = PartitionLoader.open(admin, top.getChildPartition())) {
+      loader.deleteRow(
+          Table.NAMESPACE,
+          RecordKeys.encodeEntryKey(top.getId(), "file".getBytes(StandardCharsets.UTF_8)));
+      loader.commitHeader(loader.getHeader());
+    }
+    assertThat(source.runCommand(new BackupCommand(), "--keep=2", backup))
+        .contains("deleted 0 generations and 0 blobs");
+    assertThat(source.runCommand(new BackupCommand(), "--keep=1", backup))
+        .contains("deleted 2 generations and 1 blobs");
+    source.runCommand(new RestoreCommand(), "--verify-only", backup);
   }
 }

@@ -79,4 +79,12 @@ class RestoredTokensTest {
     target.runCommand(new RestoreCommand(), "--keep-tokens", backup);
     assertThat(Files.readAllLines(targetSecret)).containsAll(installed.formatLines());
   }
+
+  @Test
+  void laterRevocationDoesNotProveTheSecretFileComplete() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    ClusterSecret.read(sourceSecret).revokeToken(TOKEN_ID).write(sourceSecret);
+    assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), backup))
+        .hasMessageContaining("--keep-tokens");
+  }
 }

@@ -68,7 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--keep-tokens",
       description =
-          "Keeps tokens valid although the original's secret file is lost, even those that were revoked after the backup.")
+          "Keeps tokens valid although the original's secret file is lost or has changed, perhaps even those that were revoked after the backup.")
   private boolean keepTokens;
 
   @Option(

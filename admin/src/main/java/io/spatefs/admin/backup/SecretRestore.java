@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds a backup's keys to the secret {@code file}, with every revocation that can be found. */
 record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
   private static final String UNKNOWN_REVOCATIONS =
-      "its secret file is gone or was replaced, and with it the revocations since the backup";
+      "its secret file is gone or may have been replaced since the backup, so revoked tokens could be valid again";
 
   /**
    * @param omitKeys adds no key. The file may have the original's already
@@ -41,7 +41,9 @@ record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
       return;
     }
     SecretVersion original = findOriginalVersion(latest.findSecretPath());
-    boolean complete = original.isSameOrLaterThan(versions.getFirst());
+    // A changed file may descend from a reinstalled copy, which lacks some revocations.
+    boolean complete =
+        !original.equals(SecretVersion.UNKNOWN) && original.equals(versions.getFirst());
     if (!complete && !keepTokens) {
       checkArgument(
           !hasOriginalKey,
@@ -71,20 +73,21 @@ record SecretRestore(BackupDirectory backup, Path file, PrintWriter output) {
           "added the backup's keys or revocations to %s; copy it to any other server machines%n",
           file);
     }
-    if (complete) {
+    if (versions.contains(original) && !original.equals(SecretVersion.UNKNOWN)) {
       output.printf("kept the revocations in %s%n", latest.findSecretPath());
     }
-    output.printf(
-        "warning: tokens that were revoked and keys that were retired after %s are valid again%s; repeat 'spate token revoke' or 'spate secret rotate --retire' before starting the cluster%n",
-        manifests.stream()
-            .filter(
-                manifest ->
-                    !manifest.secret().isEmpty()
-                        || !manifest.secretVersion().equals(SecretVersion.UNKNOWN))
-            .map(Manifest::startTime)
-            .findFirst()
-            .orElse("secret.file was copied"),
-        complete ? ", unless that file records them" : "");
+    if (!complete) {
+      output.printf(
+          "warning: tokens that were revoked and keys that were retired after %s are valid again unless the secret file records them; repeat 'spate token revoke' or 'spate secret rotate --retire' before starting the cluster%n",
+          manifests.stream()
+              .filter(
+                  manifest ->
+                      !manifest.secret().isEmpty()
+                          || !manifest.secretVersion().equals(SecretVersion.UNKNOWN))
+              .map(Manifest::startTime)
+              .findFirst()
+              .orElse("secret.file was copied"));
+    }
     String retirement = "retired." + SecretVersion.describeSecret(current, "").keyIds().getFirst();
     if (versions.stream().anyMatch(version -> version.revocations().contains(retirement))) {
       output.printf(

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,17 +33,6 @@ record SecretVersion(List<String> keyIds, List<String> revocations, String chang
 
   boolean sharesKeyWith(SecretVersion other) {
     return !Collections.disjoint(keyIds, other.keyIds);
-  }
-
-  /** Returns whether this is the unchanged file of {@code saved}, or a later version of it. */
-  boolean isSameOrLaterThan(SecretVersion saved) {
-    return sharesKeyWith(saved)
-        && keyIds.containsAll(saved.keyIds)
-        && Set.copyOf(revocations).containsAll(saved.revocations)
-        && (saved.changeTime.isEmpty()
-            || saved.changeTime.equals(changeTime)
-            || keyIds.size() > saved.keyIds.size()
-            || revocations.size() > saved.revocations.size());
   }
 
   ClusterSecret addRevocationsTo(ClusterSecret secret) {
