@@ -11,6 +11,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.PathIOException;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.Syncable;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to a file. {@link #hflush}, {@link #hsync} and {@link #close} publish durably. */
 final class SpateOutputStream extends OutputStream implements Syncable, StreamCapabilities {
@@ -21,6 +22,7 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
   private final Consumer<SpateOutputStream> closeListener;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private boolean closed;
+  private @Nullable Exception closeFailure;
 
   SpateOutputStream(Path path, OpenFile file, Consumer<SpateOutputStream> closeListener) {
     this.path = path;
@@ -62,7 +64,8 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
   }
 
   @Override
-  public void hsync() throws IOException {
+  public synchronized void hsync() throws IOException {
+    requireNoCloseFailure();
     flush();
     HadoopErrors.runTranslated(path, file::publish);
   }
@@ -74,12 +77,24 @@ final class SpateOutputStream extends OutputStream implements Syncable, StreamCa
 
   @Override
   public synchronized void close() throws IOException {
-    // The listener runs last, so that the file system waits for a close that is in progress.
-    try (Closeable unusedListener = () -> closeListener.accept(this)) {
+    requireNoCloseFailure();
+    try (Closeable unusedFile = () -> HadoopErrors.runTranslated(path, file::close)) {
       flush();
+    } catch (IOException | RuntimeException e) {
+      closeFailure = e;
+      throw e;
     } finally {
       closed = true;
-      HadoopErrors.runTranslated(path, file::close);
+      // Last, so that the file system waits for a close that is in progress.
+      closeListener.accept(this);
+    }
+  }
+
+  /** The file system may have closed this stream in another thread than its owner's. */
+  private void requireNoCloseFailure() throws IOException {
+    if (closeFailure != null) {
+      throw new IOException(
+          path + " was closed without its last writes: " + closeFailure.getMessage(), closeFailure);
     }
   }
 }

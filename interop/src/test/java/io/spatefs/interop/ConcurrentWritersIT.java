@@ -2,6 +2,7 @@ package io.spatefs.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.ContentStreams;
@@ -82,6 +83,7 @@ class ConcurrentWritersIT extends ContentsFixture {
     alice.client.rename(path + "2", path);
     alice.client.delete(path);
     assertFailure(Status.NOT_FOUND, file::close);
+    assertThatThrownBy(file::publish).hasMessageContaining("closed");
   }
 
   @Test

@@ -312,6 +312,15 @@ class ContentsIT extends ContentsFixture {
   }
 
   @Test
+  void refusesPutOfClosedStandardInput() throws IOException {
+    String script =
+        "exec \"$0\" fs put - %s --config=%s <&-".formatted(path, cluster.getUserConfig("alice"));
+    assertThatThrownBy(() -> TestCluster.runCommand("sh", "-c", script, TestCluster.SPATE))
+        .hasMessageContaining("Bad file descriptor");
+    assertThat(alice.listNames(directory)).isEmpty();
+  }
+
+  @Test
   void revealsKeysOnlyToReaders() throws IOException {
     alice.client.setAttributes(directory, new AttributeChanges().setMode(0777));
     alice.writeFile(path, "secret".getBytes(UTF_8));

@@ -176,6 +176,17 @@ class SharedClusterIT {
   }
 
   @Test
+  void reportsFailedCloseOfFileSystemToStreamOwner() throws IOException {
+    var output = alice.create(file);
+    output.write(1);
+    operator.delete(file, false);
+    opened.remove(alice);
+    assertThatThrownBy(alice::close).hasMessageContaining("deleted");
+    assertThatThrownBy(output::hsync).hasMessageContaining("deleted");
+    assertThatThrownBy(output::close).hasMessageContaining("deleted");
+  }
+
+  @Test
   void skipsAtMostToEnd() throws IOException {
     try (var output = alice.create(file)) {
       output.writeBytes("123");
