@@ -10,14 +10,25 @@ public final class OperationFailedException extends SpateException {
   private static final long serialVersionUID = 1;
 
   private final ClientReply reply;
+  private final long sequence;
 
   public OperationFailedException(Status status, String message) {
     this(message, ClientReply.newBuilder().setStatus(status).build());
   }
 
   OperationFailedException(String message, ClientReply reply) {
+    this(message, reply, 0);
+  }
+
+  OperationFailedException(String message, ClientReply reply, long sequence) {
     super(reply.getStatus(), message);
     this.reply = reply;
+    this.sequence = sequence;
+  }
+
+  /** Returns the sequence under which a namenode gave this error, after any redirects, or 0. */
+  long getSequence() {
+    return sequence;
   }
 
   /** Returns the details of the error, such as the attributes of an entry that already exists. */

@@ -32,13 +32,14 @@ public abstract sealed class SpateException extends IOException
       // Only a server's reply has a timestamp.
       return new OutcomeUnknownException(message, request, reply.getTimestampMicros() != 0);
     }
+    long sequence = request == null ? 0 : request.getSequence();
     if (reply.hasSymlink()) {
       return new OperationFailedException(
-          message + ": " + reply.getSymlink().getPath() + " is a symbolic link", reply);
+          message + ": " + reply.getSymlink().getPath() + " is a symbolic link", reply, sequence);
     }
     return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
-        : new OperationFailedException(message, reply);
+        : new OperationFailedException(message, reply, sequence);
   }
 
   static String formatConstant(Enum<?> constant) {

@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Symlink;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +33,6 @@ final class SymlinkFollower {
   /** Makes a resumed mutation's next id a function of its last. Redirects use the bits above. */
   private static final long SEQUENCE_STEP = 1L << 40;
 
-  private static final int MAX_RESUMED_COUNT = 256;
   private static final int SHARED_STICKY_BITS = 01002;
 
   private final ClientSession session;
@@ -40,14 +40,17 @@ final class SymlinkFollower {
   private final ClientRequest purpose;
   private int linkCount;
 
-  /** The number of requests that were sent under ids derived from that of {@code purpose}. */
-  private int resumedCount;
+  private boolean resuming;
+
+  /** Follows from the last stored outcome, so it is the same from whichever attempt one resumes. */
+  private long nextSequence;
 
   /** Follows only the links that {@code purpose} may follow, also in the reads that it needs. */
   SymlinkFollower(ClientSession session, Supplier<MountPoints> mountPoints, ClientRequest purpose) {
     this.session = session;
     this.mountPoints = mountPoints;
     this.purpose = purpose;
+    nextSequence = purpose.getSequence();
   }
 
   /** If a link was followed, the reply has {@code resolved_path}. */
@@ -97,36 +100,42 @@ final class SymlinkFollower {
     if (!resumed) {
       return session.execute(request);
     }
-    if (resumedCount == MAX_RESUMED_COUNT) {
-      return failedFuture(
-          new OperationFailedException(Status.INVALID_PATH, "too many levels of symbolic links"));
-    }
-    long sequence = purpose.getSequence() + SEQUENCE_STEP * resumedCount++;
+    resuming = true;
     return request.getOperationCase() == purpose.getOperationCase()
-        ? session.resume(request.toBuilder().setSequence(sequence).build())
-        : probeDirectory(SpatePath.decode(request.getPath()), sequence);
+        ? resumeStep(request.toBuilder())
+        : probeDirectory(SpatePath.decode(request.getPath()));
+  }
+
+  private CompletableFuture<ClientReply> resumeStep(ClientRequest.Builder request) {
+    CompletableFuture<ClientReply> outcome =
+        session.resume(request.setSequence(nextSequence).build());
+    return Futures.recover(
+        outcome,
+        failure -> {
+          nextSequence = failure.getSequence() + SEQUENCE_STEP;
+          return failedFuture(failure);
+        });
   }
 
   /**
    * Resolves {@code directory} with a mutation below it that always fails. Unlike that of a read,
    * its outcome is stored, so every retry continues at the same directory.
    */
-  private CompletableFuture<ClientReply> probeDirectory(SpatePath directory, long sequence) {
+  private CompletableFuture<ClientReply> probeDirectory(SpatePath directory) {
     CompletableFuture<ClientReply> outcome =
         Futures.catchInvalidPath(
                 () ->
-                    session.resume(
+                    resumeStep(
                         Requests.setAttributes(directory.resolve(".spate-probe"))
                             .setExpectedId(Long.MAX_VALUE)
                             .setSessionId(purpose.getSessionId())
-                            .setSequence(sequence)
-                            .setTimestampMicros(purpose.getTimestampMicros())
-                            .build()))
+                            .setTimestampMicros(purpose.getTimestampMicros())))
             .exceptionallyCompose(
                 failure ->
                     // The caller has to resume its own request.
                     failedFuture(
-                        failure instanceof OutcomeUnknownException unknown
+                        (failure instanceof CompletionException ? failure.getCause() : failure)
+                                instanceof OutcomeUnknownException unknown
                             ? new OutcomeUnknownException(
                                 requireNonNull(unknown.getMessage()), purpose, unknown.isExpired())
                             : failure));
@@ -321,7 +330,7 @@ final class SymlinkFollower {
   }
 
   private CompletableFuture<SpatePath> resolveDirectory(SpatePath path) {
-    return execute(Requests.getChildChangeTime(path).build(), resumedCount > 0)
+    return execute(Requests.getChildChangeTime(path).build(), resuming)
         .thenApply(reply -> Requests.getResolvedPath(path, reply));
   }
 

@@ -322,6 +322,30 @@ class SymlinkIT {
     }
   }
 
+  /** Two unknown outcomes of one mutation give its request before and after a redirect. */
+  @Test
+  void resumesMutationThroughLinkOnceFromAnyAttempt() throws IOException {
+    var request =
+        Requests.create(SpatePath.parse(root + "/output"), 0644, true)
+            .setSessionId(root.hashCode())
+            .setAttempt(1)
+            .setTimestampMicros(
+                client.createSymlink(root + "/output", root + "-target/f").getCtimeMicros());
+    client.mkdir(root + "-target");
+    int partition;
+    try (var sibling = java.contents.create(root + "/sibling", 0644, false)) {
+      partition = sibling.getSnapshot().reply().getLocator().getPartition();
+    }
+    client
+        .withSymlinksFollowed()
+        .resume(request.setSequence(1).setPartition(partition ^ 1).build());
+    client.delete(root + "-target/f");
+    client
+        .withSymlinksFollowed()
+        .resume(request.setSequence(1 + (1L << 48)).setPartition(partition).build());
+    assertThat(java.listNames(root + "-target")).isEmpty();
+  }
+
   @Test
   void refusesSuperuserAttributeChangeThroughForeignLink() throws IOException {
     try (HadoopDriver superuser = new HadoopDriver(cluster.getOperatorConfig().toString())) {
