@@ -59,18 +59,32 @@ os.close(descriptor)
 print(byte_count)
 """
 
-# It reads a file that a lock protects, once before its input and once after.
+# After its input, it reads a file that its lock protects, and the locked file.
 READER = """
 import errno, fcntl, os, sys
 os.chdir(sys.argv[1])
-fcntl.flock(os.open("lock-1", os.O_RDONLY | os.O_CREAT), fcntl.LOCK_SH)
-descriptor = os.open("f", os.O_RDONLY)
-print(os.read(descriptor, 9), flush=True)
+lock = os.open("lock-1", os.O_RDONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_SH)
+print(flush=True)
 input()
-try:
-    print(os.read(os.open("f", os.O_RDONLY), 9))
-except OSError as error:
-    print(errno.errorcode[error.errno])
+for read_file in lambda: os.read(os.open("f", os.O_RDONLY), 9), lambda: os.read(lock, 9):
+    try:
+        print(read_file())
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+"""
+
+# Its child holds a lock for it. It appends, and syncs after its input.
+PARENT_OF_HOLDER = """
+import os, subprocess, sys
+os.chdir(sys.argv[1])
+holder = subprocess.Popen(["flock", "lock-2", "sh", "-c", "echo; cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+holder.stdout.readline()
+descriptor = os.open("ledger", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+os.write(descriptor, b"old")
+print(flush=True)
+input()
+os.fsync(descriptor)
 """
 
 
@@ -133,16 +147,23 @@ class FaultTest(MountTest):
             child_of_holder = start_job("flock", self.first / "lock-0", *change_user, "sh", "-c", script, self.file)
             reader = start_job(sys.executable, "-c", READER, self.first, user=user)
             writer = start_job(sys.executable, "-c", BUSY_WRITER, self.first / "output", user=user)
+            parent_of_holder = start_job(sys.executable, "-c", PARENT_OF_HOLDER, self.first)
             with pause_processes(sys.argv[3]):
                 for name in "lock-0", "lock-1":
                     subprocess.run(["flock", self.second / name, "true"], check=True)
-                (self.second / "f").write_bytes(b"new bytes")
+                for name in "f", "lock-1", "ledger":
+                    (self.second / name).write_bytes(b"new bytes")
             child_of_holder.communicate(b"\n")
+            parent_of_holder.communicate(b"\n")
             byte_count = writer.communicate()[0].strip()
+            with contextlib.suppress(OSError):
+                # This must not put the new bytes into the page cache.
+                (self.first / "lock-1").read_bytes()
             self.assertEqual(
-                ((self.second / "f").read_bytes(), byte_count, reader.communicate(b"\n")[0]),
-                (b"new bytes", b"%d" % (self.second / "output").stat().st_size, b"EIO\n"),
+                [*((self.second / name).read_bytes() for name in ("f", "ledger")), reader.communicate(b"\n")[0]],
+                [b"new bytes", b"new bytes", b"EIO\nEIO\n"],
             )
+            self.assertEqual(byte_count, b"%d" % (self.second / "output").stat().st_size)
 
     def test_killed_process_ends_during_outage(self):
         command = [sys.executable, "-c", WRITER, self.file]

@@ -5,9 +5,10 @@ import errno
 import fcntl
 import mmap
 import os
+import time
 
 from mount_fixture import BOB, ROOT, run_as, run_in_child, run_tests
-from mount_page_cache import PageCacheTest, libc, map_shared
+from mount_page_cache import PageCacheTest, libc, map_shared, repeat_in_background
 
 PR_SET_NAME = 15
 
@@ -67,9 +68,29 @@ class LockScopeTest(PageCacheTest):
         run_in_child(write_file)
         self.assertEqual(self.file.read_bytes(), b"new")
 
+    def test_waiter_gets_lock_that_holder_takes_again_at_once(self):
+        def hold_lock():
+            time.sleep(3)
+            fcntl.flock(self.local_lock, fcntl.LOCK_UN)
+            fcntl.flock(self.local_lock, fcntl.LOCK_EX)
+
+        def take_turn():
+            fcntl.flock(self.remote_lock, fcntl.LOCK_EX)
+            fcntl.flock(self.remote_lock, fcntl.LOCK_UN)
+
+        fcntl.flock(self.local_lock, fcntl.LOCK_EX)
+        with repeat_in_background(hold_lock):
+            run_in_child(take_turn)
+
+    def test_empty_lock_file_is_shared_across_mounts(self):
+        for descriptor in self.open_on_both_mounts("index-lock", os.O_RDWR | os.O_CREAT):
+            fcntl.lockf(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB, 1)
+        self.assert_errno(errno.EAGAIN, fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
+
     def test_lmdb_environment_is_locked_by_one_mount(self):
         for name in "lock.mdb", "data-lock":
-            local, remote = self.open_on_both_mounts(name, os.O_RDWR | os.O_CREAT)
+            (self.first / name).write_bytes(bytes(8192))
+            local, remote = self.open_on_both_mounts(name)
             fcntl.lockf(local, fcntl.LOCK_SH, 1)
             run_in_child(lambda: fcntl.lockf(local, fcntl.LOCK_SH, 1))
             self.assert_errno(errno.ENOLCK, fcntl.lockf, remote, fcntl.LOCK_SH, 1)

@@ -142,6 +142,12 @@ class MappingTest(PageCacheTest):
         os.fsync(descriptor)
         self.assertEqual((self.second / "f").stat().st_mtime, 1)
 
+    def test_store_of_equal_bytes_changes_mtime(self):
+        os.utime(self.file, (1, 1))
+        with map_shared(self.open_file(self.file, os.O_RDWR), 3) as mapping:
+            mapping[:] = b"old"
+        self.assertGreater(self.file.stat().st_mtime, 1)
+
     def test_appending_descriptor_can_be_mapped(self):
         with open(self.file, "a+b", buffering=0) as file, map_shared(file.fileno(), 3) as mapping:
             mapping[:] = b"new"

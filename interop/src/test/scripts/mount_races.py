@@ -1,5 +1,6 @@
 """Calls that overlap a change of the kernel's pages, size or link count. Each test repeats its race."""
 
+import concurrent.futures
 import ctypes
 import fcntl
 import os
@@ -71,16 +72,14 @@ class RaceTest(PageCacheTest):
                     self.assertEqual(os.fstat(descriptor).st_size, index * record_bytes)
                     store_bytes(mapping, (index - 1) * record_bytes, 1, record_bytes)
 
-        with repeat_in_background(lambda: os.utime(descriptor)):
+        with repeat_in_background(lambda: (os.utime(self.file), time.sleep(0.002))):
             run_in_child(fill_records)
         os.fsync(descriptor)
         self.assertEqual((self.second / "f").read_bytes().count(0), 0)
 
     def test_link_succeeds_while_file_grows(self):
         descriptor, extender = self.open_on_both_mounts()
-        with repeat_in_background(
-            lambda: os.ftruncate(extender, os.fstat(extender).st_size + 1000), lambda: os.fstat(descriptor)
-        ):
+        with repeat_in_background(lambda: os.ftruncate(extender, os.fstat(descriptor).st_size + 1000)):
             for _ in count_until_deadline():
                 os.link(self.file, self.first / "link")
                 os.unlink(self.first / "link")
@@ -99,6 +98,21 @@ class RaceTest(PageCacheTest):
         with repeat_in_background(lambda: os.write(appender, b"x" * 200), truncate_file):
             for index in count_until_deadline():
                 self.assertEqual(os.pread(readers[index % 2], 1 << 20, 0).count(0), 0)
+
+    def test_reader_follows_synchronous_appends_of_two_mounts(self):
+        def follow_log(reader):
+            return b"".join(time.sleep(0.001) or os.read(reader, 1 << 16) for _ in count_until_deadline())
+
+        def append_line(descriptor, line):
+            os.write(descriptor, line)
+            time.sleep(0.003)
+
+        readers = self.open_on_both_mounts(flags=os.O_RDONLY) + self.open_on_both_mounts(flags=os.O_RDONLY)
+        local, remote = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+        with repeat_in_background(lambda: append_line(local, b"a" * 100), lambda: append_line(remote, b"b" * 150)):
+            with concurrent.futures.ThreadPoolExecutor(len(readers)) as threads:
+                prefixes = list(threads.map(follow_log, readers))
+        self.assertEqual(list(map(self.file.read_bytes().startswith, prefixes)), [True] * len(readers))
 
     def test_read_under_lock_ends_at_shorter_size(self):
         reader, writer = self.open_on_both_mounts()

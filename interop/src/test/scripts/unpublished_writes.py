@@ -81,8 +81,17 @@ class UnpublishedWritesTest(MountTest):
     def test_accepted_write_survives_token_expiry(self):
         other = self.first / "other"
         other.write_bytes(b"old")
+        (self.first / "input").write_bytes(b"old")
+        directory, reader = (os.open(path, os.O_RDONLY) for path in (self.first, self.first / "input"))
+        self.addCleanup(os.close, directory)
+        self.addCleanup(os.close, reader)
+        self.assertEqual(os.pread(reader, 3, 0), b"old")
         with open(self.file, "r+b", buffering=0) as file, open(other, "r+b", buffering=0) as truncated:
             self.wait_until(lambda: not try_call(os.fstat, file.fileno()))
+            with self.subTest("directory attributes"):
+                self.assert_errno(errno.EACCES, os.fstat, directory)
+            with self.subTest("cached pages"):
+                self.wait_until(lambda: not try_call(os.pread, reader, 3, 0))
             self.assert_errno(errno.EACCES, os.ftruncate, truncated.fileno(), 0)
             file.write(b"new")
             self.assert_errno(errno.EACCES, os.fsync, file)
@@ -151,10 +160,12 @@ class UnpublishedWritesTest(MountTest):
 
     def test_full_disk_withdraws_synchronous_write(self):
         for open_flags, write_flags in (os.O_SYNC, 0), (os.O_SYNC | os.O_APPEND, 0), (os.O_APPEND, os.RWF_DSYNC):
-            with open(os.open(self.file, os.O_WRONLY | open_flags), "wb") as file, fill_disk():
-                self.assert_errno(errno.ENOSPC, os.pwritev, file.fileno(), [b"!"], 0, write_flags)
-            os.mkdir(self.first / f"marker-{open_flags}")
-            self.assertEqual(self.file.read_bytes(), b"old bytes")
+            with open(os.open(self.file, os.O_WRONLY | open_flags), "wb") as file:
+                with fill_disk():
+                    self.assert_errno(errno.ENOSPC, os.pwritev, file.fileno(), [b"!"], 0, write_flags)
+                os.pwrite(file.fileno(), b"+", 9)
+            self.assertEqual(self.file.read_bytes(), b"old bytes+")
+            os.truncate(self.file, 9)
 
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:

@@ -2,6 +2,7 @@ package io.spatefs.fuse;
 
 import io.spatefs.fuse.libfuse.CallingThread;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An open file description. It acts as the user who opened it, whichever process uses it. */
 final class Descriptor {
+  private static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(10);
+
   /** Identifies the descriptor in the kernel's requests. */
   final long handle;
 
@@ -18,13 +21,18 @@ final class Descriptor {
   final boolean writable;
 
   /** When its open had fetched the file. */
-  volatile long openNanos;
+  volatile long openNanos = System.nanoTime();
 
   /** The mount has made it bypass the page cache. */
   volatile boolean directIo;
 
   /** It was opened with O_DIRECT. */
   volatile boolean directFlag;
+
+  volatile boolean executing;
+
+  /** It was opened with O_APPEND. */
+  volatile boolean appending;
 
   /** It appends or only writes, as the writer of a log does. */
   volatile boolean streaming;
@@ -59,6 +67,28 @@ final class Descriptor {
     this.writable = writable;
     this.lostWrites = lostWrites;
     openerJobs = writable ? Map.of(opener.thread(), Job.identifyJob(opener.thread())) : Map.of();
+  }
+
+  /**
+   * Returns whether a read must refresh the file first. Running programs and their libraries, which
+   * are mapped and closed, are exempt, because a failed read would kill them with SIGBUS.
+   */
+  boolean needsRefresh() {
+    return hasOldSnapshot() && !executing && !isClosed();
+  }
+
+  boolean hasOldSnapshot() {
+    long nowNanos = System.nanoTime();
+    return readable
+        && Math.min(nowNanos - openNanos, nowNanos - inode.verifiedNanos)
+            > MAX_SNAPSHOT_AGE.toNanos();
+  }
+
+  /** A FLUSH alone does not tell, because a duplicate or a child's copy causes one too. */
+  private boolean isClosed() {
+    return flushed
+        && Lineage.getRecent(opener.thread()).descriptors().get().stream()
+            .noneMatch(held -> held.entryId() == inode.getId());
   }
 
   boolean hasSameUser(Descriptor other) {

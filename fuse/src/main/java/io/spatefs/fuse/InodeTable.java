@@ -15,6 +15,7 @@ import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryPath;
 import io.spatefs.protocol.wire.EntryType;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,9 +27,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Maps the kernel's node ids, which are entry ids, to the paths that Spate's operations take. */
 final class InodeTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InodeTable.class);
+
   /** Where an inode was last seen. */
   record Link(Inode parent, String name) {}
 
@@ -123,14 +128,27 @@ final class InodeTable {
     }
   }
 
-  synchronized void forgetLookups(long id, long count) {
+  void forgetLookups(long id, long count) {
     Inode inode = getInode(id);
+    if (subtractLookups(inode, count) && inode.removedLocally) {
+      try {
+        inode.closeIfUnused();
+      } catch (IOException e) {
+        LOGGER.warn("the writes to the deleted inode {} were not removed: {}", id, e.toString());
+      }
+    }
+  }
+
+  /** Returns whether that has removed {@code inode}. */
+  private synchronized boolean subtractLookups(Inode inode, long count) {
     inode.lookupCount -= count;
-    if (inode.lookupCount <= 0 && inode.link != null) {
-      inodes.remove(id);
-      kernelLinks.remove(id);
+    boolean forgotten = inode.lookupCount <= 0 && inode.link != null;
+    if (forgotten) {
+      inodes.remove(inode.getId());
+      kernelLinks.remove(inode.getId());
       movedDirectories.remove(inode);
     }
+    return forgotten;
   }
 
   /** Records that {@code file}, as it was until now, has lost one name. */
@@ -138,6 +156,7 @@ final class InodeTable {
     Inode inode = inodes.get(file.getId());
     if (inode != null && HardLinks.getLinkCount(file) == 1) {
       kernelLinks.remove(inode.getId());
+      inode.removedLocally = true;
       recordDeletion(inode);
     }
   }

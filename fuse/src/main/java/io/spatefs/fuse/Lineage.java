@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.spatefs.fuse.Processes.OpenDescriptor;
-import io.spatefs.fuse.Processes.ProcessStatus;
 import io.spatefs.fuse.libfuse.CallingThread;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +23,7 @@ record Lineage(List<Long> processIds, Supplier<List<OpenDescriptor>> descriptors
   }
 
   private static Lineage readLineage(CallingThread thread) {
-    List<Long> ids = Processes.listLineage(thread.id()).stream().map(ProcessStatus::id).toList();
+    List<Long> ids = Processes.listLineageIds(thread.id());
     return new Lineage(
         ids,
         Suppliers.memoize(

@@ -23,8 +23,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** The requests of flock(2) and of fcntl(2)'s locks. A waiter polls with reads from cache. */
 final class LockCallbacks {
@@ -35,6 +35,12 @@ final class LockCallbacks {
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** A reservation costs commits, so a short wait makes none. */
+  private static final Duration RESERVATION_DELAY = Duration.ofSeconds(1);
+
+  /** A reserved lock is unused until its waiter polls. */
+  private static final Duration RESERVED_POLL_INTERVAL = Duration.ofMillis(5);
+
   /** Lets a holder renew first if it was only the service that was silent. */
   private static final Duration EXPIRY_GRACE = LockSessions.RENEWAL_INTERVAL.plusSeconds(1);
 
@@ -44,8 +50,8 @@ final class LockCallbacks {
   /** SQLite maps this file and expects every process that locks it to see the same memory. */
   private static final String SHARED_MEMORY_SUFFIX = "-shm";
 
-  /** LMDB does the same, and each of its processes holds a lock of the first byte. */
-  private static final List<String> LMDB_SUFFIXES = List.of("lock.mdb", "-lock");
+  /** The header of LMDB's shared memory. */
+  private static final int MIN_LMDB_LOCK_BYTES = 192;
 
   private final MountState mount;
   private final long hostId = new SecureRandom().nextLong();
@@ -97,6 +103,13 @@ final class LockCallbacks {
     new Attempt(request, id, descriptor, lock).setLock((operation & LOCK_NB) == 0);
   }
 
+  /** LMDB shares memory as SQLite does, and each of its processes locks the first byte. */
+  private boolean isLmdbLockFile(Inode inode) {
+    return mount.inodes.hasNameSuffix(inode, "lock.mdb")
+        || (mount.inodes.hasNameSuffix(inode, "-lock")
+            && inode.getAttributes().getSize() >= MIN_LMDB_LOCK_BYTES);
+  }
+
   /** One system call. */
   private final class Attempt {
     private final Request request;
@@ -107,16 +120,15 @@ final class LockCallbacks {
     private final FileLock lock;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
 
+    private boolean reserving;
+
     Attempt(Request request, long id, FileInfo descriptor, FileLock.Builder range)
         throws IOException {
       this.request = request;
       caller = mount.identifyCaller(request);
       inode = mount.inodes.getInode(id);
       handle = descriptor.getHandle();
-      lmdbLock =
-          range.getEnd() == 0
-              && LMDB_SUFFIXES.stream()
-                  .anyMatch(suffix -> mount.inodes.hasNameSuffix(inode, suffix));
+      lmdbLock = range.getEnd() == 0 && isLmdbLockFile(inode);
       lock =
           range
               .setOwnerId(descriptor.getLockOwner())
@@ -129,9 +141,13 @@ final class LockCallbacks {
     }
 
     void setLock(boolean blocking) throws IOException {
+      reserving = blocking;
       while (true) {
         LockReply reply =
-            callWithHandle(() -> mount.lockOwners.setLock(request, caller, inode, handle, lock));
+            callWithHandle(
+                () ->
+                    mount.lockOwners.setLock(
+                        request, caller, inode, handle, createRequest().build()));
         if (!reply.hasConflict()) {
           request.replySuccess();
           return;
@@ -139,17 +155,24 @@ final class LockCallbacks {
         // LMDB takes a shared lock for proof that its holder has initialized the shared memory.
         boolean refused =
             lmdbLock && lock.getMode() == Mode.SHARED && reply.getConflict().getHostId() != hostId;
-        if (waitForRelease(reply, blocking && !refused).hasConflict()) {
+        if (waitForRelease(reply, blocking && !refused).hasConflict() && (refused || !blocking)) {
           throw new ErrnoException(blocking ? Errno.ENOLCK : Errno.EAGAIN);
         }
       }
+    }
+
+    private LockRequest.Builder createRequest() {
+      boolean due = reserving && stopwatch.elapsed().compareTo(RESERVATION_DELAY) >= 0;
+      return LockRequest.newBuilder()
+          .setLock(lock)
+          .setWaitMicros(due ? stopwatch.elapsed(TimeUnit.MICROSECONDS) : 0);
     }
 
     LockReply testLock() throws IOException {
       return callWithHandle(
           () -> {
             LockRequest.Builder query =
-                LockRequest.newBuilder()
+                createRequest()
                     .setLock(
                         lock.toBuilder().setSessionId(mount.lockOwners.getSessionId(inode, lock)));
             return mount
@@ -158,7 +181,10 @@ final class LockCallbacks {
           });
     }
 
-    /** Unless {@code blocking}, waits only for holders that are dead or have closed the file. */
+    /**
+     * Unless {@code blocking}, waits only for holders that are dead or have closed the file.
+     * Otherwise it also returns to reserve the lock.
+     */
     LockReply waitForRelease(LockReply initial, boolean blocking) throws IOException {
       if (!waiterPermits.tryAcquire()) {
         throw new ErrnoException(Errno.ENOLCK);
@@ -171,11 +197,18 @@ final class LockCallbacks {
           } else if (blocking
               || (reply.getReleasing()
                   && stopwatch.elapsed().compareTo(FileLocks.RELEASE_TIMEOUT) < 0)) {
-            sleep(stopwatch.elapsed().dividedBy(8), blocking);
+            sleep(
+                initial.getReservationDue()
+                    ? RESERVED_POLL_INTERVAL
+                    : stopwatch.elapsed().dividedBy(8),
+                blocking);
           } else {
             break;
           }
           reply = testLock();
+          if (blocking && reply.getReservationDue()) {
+            break;
+          }
         }
         return reply;
       } finally {

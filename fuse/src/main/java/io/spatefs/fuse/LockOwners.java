@@ -51,8 +51,8 @@ final class LockOwners {
 
     volatile @Nullable LockSession session;
 
-    /** Its elements of {@link LockSession#lockerIds}. */
-    List<Long> lockerIds = List.of();
+    /** Its elements of {@link LockSession#lockerLineages}. */
+    List<List<Long>> lockerLineages = List.of();
 
     List<FileLock> locks = List.of();
     boolean removed;
@@ -79,8 +79,9 @@ final class LockOwners {
   }
 
   /** Makes one attempt to take, change or release {@code lock}. */
-  LockReply setLock(Request request, Caller caller, Inode inode, long handle, FileLock lock)
+  LockReply setLock(Request request, Caller caller, Inode inode, long handle, LockRequest arguments)
       throws IOException {
+    FileLock lock = arguments.getLock();
     while (lock.getMode() != Mode.UNLOCKED || findOwner(inode, lock) != null) {
       Owner owner = addOwner(inode, lock, handle);
       synchronized (owner) {
@@ -93,11 +94,11 @@ final class LockOwners {
             throw new ErrnoException(Errno.EINTR);
           }
           if (lock.getMode() == Mode.UNLOCKED) {
-            runOrDeferUnlock(owner, () -> changeLocks(caller, owner, lock));
+            runOrDeferUnlock(owner, () -> changeLocks(caller, owner, arguments));
             return LockReply.getDefaultInstance();
           }
           runPendingUnlocks(owner);
-          return changeLocks(caller, owner, lock);
+          return changeLocks(caller, owner, arguments);
         } catch (OperationFailedException e) {
           if (e.getStatus() != Status.LOCK_LOST
               || !owner.locks.isEmpty()
@@ -192,7 +193,9 @@ final class LockOwners {
     }
   }
 
-  private LockReply changeLocks(Caller caller, Owner owner, FileLock requested) throws IOException {
+  private LockReply changeLocks(Caller caller, Owner owner, LockRequest arguments)
+      throws IOException {
+    FileLock requested = arguments.getLock();
     LockSession session = owner.session;
     if (session == null) {
       if (requested.getMode() == Mode.UNLOCKED) {
@@ -200,8 +203,8 @@ final class LockOwners {
       }
       session = mount.lockSessions.retainSession(caller, owner.inode.getId());
       owner.session = session;
-      owner.lockerIds = findLockerIds(caller, owner);
-      session.lockerIds.addAll(owner.lockerIds);
+      owner.lockerLineages = findLockerLineages(caller, owner);
+      session.lockerLineages.addAll(owner.lockerLineages);
     }
     FileLock lock = requested.toBuilder().setSessionId(session.id).build();
     List<FileLock> changed = FileLocks.applyChange(owner.locks, lock);
@@ -214,8 +217,7 @@ final class LockOwners {
     try {
       reply =
           session.executeUntilKnown(
-              LockRequests.setLock(
-                  owner.inode.getHandle(), LockRequest.newBuilder().setLock(lock)));
+              LockRequests.setLock(owner.inode.getHandle(), arguments.toBuilder().setLock(lock)));
     } catch (OperationFailedException e) {
       if (e.getStatus() == Status.LOCK_LOST && lock.getMode() == Mode.UNLOCKED) {
         owner.locks = changed;
@@ -243,12 +245,12 @@ final class LockOwners {
   }
 
   /** Includes the opener, such as the shell that runs {@code flock 9}. */
-  private static List<Long> findLockerIds(Caller caller, Owner owner) {
+  private static List<List<Long>> findLockerLineages(Caller caller, Owner owner) {
     return Stream.concat(
-            Stream.of(Processes.findProcessId(caller.thread().id())),
+            Stream.of(Processes.listLineageIds(caller.thread().id())),
             owner.inode.findOpener(descriptor -> descriptor.handle == owner.handle).stream()
-                .map(opener -> Processes.findProcessId(opener.thread().id()))
-                .filter(id -> id != 0))
+                .map(opener -> Processes.listLineageIds(opener.thread().id()))
+                .filter(ids -> !ids.isEmpty()))
         .toList();
   }
 
@@ -316,7 +318,7 @@ final class LockOwners {
       LockSession session = owner.session;
       owner.session = null;
       if (session != null) {
-        owner.lockerIds.forEach(session.lockerIds::remove);
+        owner.lockerLineages.forEach(session.lockerLineages::remove);
         session.lockedInodeIds.remove(owner.inode.getId());
       }
     }

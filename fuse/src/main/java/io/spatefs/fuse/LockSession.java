@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.LockReply;
 import io.spatefs.protocol.wire.LockSessionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,8 +39,11 @@ final class LockSession {
   /** Has an element for each owner that holds or is requesting a lock of the inode. */
   final Multiset<Long> lockedInodeIds = ConcurrentHashMultiset.create();
 
-  /** The processes that have taken these locks, or opened the descriptors for them. */
-  final Multiset<Long> lockerIds = ConcurrentHashMultiset.create();
+  /**
+   * For each process that has taken a lock or opened its descriptor: its id and its ancestors'. The
+   * list is empty if /proc does not show the locker.
+   */
+  final Multiset<List<Long>> lockerLineages = ConcurrentHashMultiset.create();
 
   /** The successful renewals since the session last had a lock. */
   final AtomicInteger idleRenewalCount = new AtomicInteger();
@@ -76,8 +80,9 @@ final class LockSession {
   }
 
   /**
-   * Returns whether {@code inodeId} is locked, or {@code thread} or an ancestor has taken a lock or
-   * has a locked file open, under any uid. Root may have started a thread that /proc does not show.
+   * Returns whether {@code inodeId} is locked, or {@code thread}, an ancestor or a descendant has
+   * taken a lock, or it or an ancestor has a locked file open. Root may have started a thread that
+   * /proc does not show.
    */
   boolean isUnderLock(CallingThread thread, long inodeId) {
     if (lockedInodeIds.contains(inodeId)) {
@@ -87,8 +92,13 @@ final class LockSession {
     if (lineage.processIds().isEmpty()) {
       return caller.thread().uid() == 0 || caller.thread().uid() == thread.uid();
     }
-    return (lockerIds.contains(0L) && caller.thread().uid() == thread.uid())
-        || lineage.processIds().stream().anyMatch(lockerIds::contains)
+    return lockerLineages.elementSet().stream()
+            .anyMatch(
+                locker ->
+                    locker.isEmpty()
+                        ? caller.thread().uid() == thread.uid()
+                        : lineage.processIds().contains(locker.getFirst())
+                            || locker.contains(lineage.processIds().getFirst()))
         || lineage.descriptors().get().stream().anyMatch(this::isLockedFile);
   }
 

@@ -93,19 +93,30 @@ final class LockSessions {
   }
 
   /**
-   * Throws {@code EIO} unless the locks under which {@code thread} reads {@code inodeId} were still
-   * held when its version was fetched, at {@code fetchNanos}. It could be the next holder's.
+   * Throws {@code EIO} unless the locks under which {@code thread} reads were still held when the
+   * file's version was fetched, at {@code fetchNanos}. It could be the next holder's.
+   *
+   * @param cached whether the bytes go to the page cache, where the former holder would find them
    */
-  void requireLocksHeldAt(CallingThread thread, long inodeId, long fetchNanos) throws IOException {
+  void requireLocksHeldAt(CallingThread thread, Descriptor reader, boolean cached, long fetchNanos)
+      throws IOException {
+    long inodeId = reader.inode.getId();
     for (LockSession session : sessions) {
-      if (!session.lockedInodeIds.isEmpty()
+      boolean locked = session.lockedInodeIds.contains(inodeId);
+      // A store to a mapping of another file must fail at msync(2), and not with SIGBUS.
+      if ((locked || (!reader.writable && !session.lockedInodeIds.isEmpty()))
           && !session.isConfirmedAfter(fetchNanos)
           && session.isUnderLock(thread, inodeId)
           && !session.tryConfirm()
-          && session.covers(thread, inodeId)) {
+          && ((locked && cached) || session.covers(thread, inodeId))) {
         throw new ErrnoException(Errno.EIO);
       }
     }
+  }
+
+  boolean hasLostLock(long inodeId) {
+    return sessions.stream()
+        .anyMatch(session -> session.isLost() && session.lockedInodeIds.contains(inodeId));
   }
 
   /** Releases all locks. Those that an outage keeps will expire. */

@@ -119,6 +119,8 @@ final class MappedWrites {
                     pages.slice(change.start(), change.end() - change.start()),
                     offset + change.start());
               }
+              // A store of equal bytes changes the mtime too.
+              target.extend(0);
               target.allowGapFilling();
             };
         mount.openFiles.writeBack(mapper, edit);

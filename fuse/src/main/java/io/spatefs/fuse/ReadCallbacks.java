@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 /** The requests that read an open file. */
 final class ReadCallbacks {
   private static final int SEEK_DATA = 3;
-  private static final int MAX_TIMEOUT_COUNT = 5;
 
   private final MountState mount;
 
@@ -29,19 +28,27 @@ final class ReadCallbacks {
       throws IOException {
     mount.lockSessions.requireNoLostLock(request.getThread(), id);
     Inode inode = mount.inodes.getInode(id);
-    Read read = new Read(request, inode, size, offset, descriptor);
-    while (!read.tryRead()) {
-      if (!mount.sizeResets.lowerKernelSize(inode)) {
-        read.resolveDeadlock();
-      }
-      if (request.isAnswered()) {
-        return;
-      }
+    Descriptor reader = mount.openFiles.getDescriptor(descriptor);
+    if (reader.needsRefresh()) {
+      mount.refreshSnapshot(reader.opener, inode);
     }
-    long openNanos = mount.openFiles.getDescriptor(descriptor).openNanos;
-    mount.lockSessions.requireLocksHeldAt(
-        request.getThread(), id, openNanos + Math.max(0, inode.remoteChangeNanos - openNanos));
-    request.replyBuffer(read.buffer);
+    try (TrackedReply reply = new TrackedReply(request.getThread())) {
+      Read read = new Read(request, reply, inode, size, offset, descriptor);
+      while (!read.tryRead()) {
+        if (!mount.sizeResets.lowerKernelSize(inode)) {
+          // A write waits for these pages. The kernel repeats a readahead, and programs repeat
+          // this.
+          throw new ErrnoException(Errno.EINTR);
+        }
+      }
+      long openNanos = reader.openNanos;
+      mount.lockSessions.requireLocksHeldAt(
+          request.getThread(),
+          reader,
+          !descriptor.isDirectRequest(),
+          openNanos + Math.max(0, inode.remoteChangeNanos - openNanos));
+      request.replyBuffer(read.buffer);
+    }
   }
 
   /** The kernel sends only {@code SEEK_DATA} and {@code SEEK_HOLE}. */
@@ -87,17 +94,22 @@ final class ReadCallbacks {
   private final class Read {
     final ByteBuffer buffer;
     private final int threadId;
+    private final TrackedReply reply;
     private final Inode inode;
     private final long offset;
     private final FileInfo descriptor;
     private boolean complete;
 
-    private boolean sizeLowered;
-    private int timeoutCount;
-
-    Read(Request request, Inode inode, long size, long offset, FileInfo descriptor) {
+    Read(
+        Request request,
+        TrackedReply reply,
+        Inode inode,
+        long size,
+        long offset,
+        FileInfo descriptor) {
       buffer = request.allocateBuffer(size);
       threadId = request.getThread().id();
+      this.reply = reply;
       this.inode = inode;
       this.offset = offset;
       this.descriptor = descriptor;
@@ -123,22 +135,6 @@ final class ReadCallbacks {
       return complete;
     }
 
-    /** For a write that holds the kernel's lock of the file, and waits for the last page. */
-    void resolveDeadlock() throws ErrnoException {
-      if (buffer.capacity() > PAGE_BYTES) {
-        // This is a readahead, after whose failure the kernel reads one page at a time.
-        throw new ErrnoException(Errno.EAGAIN);
-      }
-      synchronized (inode) {
-        if (inode.kernelSize.mayExceed(offset + PAGE_BYTES) && ++timeoutCount < MAX_TIMEOUT_COUNT) {
-          return;
-        }
-      }
-      // The write drops this page before it raises the size again.
-      mount.sizeResets.lowerKernelSizeUntilWrite(inode);
-      sizeLowered = true;
-    }
-
     /** Publishes appends first, because only that determines their offsets. */
     private void readTail() throws IOException {
       if (inode.hasUnpublishedAppends()) {
@@ -160,7 +156,6 @@ final class ReadCallbacks {
         long fileSize = inode.getAttributes().getSize();
         if (cached
             && offset + buffer.capacity() > fileSize
-            && !sizeLowered
             && (inode.kernelSize.mayExceed(fileSize)
                 || inode.kernelSize.findLoweringReply() != null)) {
           return;
@@ -177,6 +172,9 @@ final class ReadCallbacks {
         if (buffer.hasRemaining()) {
           // The kernel takes a short reply for the end of the file, and pads its pages with zeros.
           inode.kernelSize.lowerSize(offset + buffer.position());
+          if (buffer.capacity() == PAGE_BYTES) {
+            inode.paddedPageReply = reply;
+          }
           inode.appendGate.recordPadding(offset + buffer.position());
         }
       }

@@ -12,11 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,23 +41,18 @@ final class SizeResets {
 
   private final Map<String, Reset> resetsByName = new ConcurrentHashMap<>();
 
-  /** One child process. Unless it is {@code durable}, it only looks up the name. */
+  /** One child process. */
   private static final class Reset {
     final String name = ".spate-" + UUID.randomUUID();
     final Inode inode;
-    final boolean durable;
-
-    /** Empty if the child has ended without a lookup. */
-    final CompletableFuture<Optional<TrackedReply>> lookupReply = new CompletableFuture<>();
 
     /** The child, once it has looked up the name. */
     volatile @Nullable CallingThread thread;
 
     volatile boolean answered;
 
-    Reset(Inode inode, boolean durable) {
+    Reset(Inode inode) {
       this.inode = inode;
-      this.durable = durable;
     }
   }
 
@@ -87,8 +79,7 @@ final class SizeResets {
         return true;
       }
       if (!inode.truncating) {
-        CallingThread child =
-            resets.computeIfAbsent(inode, _ -> startChild(inode, /* durable= */ true)).thread;
+        CallingThread child = resets.computeIfAbsent(inode, this::startChild).thread;
         boolean blocked =
             child != null
                 && child.readState() != ThreadState.RUNNING
@@ -101,16 +92,6 @@ final class SizeResets {
     return false;
   }
 
-  /** Lowers the kernel's size without its lock of the file, until a write completes. */
-  void lowerKernelSizeUntilWrite(Inode inode) {
-    startChild(inode, /* durable= */ false)
-        .lookupReply
-        .completeOnTimeout(
-            Optional.empty(), MAX_POLL_COUNT * POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-        .join()
-        .ifPresent(TrackedReply::awaitApplied);
-  }
-
   /** Answers a LOOKUP if it is a child's, and returns whether it was. */
   boolean answerLookup(Request request, String name) {
     Reset reset = resetsByName.get(name);
@@ -119,15 +100,10 @@ final class SizeResets {
       return false;
     }
     reset.thread = child;
-    if (reset.durable) {
-      // The kernel then ignores this reply, for which it would wait for the pages of a READ.
-      mount.pageCache.getSession().invalidateAttributes(reset.inode.getId());
-    }
-    try (TrackedReply reply = new TrackedReply(child, CompletableFuture::new)) {
-      reset.lookupReply.complete(Optional.of(reply));
-      if (!request.replyUncachedEntry(mount.createStat(reset.inode))) {
-        mount.inodes.forgetLookups(reset.inode.getId(), 1);
-      }
+    // The kernel then ignores this reply, for which it would wait for the pages of a READ.
+    mount.pageCache.getSession().invalidateAttributes(reset.inode.getId());
+    if (!request.replyUncachedEntry(mount.createStat(reset.inode))) {
+      mount.inodes.forgetLookups(reset.inode.getId(), 1);
     }
     return true;
   }
@@ -143,8 +119,8 @@ final class SizeResets {
     return true;
   }
 
-  private Reset startChild(Inode inode, boolean durable) {
-    Reset reset = new Reset(inode, durable);
+  private Reset startChild(Inode inode) {
+    Reset reset = new Reset(inode);
     resetsByName.put(reset.name, reset);
     Thread.ofPlatform().daemon().start(() -> runChild(reset));
     return reset;
@@ -152,22 +128,20 @@ final class SizeResets {
 
   private void runChild(Reset reset) {
     Inode inode = reset.inode;
-    String[] command = reset.durable ? new String[] {"touch", "-ach"} : new String[] {"readlink"};
     try {
-      PathCommand.start(mountPoint, List.of(SpatePath.ROOT.resolve(reset.name)), command)
+      PathCommand.start(mountPoint, List.of(SpatePath.ROOT.resolve(reset.name)), "touch", "-ach")
           .onExit()
           .join();
     } catch (IOException e) {
       LOGGER.warn("cannot run xargs: {}", e.toString());
     } finally {
-      if (reset.durable && !reset.answered) {
+      if (!reset.answered) {
         // A short READ still lowers the size, unless it overlaps a write.
         LOGGER.warn("touch did not lower the kernel's size of inode {}", inode.getId());
         synchronized (inode) {
           inode.kernelSize.setUpperBound(inode.getAttributes().getSize());
         }
       }
-      reset.lookupReply.complete(Optional.empty());
       resets.remove(inode, reset);
       resetsByName.remove(reset.name);
       var _ = mount.pageCache.getSession().invalidateEntry(RecordKeys.ROOT_ID, reset.name);

@@ -16,15 +16,29 @@ final class TrackedReply implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** For a caller that /proc does not show. The waiter itself may be blocking the barrier. */
-  private static final Duration HIDDEN_CALLER_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration UNLOCKED_TIMEOUT = Duration.ofMillis(200);
+
+  /** The timeout is shorter if /proc does not show the caller, since it is then reached often. */
+  private static final int HIDDEN_CALLER_DIVISOR = 20;
 
   private final CallingThread caller;
   private final Supplier<CompletableFuture<Void>> barrier;
   private final CompletableFuture<Long> sentNanos = new CompletableFuture<>();
+  private final Duration runningTimeout;
   private volatile boolean applied;
 
   TrackedReply(CallingThread caller, Supplier<CompletableFuture<Void>> barrier) {
+    this(caller, barrier, TIMEOUT);
+  }
+
+  /** For a caller that holds no lock, and may keep running long after the change. */
+  TrackedReply(CallingThread caller) {
+    this(caller, CompletableFuture::new, UNLOCKED_TIMEOUT);
+  }
+
+  private TrackedReply(
+      CallingThread caller, Supplier<CompletableFuture<Void>> barrier, Duration runningTimeout) {
+    this.runningTimeout = runningTimeout;
     this.caller = caller;
     this.barrier = barrier;
   }
@@ -46,8 +60,8 @@ final class TrackedReply implements AutoCloseable {
       ThreadState state = caller.readState();
       Duration timeout =
           switch (state) {
-            case RUNNING -> TIMEOUT;
-            case UNKNOWN -> HIDDEN_CALLER_TIMEOUT;
+            case RUNNING -> runningTimeout;
+            case UNKNOWN -> runningTimeout.dividedBy(HIDDEN_CALLER_DIVISOR);
             case SLEEPING, UNINTERRUPTIBLE -> Duration.ZERO;
           };
       if (System.nanoTime() - startNanos >= timeout.toNanos()

@@ -13,6 +13,7 @@ import io.spatefs.fuse.libfuse.Request;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 
 /** The WRITE request: an append, a write at an offset, or the writeback of a mapping. */
@@ -32,18 +33,31 @@ final class WriteCallbacks {
     Descriptor writer = mount.openFiles.getDescriptor(descriptor);
     if (descriptor.isWriteback()) {
       mount.mappedWrites.writePages(writer, source, offset);
-    } else if (descriptor.isAppending()) {
-      appendBytes(request.getThread(), writer, source, offset, descriptor);
-    } else {
-      writeBytes(request.getThread(), writer, source, offset, descriptor);
+      request.replyWrite(size);
+      return;
     }
-    if (!descriptor.isWriteback()) {
+    writer.inode.privilegeChecker = null;
+    synchronized (writer.inode) {
+      if (descriptor.isAppending() && !writer.inode.kernelSize.mayAppendAt(offset)) {
+        // The request omits RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
+        throw new ErrnoException(Errno.EOPNOTSUPP);
+      }
+    }
+    boolean counted = false;
+    try {
+      if (descriptor.isAppending()) {
+        appendBytes(request.getThread(), writer, source, offset, descriptor);
+      } else {
+        writeBytes(request.getThread(), writer, source, offset, descriptor);
+      }
       writer.inode.writeReplyCount.incrementAndGet();
-    }
-    if (!request.replyWrite(size)) {
-      synchronized (writer.inode) {
-        // The kernel has not counted the bytes of a killed caller.
-        writer.inode.kernelSize.lowerSize(0);
+      counted = request.replyWrite(size);
+    } finally {
+      if (!counted) {
+        // The kernel's size omits the bytes of a failed or killed call.
+        synchronized (writer.inode) {
+          writer.inode.kernelSize.lowerSize(0);
+        }
       }
     }
   }
@@ -88,12 +102,6 @@ final class WriteCallbacks {
     barrier.detectSupport();
     AppendGate.Part part =
         new AppendGate.Part(thread, offset, source.limit(), descriptor.isDirectRequest(), barrier);
-    synchronized (inode) {
-      if (!inode.kernelSize.mayAppendAt(offset)) {
-        // The request omits RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
-        throw new ErrnoException(Errno.EOPNOTSUPP);
-      }
-    }
     Inode.FileEdit edit =
         file -> {
           file.append(source);
@@ -120,7 +128,10 @@ final class WriteCallbacks {
   /** A buffered append is cached at the kernel's size, which may not become its offset. */
   private LongConsumer prepareInvalidator(Inode inode, AppendGate.Part part) {
     if (part.direct()) {
-      return start -> mount.pageCache.getSession().invalidatePages(inode.getId(), start);
+      return start -> {
+        mount.pageCache.getSession().invalidatePages(inode.getId(), start);
+        Optional.ofNullable(inode.paddedPageReply).ifPresent(TrackedReply::awaitApplied);
+      };
     }
     long cachedOffset;
     synchronized (inode) {

@@ -32,14 +32,11 @@ final class WriteFences {
 
   /**
    * Returns whether the writes can be published although a session was lost: they are from jobs
-   * that held no lock, and overwrite nothing that the next holder may have written.
+   * that held no lock, and follow nothing that the next holder may have written.
    */
   boolean canSurviveLoss(Inode inode) throws IOException {
     if (writtenUnderLock || refresher == null) {
       return false;
-    }
-    if (inode.hasUnpublishedAppends()) {
-      return true;
     }
     refresher.run();
     return inode.getSnapshot().getVersion() == baseVersion;

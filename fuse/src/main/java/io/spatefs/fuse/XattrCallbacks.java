@@ -36,6 +36,9 @@ final class XattrCallbacks {
 
   @Callback(Member.GETXATTR)
   void getXattr(Request request, long id, String name, long size) throws IOException {
+    if (name.equals("security.capability")) {
+      mount.inodes.getInode(id).privilegeChecker = request.getThread();
+    }
     if (!ExtendedAttributes.isSupported(name)) {
       // The kernel asks for security.capability before every write, so this avoids an exception.
       request.replyError(name.startsWith("security.") ? Errno.ENODATA : Errno.EOPNOTSUPP);

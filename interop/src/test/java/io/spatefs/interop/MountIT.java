@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs programs on mounts. The scripts hold the assertions. */
 class MountIT {
@@ -146,6 +148,38 @@ class MountIT {
   }
 
   @Test
+  void worksWithCachesPidNamespaceAndFewInodes() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runPythonTests(
+        "special_mounts.py",
+        getTestMount("shared"),
+        getOperatorMount(),
+        TestCluster.SPATE,
+        cluster.getOperatorConfig().toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"directory_flock", "rwf_append", "offset_after_append"})
+  @ExpectedFailure("the kernel decides these calls by what it knows of one mount")
+  void coordinatesCallAcrossMounts(String testName) throws IOException {
+    runKnownBug(testName);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mapped_store_of_cached_value",
+        "direct_read_into_mapping",
+        "rwf_noappend_above_earlier_size",
+        "large_rwf_dsync_append",
+        "rename_of_held_moved_directory"
+      })
+  @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
+  void matchesLocalFileSystem(String testName) throws IOException {
+    runKnownBug(testName);
+  }
+
+  @Test
   void otherInterfacesShowFifoAsUnreadableEmptyEntry() throws IOException {
     TestCluster.runCommand(
         "mkfifo", Files.createDirectory(Path.of(userMount, "special")) + "/fifo");
@@ -189,6 +223,14 @@ class MountIT {
     assumeTrue(IS_ROOT, "only root can change its user id");
     assertThatThrownBy(() -> TestCluster.runScriptAsNobody("! ls ${0%/*} || ls $0", userMount))
         .hasMessageContaining("Permission denied");
+  }
+
+  private void runKnownBug(String testName) throws IOException {
+    runPythonTests(
+        "known_bugs.py",
+        IS_ROOT ? getTestMount("shared") : userMount,
+        getOperatorMount(),
+        "KnownBugTest.test_" + testName);
   }
 
   private String requestWebHdfs(String target) throws IOException {

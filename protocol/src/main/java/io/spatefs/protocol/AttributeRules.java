@@ -62,7 +62,7 @@ public final class AttributeRules {
           request.getMtimeNow()
               ? now
               : Timestamps.toInstant(request.getMtimeMicros(), request.getMtimeExtraNanos()));
-      if (directory) {
+      if (directory || (!request.getMtimeNow() && current.getContent().getWritersCount() > 0)) {
         updated.setMtimeSetMicros(nowMicros);
       }
     }
@@ -84,7 +84,11 @@ public final class AttributeRules {
       EntryRow.Builder file, ContentEdit edit, Principal writer, long nowMicros) {
     long writeMicros =
         edit.hasWriteTimeMicros() ? Math.min(edit.getWriteTimeMicros(), nowMicros) : nowMicros;
-    return recordModification(file, writer, Math.max(writeMicros, getMinCtime(file, nowMicros)));
+    Instant oldMtime = Timestamps.getMtime(file);
+    // Another client has set the mtime while the write was unpublished.
+    boolean overtaken = writeMicros < file.getMtimeSetMicros() && edit.hasWriteTimeMicros();
+    recordModification(file, writer, Math.max(writeMicros, getMinCtime(file, nowMicros)));
+    return overtaken ? Timestamps.setMtime(file, oldMtime) : file.clearMtimeSetMicros();
   }
 
   /** Stops a caller from creating a setgid program for a group that it inherited but is not in. */

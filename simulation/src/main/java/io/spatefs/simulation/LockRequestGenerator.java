@@ -65,7 +65,9 @@ final class LockRequestGenerator {
   private static EntryHandle createHandle(long fileId, String user) {
     EntryHandle.Builder handle =
         EntryHandle.newBuilder().setId(fileId).setRights(EntryHandle.Rights.LOCK);
-    new HandleAuthority(() -> SimulatedCluster.SECRET, () -> 0).addSignatures(handle, user);
+    // The handle must not expire, whatever the faults do to the clocks.
+    new HandleAuthority(() -> SimulatedCluster.SECRET, () -> Long.MAX_VALUE)
+        .addSignatures(handle, user);
     return handle.build();
   }
 

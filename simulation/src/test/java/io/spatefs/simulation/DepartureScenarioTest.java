@@ -16,6 +16,7 @@ import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -63,6 +64,50 @@ class DepartureScenarioTest {
     assertThat(reply.getXattrsList())
         .extracting(xattr -> xattr.getValue().toStringUtf8())
         .containsExactly("last");
+  }
+
+  @Test
+  void findsInodeAfterAnotherNameHasLeftPartitionOfHandle() {
+    SpatePath moved = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT).resolve("moved");
+    SpatePath link = FILE.getParent().resolve("link");
+    SpatePath movedLink = FILE.getParent().resolve("moved-link");
+    assertThat(scenario.getPartition(moved.getParent()))
+        .isNotEqualTo(scenario.getPartition(FILE.getParent()));
+    runSuccessfully(scenario.second, Requests.rename(FILE, moved, false));
+    runSuccessfully(scenario.second, Requests.link(moved, link));
+    runSuccessfully(scenario.second, Requests.rename(link, movedLink, false));
+    runSuccessfully(scenario.second, Requests.delete(movedLink, false));
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.INODE);
+  }
+
+  @Test
+  void describesFileOfLostDirectoryWithoutRenewingHandle() {
+    runSuccessfully(
+        scenario.second, Requests.rename(FILE.getParent(), SpatePath.parse("/e"), false));
+    // A partition that has no record of the rename stands for one whose record has expired.
+    EntryPath.Builder stalePath = lastPath.toBuilder();
+    stalePath.getLocatorsBuilder(0).setPartition((lastPath.getLocators(0).getPartition() + 1) % 4);
+    EntryHandle held = handle.toBuilder().setTimeEpoch(1).build();
+
+    ClientReply reply =
+        scenario.first.runOperation(Requests.locateEntry(FILE, held, stalePath.build()));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.UNKNOWN);
+    assertThat(reply.getContent().getReadable()).isTrue();
+    assertThat(reply.getHandle().getSignaturesList()).isEmpty();
+  }
+
+  @Test
+  void renewsHandleOfDeletedEmptyFile() {
+    runSuccessfully(scenario.second, Requests.delete(FILE, false));
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getHandle().getIssueMicros()).isGreaterThan(handle.getIssueMicros());
+    assertThat(reply.getHandle().getRights()).isEqualTo(handle.getRights());
   }
 
   @ParameterizedTest

@@ -51,6 +51,37 @@ class LockScenarioTest {
   }
 
   @Test
+  void keepsFreeLockForLongestWaiter() {
+    long laterId = openSession(scenario.second, 3);
+    takeLock(holderId);
+    waitForLock(laterId, 2);
+    waitForLock(contenderId, 5);
+    waitForLock(laterId, 2);
+    setLock(holderId, FileLock.Mode.UNLOCKED);
+
+    assertThat(takeLock(holderId).hasConflict()).isTrue();
+    assertThat(waitForLock(laterId, 2).hasConflict()).isTrue();
+    assertThat(waitForLock(contenderId, 5).hasConflict()).isFalse();
+    setLock(contenderId, FileLock.Mode.UNLOCKED);
+    assertThat(takeLock(holderId).hasConflict()).isFalse();
+  }
+
+  @Test
+  void reservationBlocksNoReaderOfHeldLockAndExpires() {
+    long readerId = openSession(scenario.second, 3);
+    setLock(holderId, FileLock.Mode.SHARED);
+    waitForLock(contenderId, 5);
+    assertThat(setLock(readerId, FileLock.Mode.SHARED).hasConflict()).isFalse();
+    setLock(readerId, FileLock.Mode.UNLOCKED);
+    assertThat(takeLock(holderId).hasConflict()).isFalse();
+    setLock(holderId, FileLock.Mode.UNLOCKED);
+
+    scenario.scheduler.runFor(FileLocks.RELEASE_TIMEOUT.multipliedBy(2).toNanos());
+
+    assertThat(takeLock(holderId).hasConflict()).isFalse();
+  }
+
+  @Test
   void expiresOnlySilentSession() {
     takeLock(holderId);
     runForSessionTimeout();
@@ -152,6 +183,18 @@ class LockScenarioTest {
 
   private LockReply takeLock(long sessionId) {
     return runLockRequest(scenario.second, LockRequests.setLock(handle, createLock(sessionId)));
+  }
+
+  private LockReply setLock(long sessionId, FileLock.Mode mode) {
+    LockRequest.Builder request = createLock(sessionId);
+    request.getLockBuilder().setMode(mode);
+    return runLockRequest(scenario.second, LockRequests.setLock(handle, request));
+  }
+
+  private LockReply waitForLock(long sessionId, long waitSeconds) {
+    LockRequest.Builder request = createLock(sessionId).setWaitMicros(waitSeconds * 1_000_000);
+    request.getLockBuilder().setHostId(sessionId);
+    return runLockRequest(scenario.second, LockRequests.setLock(handle, request));
   }
 
   private LockReply changeSession(long sessionId, Action action) {

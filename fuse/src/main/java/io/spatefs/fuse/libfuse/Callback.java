@@ -59,6 +59,28 @@ public @interface Callback {
     FALLOCATE,
     READDIRPLUS,
     COPY_FILE_RANGE,
-    LSEEK
+    LSEEK;
+
+    /** Returns whether the request can change a file or the namespace. */
+    boolean isMutating() {
+      return switch (this) {
+        case SETATTR,
+            MKNOD,
+            MKDIR,
+            UNLINK,
+            RMDIR,
+            SYMLINK,
+            RENAME,
+            LINK,
+            OPEN,
+            WRITE,
+            SETXATTR,
+            REMOVEXATTR,
+            CREATE,
+            FALLOCATE ->
+            true;
+        default -> false;
+      };
+    }
   }
 }

@@ -14,11 +14,14 @@ public enum Errno {
   EIO(5),
   ENXIO(6),
   EAGAIN(11),
+  ENOMEM(12),
   EACCES(13),
   EEXIST(17),
   ENOTDIR(20),
   EISDIR(21),
   EINVAL(22),
+  ENFILE(23),
+  EMFILE(24),
   EFBIG(27),
   ENOSPC(28),
   ERANGE(34),
@@ -46,9 +49,14 @@ public enum Errno {
 
   /** Returns {@code ENOSPC} or {@code EDQUOT} if that has caused {@code failure}. */
   public static Optional<Errno> findSpaceError(Throwable failure) {
+    return findCause(failure, ENOSPC, EDQUOT);
+  }
+
+  /** Returns the one of {@code candidates} that has caused {@code failure}. */
+  public static Optional<Errno> findCause(Throwable failure, Errno... candidates) {
     // Java reports an errno only as the text of strerror, which depends on the locale.
     String message = String.valueOf(Throwables.getRootCause(failure).getMessage());
-    return Stream.of(ENOSPC, EDQUOT).filter(errno -> message.contains(errno.getText())).findFirst();
+    return Stream.of(candidates).filter(errno -> message.contains(errno.getText())).findFirst();
   }
 
   private String getText() {

@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 
@@ -23,6 +24,9 @@ public final class Request {
   private static final int ENTRY_NAME_TIMEOUT_OFFSET = 168;
   private static final int DIRENT_HEADER_SIZE = 24;
   private static final long BLOCK_BYTES = 4096;
+
+  /** Completes when the callback has returned, which can be after a killed caller has exited. */
+  final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   private final LibFuse library;
   private final MemorySegment pointer;

@@ -12,6 +12,7 @@ import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryHandle.Rights;
 import io.spatefs.protocol.wire.EntryHandleOrBuilder;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.LocateReply;
 import io.spatefs.protocol.wire.Status;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,7 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     List<EntryHandle> valid =
         request.getHandlesList().stream()
             .limit(MAX_HANDLE_COUNT)
-            .filter(handle -> isValid(handle, request, user))
+            .filter(handle -> isValid(handle, user))
             .toList();
     return valid.size() == request.getHandlesCount()
         ? request
@@ -45,10 +46,18 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
    * handle in {@code request}, which {@link #removeInvalidHandles} has returned.
    */
   public void issueHandle(ClientRequest request, ClientReply.Builder reply, String user) {
-    if (reply.getStatus() != Status.OK || reply.getAttributes().isEmpty()) {
+    LocateReply.Result location = reply.getLocation().getResult();
+    // With a new handle, the next search would take a lost entry for deleted.
+    if (reply.getStatus() != Status.OK
+        || (reply.hasLocation() && location == LocateReply.Result.UNKNOWN)
+        || (reply.getAttributes().isEmpty() && location != LocateReply.Result.DELETED)) {
       return;
     }
-    Attributes entry = Messages.parse(Attributes.parser(), reply.getAttributes());
+    // A deleted file can still be locked.
+    Attributes entry =
+        reply.getAttributes().isEmpty()
+            ? Attributes.newBuilder().setId(request.getExpectedId()).build()
+            : Messages.parse(Attributes.parser(), reply.getAttributes());
     Rights rights = getGrantedRights(entry, reply.getContent());
     for (EntryHandle held : request.getHandlesList()) {
       if (held.getId() == entry.getId()) {
@@ -75,10 +84,8 @@ public record HandleAuthority(Supplier<ClusterSecret> secret, LongSupplier clock
     return content.getContent().getWritersCount() > 0 ? Rights.LOCK : Rights.NONE;
   }
 
-  private boolean isValid(EntryHandle handle, ClientRequest request, String user) {
-    // A deleted file can still be locked, but its handle cannot be renewed.
-    boolean locking = request.hasSetLock() || request.hasTestLock();
-    return (locking || clockMicros.getAsLong() - handle.getIssueMicros() < LIFETIME_MICROS)
+  private boolean isValid(EntryHandle handle, String user) {
+    return clockMicros.getAsLong() - handle.getIssueMicros() < LIFETIME_MICROS
         && secret.get().verifyHandle(encodeClaims(handle, user), handle.getSignaturesList());
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.txn.Transaction;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Departure;
@@ -40,12 +41,12 @@ final class Departures {
     return result;
   }
 
-  static void recordMove(Transaction transaction, long id, EntryPath destination) {
-    putRecord(
-        transaction.getWrites(),
-        id,
-        transaction.getTimeMicros(),
-        Departure.newBuilder().setDestination(destination));
+  static void recordMove(Transaction transaction, EntryRow entry, EntryPath destination) {
+    Departure.Builder departure = Departure.newBuilder().setDestination(destination);
+    if (HardLinks.isLink(entry)) {
+      departure.setInodePartition(entry.getInodePartition());
+    }
+    putRecord(transaction.getWrites(), entry.getId(), transaction.getTimeMicros(), departure);
   }
 
   /** Keeps the last state of {@code entry}, if it has more than a stat shows. */

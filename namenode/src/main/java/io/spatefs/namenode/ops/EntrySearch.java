@@ -148,12 +148,16 @@ final class EntrySearch {
       if (adoptDeletedEntry(id, reply.getRow())) {
         return Result.DELETED;
       }
+      Departure departure = Messages.parse(Departure.parser(), reply.getRow());
+      if (acceptInode && departure.hasInodePartition()) {
+        return findInode(departure.getInodePartition());
+      }
       // A record that is still the last one after it was followed leads to where the entry ended.
       if (!followedRecords.add(reply.getRow())) {
         deletionInferred = true;
         return Result.DELETED;
       }
-      addLocators(id, Messages.parse(Departure.parser(), reply.getRow()).getDestination());
+      addLocators(id, departure.getDestination());
     }
   }
 

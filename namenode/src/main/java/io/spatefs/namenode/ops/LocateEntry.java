@@ -48,9 +48,8 @@ final class LocateEntry extends ClientOperation {
     } else if (result == Result.INODE) {
       reply.getHandleBuilder().setInodePartition(search.getInodePartition());
     } else if (search.isDeletionInferred() && mayHaveMissedDeparture(transaction, search)) {
-      return ClientReply.newBuilder()
-          .setStatus(Status.OK)
-          .setLocation(LocateReply.newBuilder().setResult(Result.UNKNOWN));
+      // If only an ancestor is lost, the reply still has the entry's current state.
+      location.setResult(Result.UNKNOWN);
     }
     return reply;
   }

@@ -46,13 +46,22 @@ final class LockFile extends ClientOperation {
     List<FileLock> conflicts =
         locks.stream().filter(held -> FileLocks.isConflict(held, requested)).toList();
     List<FileLock> validConflicts = LockRows.retainValidLocks(transaction, conflicts);
+    LockReservations reservations = new LockReservations(transaction, row, arguments);
+    if (validConflicts.isEmpty()) {
+      validConflicts = reservations.listConflicts();
+    }
     ClientReply.Builder reply = ClientReply.newBuilder().setStatus(Status.OK);
     if (!validConflicts.isEmpty()) {
-      reply.setLock(describeConflicts(transaction, validConflicts));
+      reply.setLock(
+          describeConflicts(transaction, validConflicts).toBuilder()
+              .setReservationDue(reservations.isDue()));
     }
     if (request.hasSetLock()) {
-      List<FileLock> changed = changeLocks(transaction, locks, validConflicts.isEmpty());
-      if (!changed.equals(locks)) {
+      boolean granted = validConflicts.isEmpty();
+      LockRow.Builder changed =
+          LockRow.newBuilder().addAllLocks(changeLocks(transaction, locks, granted));
+      reservations.computeReservation(granted).ifPresent(changed::setReservation);
+      if (!changed.build().equals(row)) {
         LockRows.putLocks(transaction, location, changed);
       }
     }

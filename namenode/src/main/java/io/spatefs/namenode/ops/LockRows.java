@@ -71,14 +71,11 @@ final class LockRows {
         >= TimeUnit.MICROSECONDS.convert(FileLocks.SESSION_TIMEOUT);
   }
 
-  static void putLocks(Transaction transaction, EntryLocation location, List<FileLock> locks) {
-    if (locks.isEmpty()) {
+  static void putLocks(Transaction transaction, EntryLocation location, LockRow.Builder row) {
+    if (row.getLocksCount() == 0 && !row.hasReservation()) {
       removeRow(transaction, location);
     } else {
-      putRow(
-          transaction,
-          location,
-          EntryRow.newBuilder().setLockRow(LockRow.newBuilder().addAllLocks(locks)));
+      putRow(transaction, location, EntryRow.newBuilder().setLockRow(row));
     }
   }
 
@@ -103,7 +100,10 @@ final class LockRows {
       Contents.removeMarker(transaction.getWrites(), location);
     } else if (!row.getLockRow().hasRenewalMicros()) {
       putLocks(
-          transaction, location, retainValidLocks(transaction, row.getLockRow().getLocksList()));
+          transaction,
+          location,
+          LockRow.newBuilder()
+              .addAllLocks(retainValidLocks(transaction, row.getLockRow().getLocksList())));
     } else if (isOverdue(transaction, row)
         && transaction.getTimeMicros() - row.getLockRow().getRenewalMicros() >= minAgeMicros) {
       removeRow(transaction, location);

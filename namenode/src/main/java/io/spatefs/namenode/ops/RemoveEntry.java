@@ -21,7 +21,7 @@ record RemoveEntry(EntryLocation location, Step.RemoveEntry step)
       EntryRow entry,
       SpatePath path,
       EntryPath locators) {
-    Departures.recordMove(transaction, entry.getId(), locators);
+    Departures.recordMove(transaction, entry, locators);
     Contents.forwardWriters(
         transaction.getWrites(), entry, source, locators.getLocatorsList().getLast(), path);
   }

@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle;
 import io.spatefs.protocol.wire.EntryHandle.Rights;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.LockRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,17 @@ class HandleAuthorityTest {
   void handleExpiresAfterOneDay() {
     nowMicros += TimeUnit.DAYS.toMicros(1);
     assertThat(isAccepted(handle, "alice")).isFalse();
+  }
+
+  @Test
+  void expiredHandleAllowsNoLock() {
+    nowMicros += TimeUnit.DAYS.toMicros(1);
+    ClientRequest request =
+        ClientRequest.newBuilder()
+            .addHandles(handle)
+            .setSetLock(LockRequest.getDefaultInstance())
+            .build();
+    assertThat(authority.removeInvalidHandles(request, "alice").getHandlesList()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,76 @@
+"""The mount's open bugs. MountIT runs each test alone, and expects it to fail."""
+
+import errno
+import fcntl
+import os
+
+from mount_appends import MEBIBYTE, RWF_NOAPPEND
+from mount_fixture import run_tests
+from mount_page_cache import PageCacheTest, map_shared, repeat_in_background
+
+
+class KnownBugTest(PageCacheTest):
+    def test_mapped_store_of_cached_value(self):
+        descriptor, other = self.open_on_both_mounts()
+        with map_shared(descriptor, 3) as mapping:
+            for _ in range(5):
+                self.assertEqual(bytes(mapping), b"old")
+                os.pwrite(other, b"new", 0)
+                os.fsync(other)
+                mapping[:] = b"old"
+                os.fsync(descriptor)
+                self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
+
+    def test_direct_read_into_mapping(self):
+        row = os.urandom(MEBIBYTE)
+        (self.first / "input").write_bytes(row)
+        source = self.open_file(self.first / "input", os.O_RDONLY | os.O_DIRECT)
+        output = self.open_file(self.file, os.O_RDWR | os.O_TRUNC)
+        os.ftruncate(output, 4 * MEBIBYTE)
+        with map_shared(output, 4 * MEBIBYTE) as mapping:
+            with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
+                for offset in range(0, len(mapping), MEBIBYTE):
+                    os.preadv(source, [mapping[offset : offset + MEBIBYTE]], 0)
+        self.assertEqual(self.file.read_bytes().count(row), 4)
+
+    def test_directory_flock(self):
+        local, remote = self.open_on_both_mounts(".", os.O_RDONLY)
+        fcntl.flock(local, fcntl.LOCK_EX)
+        self.assert_errno(errno.EAGAIN, fcntl.flock, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def test_rwf_append(self):
+        for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY):
+            os.pwritev(descriptor, [b"!"], 0, os.RWF_APPEND | os.RWF_DSYNC)
+        self.assertEqual(self.file.read_bytes(), b"old bytes!!")
+
+    def test_rwf_noappend_above_earlier_size(self):
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND)
+        try:
+            os.pwritev(appender, [b"new"], 0, RWF_NOAPPEND)
+        except OSError:
+            return
+        self.assertEqual(self.file.read_bytes(), b"new bytes")
+
+    def test_large_rwf_dsync_append(self):
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)
+        sizes = {0}
+        with repeat_in_background(lambda: sizes.add((self.second / "f").stat().st_size)):
+            os.pwritev(appender, [b"a" * 8 * MEBIBYTE], 0, os.RWF_DSYNC)
+        self.assertLessEqual(sizes, {0, 8 * MEBIBYTE})
+
+    def test_offset_after_append(self):
+        for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):
+            os.write(descriptor, b"!")
+            os.fsync(descriptor)
+        self.assertEqual(os.lseek(descriptor, 0, os.SEEK_CUR), 11)
+
+    def test_rename_of_held_moved_directory(self):
+        for name in "work/task", "done", "archive":
+            (self.first / name).mkdir(parents=True)
+        self.open_file(self.first / "work/task", os.O_RDONLY)
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task").rename(self.first / "archive/task")
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,109 @@
+"""Usage, as root: special_mounts.py MOUNT OTHER_MOUNT SPATE CONFIG
+
+Each test starts a third mount, with the options or the environment that it needs.
+"""
+
+import concurrent.futures
+import errno
+import mmap
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+
+from mount_appends import MEBIBYTE, UNMAPPED_ADDRESS, submit_write
+from mount_fixture import ADA, ROOT, run_as, run_tests
+from mount_page_cache import PageCacheTest, repeat_in_background
+
+SPATE, CONFIG = sys.argv[3:5]
+
+
+class SpecialMountTest(PageCacheTest):
+    def start_mount(self, *options, prefix=(), java_options=""):
+        """Returns the test's directory on the new mount."""
+        mount_point = tempfile.mkdtemp()
+        self.addCleanup(os.rmdir, mount_point)
+        environment = os.environ | {"SPATE_JAVA_OPTIONS": f"{os.environ.get('SPATE_JAVA_OPTIONS', '')} {java_options}"}
+        command = [*prefix, SPATE, "mount", f"--config={CONFIG}", *options, mount_point]
+        self.mount = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
+        self.addCleanup(self.mount.kill)
+        self.assertRegex(self.mount.stdout.readline(), b"^mounted at ")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", mount_point], check=True)
+        return pathlib.Path(mount_point, self.first.name)
+
+    def test_directory_cache_verifies_names_and_permissions(self):
+        token = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
+        command = [SPATE, "token", "issue", "node", "--mount", f"--output={token}", f"--config={CONFIG}"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        home = self.start_mount("--directory-cache-timeout=1h", f"--set=token.file={token}") / "home"
+        self.first.chmod(0o777)
+        with run_as(ADA):
+            home.mkdir(0o700)
+            for name in "public", "out", "work":
+                (home / name).mkdir()
+            for name in "public/f", "out/log":
+                (home / name).touch()
+        with self.subTest("squashed root"):
+            self.assert_errno(errno.EACCES, (home / "public/f").read_bytes)
+        with self.subTest("moved directory"), run_as(ADA):
+            descriptor = self.open_file(home / "out/log", os.O_RDONLY)
+            (self.second / "home/out").rename(self.second / "home/archive")
+            (self.second / "home/out").mkdir()
+            os.fstat(descriptor)
+            self.wait_until(lambda: os.listdir(home / "out") == [])
+        with self.subTest("deleted directory"), run_as(ADA):
+            descriptor = self.open_file(home / "work", os.O_RDONLY)
+            (self.second / "home/work").rmdir()
+            self.assertEqual(os.fstat(descriptor).st_nlink, 0)
+            self.wait_until(lambda: not (home / "work").exists())
+
+    def test_serves_appender_outside_pid_namespace(self):
+        # The file of performance data is named by the pid, which other namespaces have too.
+        prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+        directory = self.start_mount(prefix=prefix, java_options="-XX:-UsePerfData")
+        appender = self.open_file(directory / "f", os.O_WRONLY | os.O_APPEND | os.O_TRUNC)
+        with repeat_in_background(lambda: os.writev(appender, [b"a"] * 1001)):
+            for _ in range(20):
+                os.fstat(appender)
+                self.assertEqual(self.file.stat().st_size % 1001, 0)
+        for _ in range(2):
+            os.ftruncate(appender, 0)
+            self.file.write_bytes(b"other")
+        self.assertEqual(submit_write(appender, UNMAPPED_ADDRESS, 10), -errno.EFAULT)
+        self.assertEqual(self.file.read_bytes(), b"other")
+
+    def test_stalled_append_is_not_split(self):
+        (self.first / "source").write_bytes(b"a" * 8 * MEBIBYTE)
+        source = self.open_file(self.start_mount() / "source", os.O_RDONLY)
+        record = self.enterContext(mmap.mmap(source, 0, mmap.MAP_PRIVATE))
+        # These private pages fill the first request. The next one waits for the paused mount.
+        record[: MEBIBYTE + 1] = b"a" * (MEBIBYTE + 1)
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND | os.O_TRUNC)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            self.mount.send_signal(signal.SIGSTOP)
+            try:
+                byte_count = threads.submit(os.write, appender, record)
+                time.sleep(4)
+                size = (self.second / "f").stat().st_size
+            finally:
+                self.mount.send_signal(signal.SIGCONT)
+        self.assertIn(size, (0, byte_count.result()))
+
+    def test_kernel_forgets_unused_inodes(self):
+        names = [str(index) for index in range(100)]
+        with concurrent.futures.ThreadPoolExecutor(16) as threads:
+            list(threads.map(lambda name: os.mknod(self.first / name), names))
+        directory = self.start_mount("--cache-timeout=1h", java_options="-Dspate.mount.maxInodeCount=20")
+        descriptor = self.open_file(directory / "f", os.O_RDONLY)
+        self.assertTrue(all((directory / name).exists() for name in names))
+        for name in names:
+            (self.first / name).unlink()
+        self.wait_until(lambda: sum((directory / name).exists() for name in names) <= 20)
+        self.assertEqual(os.read(descriptor, 9), b"old bytes")
+
+
+if __name__ == "__main__":
+    run_tests(argument_count=4, uid=ROOT)
