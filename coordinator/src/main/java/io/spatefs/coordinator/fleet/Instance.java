@@ -179,9 +179,17 @@ public final class Instance {
 
   /** Returns the lapses in short succession, or 0 if they are old or have led to an ejection. */
   int countLapses(long nowNanos) {
-    return lapsedSinceEjection && nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos()
-        ? recentLapseCount
-        : 0;
+    return lapsedSinceEjection ? countAllLapses(nowNanos) : 0;
+  }
+
+  /** Like {@link #countLapses}, but includes those that have led to an ejection. */
+  int countAllLapses(long nowNanos) {
+    return nowNanos - lastLapseNanos < LAPSE_RETENTION.toNanos() ? recentLapseCount : 0;
+  }
+
+  /** Makes {@link #countLapses} return 0 until the next lapse. */
+  void discardLapses() {
+    lapsedSinceEjection = false;
   }
 
   /** Unless {@code allowHandoff} is set, successors take its partitions over without its help. */

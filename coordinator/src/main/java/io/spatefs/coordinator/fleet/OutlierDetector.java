@@ -37,6 +37,7 @@ public final class OutlierDetector {
   private static final double SCORE_DECAY_PER_SECOND = 0.25;
 
   private static final double SCORE_PER_LAPSE = 0.5;
+  private static final int OUTLYING_LAPSE_FACTOR = 4;
   private static final double MAX_SUCCESSOR_UTILIZATION = 0.6;
   private static final double COLLAPSED_DELAY_MICROS = 100_000;
   private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
@@ -124,11 +125,33 @@ public final class OutlierDetector {
   }
 
   /**
+   * Lapses that most instances share have a common cause, which a replacement would only worsen.
+   */
+  private void discardSharedLapses() {
+    int maxSharedCount = OUTLYING_LAPSE_FACTOR * computeMedianLapseCount();
+    fleet.getInstances().stream()
+        .filter(instance -> instance.countLapses(clock.getNanos()) <= maxSharedCount)
+        .forEach(Instance::discardLapses);
+  }
+
+  /** Returns the lower median, so that one of two instances can be an outlier. */
+  private int computeMedianLapseCount() {
+    int[] counts =
+        fleet.getInstances().stream()
+            .filter(instance -> instance.getConnection() != null && !instance.isSpare())
+            .mapToInt(instance -> instance.countAllLapses(clock.getNanos()))
+            .sorted()
+            .toArray();
+    return counts.length == 0 ? 0 : counts[(counts.length - 1) / 2];
+  }
+
+  /**
    * Puts the outliers on probation, the worst first, and returns whether there was one.
    *
    * @param desiredCount the number of active instances that the load needs
    */
   public boolean ejectOutliers(int desiredCount) {
+    discardSharedLapses();
     List<Instance> isolated = isolation.listIsolatedInstances(fleet);
     ToDoubleFunction<Instance> score =
         instance -> getScore(instance) + (isolated.contains(instance) ? 1 : 0);

@@ -42,6 +42,8 @@ class HugeDirectoryIT extends NamespaceFixture {
             new ClusterOptions()
                 .setInstanceCount(2)
                 .set(Setting.INSTANCE_LIFETIME, "1d")
+                // The test compares pids, and on a starved machine a shorter lease lapses.
+                .set(Setting.LEASE_DURATION, "2s")
                 .set(Setting.CACHE_MEBIBYTES, TestSize.select(1, 16))
                 .set(Setting.INSTANCE_JVM_OPTIONS, "-Xmx160m"));
   }

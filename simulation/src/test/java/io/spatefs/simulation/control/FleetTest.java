@@ -114,6 +114,18 @@ class FleetTest {
     plane.assertWithinMillis(60_000, () -> plane.holders.size() == 5);
   }
 
+  /** As on a starved machine, where each replacement would add load and then lapse too. */
+  @Test
+  void lapsesThatMostInstancesShareEjectNone() {
+    List<LeaseHolder> original = List.copyOf(plane.holders);
+    for (int index = 0; index < 4 * original.size(); index++) {
+      original.get(index % original.size()).process.freeze(400 * MILLISECOND, StoppedClocks.NONE);
+      plane.runForMillis(1_500);
+      assertThat(plane.listProbationIds()).isEmpty();
+    }
+    assertThat(plane.holders).isEqualTo(original);
+  }
+
   @Test
   void instanceWithALongQueueLosesItsPartitionsAndIsReadmittedGraduallyOnAFullPlatform() {
     LeaseHolder slow = plane.holders.getLast();
