@@ -39,7 +39,11 @@ final class Delete extends UnlinkingOperation {
     }
 
     location.removeEntry(transaction.getWrites());
-    new InlineReclamation(transaction, MAX_INLINE_DESCENDANT_COUNT).disposeEntry(entry);
+    new InlineReclamation(
+            transaction,
+            MAX_INLINE_DESCENDANT_COUNT,
+            request.getDelete().getRecursive() ? entry.getId() : 0)
+        .disposeEntry(entry);
     return createReply(entry.toByteString());
   }
 

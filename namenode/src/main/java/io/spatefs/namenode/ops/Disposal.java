@@ -24,6 +24,11 @@ final class Disposal {
   }
 
   static void disposeEntry(WriteSet writes, EntryRow unlinked, long nowMicros) {
+    disposeEntry(writes, unlinked, nowMicros, 0);
+  }
+
+  /** {@code originId} is the directory that waits for the links below {@code unlinked}, or 0. */
+  static void disposeEntry(WriteSet writes, EntryRow unlinked, long nowMicros, long originId) {
     Departures.recordDeletion(writes, unlinked, nowMicros);
     if (unlinked.hasContent()) {
       Contents.addGarbage(writes, ContentChange.collectAll(unlinked));
@@ -35,6 +40,7 @@ final class Disposal {
                     Reclamation.newBuilder()
                         .setDirectoryId(unlinked.getId())
                         .setChildPartition(partition)
+                        .setOriginId(unlinked.getMayHaveLinks() ? originId : 0)
                         .setFragment(Fragments.isSplit(unlinked))
                         .setCreationTimeMicros(unlinked.getCreationTimeMicros()))
                 .build());

@@ -20,11 +20,13 @@ final class InlineReclamation {
 
   private final Transaction transaction;
   private final int limit;
+  private final long originId;
   private int removedCount;
   private long removedBytes;
 
-  /** Removes at most {@code limit} descendants in all. */
-  InlineReclamation(Transaction transaction, int limit) {
+  /** Removes at most {@code limit} descendants in all. See {@code Reclamation.origin_id}. */
+  InlineReclamation(Transaction transaction, int limit, long originId) {
+    this.originId = originId;
     this.transaction = transaction;
     this.limit = limit;
   }
@@ -43,7 +45,8 @@ final class InlineReclamation {
   void disposeEntry(EntryRow unlinked) {
     Page children = findLocalChildren(unlinked);
     if (children == null) {
-      Disposal.disposeEntry(transaction, unlinked);
+      Disposal.disposeEntry(
+          transaction.getWrites(), unlinked, transaction.getTimeMicros(), originId);
       return;
     }
     WriteSet writes = transaction.getWrites();

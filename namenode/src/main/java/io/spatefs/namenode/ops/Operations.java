@@ -92,6 +92,7 @@ public final class Operations {
       case PROVE_OBSTACLE -> new ProveObstacle(request);
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));
+      case SET_LINK_FLAGS -> new SetLinkFlags(SpatePath.decode(request.getSetLinkFlags()));
       case READ_ROW -> transaction -> ExtentPages.readRow(transaction, request.getReadRow());
       case QUERY_DEPARTURE ->
           transaction ->

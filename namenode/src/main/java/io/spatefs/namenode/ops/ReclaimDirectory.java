@@ -26,7 +26,8 @@ public record ReclaimDirectory(EntryRow directory, int limit)
   public PartitionReply.Builder run(Transaction transaction) {
     Page page = transaction.readPage(directory, Name.MIN, limit);
     WriteSet writes = transaction.getWrites();
-    InlineReclamation subtrees = new InlineReclamation(transaction, limit - page.entries().size());
+    InlineReclamation subtrees =
+        new InlineReclamation(transaction, limit - page.entries().size(), directory.getId());
     List<EntryRow> links = new ArrayList<>();
     ListingPage.Builder remoteLinks = ListingPage.newBuilder();
     transaction.forEachInParallel(

@@ -5,6 +5,7 @@ import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RemovableSubtrees;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.EntryRow;
@@ -13,10 +14,11 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.SubtreeChange;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
- * What a write owes to recursive deletes of its ancestors. It first clears the flags that it would
- * make untrue (D1), and announces itself to the checks that are running (D2).
+ * What a write owes to recursive deletes of its ancestors. It first corrects the flags that it
+ * would make untrue (D1, H5), and announces itself to the checks that are running (D2).
  */
 final class SubtreeGuard {
   private SubtreeGuard() {}
@@ -60,13 +62,35 @@ final class SubtreeGuard {
     boolean breaksFlag =
         parent.getOwnerRemovable()
             && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), entry);
-    if (path.isRoot() || !(breaksFlag || entry.getWatchId() != 0 || transaction.hasPassedWatch())) {
+    boolean needsLinkFlag =
+        (HardLinks.isLink(entry) || entry.getMayHaveLinks())
+            && path.getDepth() > 1
+            && !parent.getMayHaveLinks();
+    if (path.isRoot()
+        || !(breaksFlag
+            || needsLinkFlag
+            || entry.getWatchId() != 0
+            || transaction.hasPassedWatch())) {
       return;
     }
     List<EntryRow> entries = transaction.resolveAncestors(path);
     entries.add(selectCheckedFields(entry).setWatchId(entry.getWatchId()).build());
     if (breaksFlag) {
-      throw clearHighestFlag(transaction, path, entries);
+      throw changeHighestFlag(
+          transaction,
+          path,
+          entries,
+          EntryRow::getOwnerRemovable,
+          depth ->
+              PartitionRequest.newBuilder().setClearRemovableFlag(path.getPrefix(depth).encode()));
+    }
+    if (needsLinkFlag) {
+      throw changeHighestFlag(
+          transaction,
+          path,
+          entries,
+          ancestor -> !ancestor.getMayHaveLinks(),
+          _ -> PartitionRequest.newBuilder().setSetLinkFlags(path.encode()));
     }
     for (int depth = 1; depth < entries.size(); depth++) {
       if (entries.get(depth).getWatchId() != 0) {
@@ -75,20 +99,27 @@ final class SubtreeGuard {
     }
   }
 
-  private static RuntimeException clearHighestFlag(
-      Transaction transaction, SpatePath path, List<EntryRow> entries) {
+  /**
+   * Sends the request for its depth to the owner of the highest ancestor that {@code needsChange}.
+   */
+  private static RuntimeException changeHighestFlag(
+      Transaction transaction,
+      SpatePath path,
+      List<EntryRow> entries,
+      Predicate<EntryRow> needsChange,
+      IntFunction<PartitionRequest.Builder> requestByDepth) {
     int depth = 1;
-    while (!entries.get(depth).getOwnerRemovable()) {
+    while (!needsChange.test(entries.get(depth))) {
       depth++;
     }
     PartitionRequest request =
-        PartitionRequest.newBuilder()
+        requestByDepth
+            .apply(depth)
             .setPartition(
                 Fragments.selectPartition(entries.get(depth - 1), path.getNameBytes(depth - 1)))
-            .setClearRemovableFlag(path.getPrefix(depth).encode())
             .build();
     transaction.callWithoutLocks(request);
-    // The flag is still there, so the path changed meanwhile.
+    // The flag is unchanged, so the path changed meanwhile.
     return transaction.repeatCall(request);
   }
 

@@ -111,6 +111,11 @@ public final class OwnedPartition {
     }
   }
 
+  /** Returns whether records of earlier epochs may not have been read yet. */
+  public boolean isRecovering() {
+    return newRecords != null;
+  }
+
   public void endRecovery() {
     newRecords = null;
   }

@@ -16,7 +16,9 @@ import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.ClientRequests;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
@@ -88,7 +90,12 @@ public final class Procedures {
         reply -> responder.accept(restoreFence.addRestoreId(reply));
     return ClientRequests.isMutation(request)
         ? new MutationProcedure(
-            operation, request, principal, sender, outcomes, createAudit(request, principal))
+            operation,
+            request,
+            principal,
+            awaitLinkCounts(request, sender),
+            outcomes,
+            createAudit(request, principal))
         : new ClientProcedure(operation, request, principal, sender);
   }
 
@@ -131,6 +138,8 @@ public final class Procedures {
               transaction -> RemovalRequests.confirmDirectory(transaction, request);
           case RECLAIM_DIRECTORY ->
               transaction -> reclaimDirectory(transaction, request.getDirectory());
+          case QUERY_RECLAMATIONS ->
+              transaction -> queryReclamations(transaction, request.getQueryReclamations());
           default -> Operations.createOperation(request)::run;
         };
     environment.meter().recordPeerRequest(request.getPartition());
@@ -179,5 +188,32 @@ public final class Procedures {
         new ReclaimDirectory(reclaimed, reclaimer.getPageLimit()).run(transaction);
     transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));
     return reply;
+  }
+
+  private PartitionReply.Builder queryReclamations(OwnerTransaction transaction, long originId) {
+    boolean found =
+        reclaimer.getLinkReclamations().hasDescendants(transaction.getPartition(), originId);
+    return PartitionReply.newBuilder().setStatus(found ? Status.OK : Status.NOT_FOUND);
+  }
+
+  /** Delays the success of a recursive delete, a stored one too, until its links are gone (H5). */
+  private Consumer<ClientReply.Builder> awaitLinkCounts(
+      ClientRequest request, Consumer<ClientReply.Builder> sender) {
+    if (!request.getDelete().getRecursive()) {
+      return sender;
+    }
+    return reply ->
+        reclaimer
+            .getLinkReclamations()
+            .awaitDelete(
+                request.getPartition(),
+                Messages.parse(Attributes.parser(), reply.getAttributes()).getId(),
+                ownerChanged ->
+                    sender.accept(
+                        ownerChanged
+                            ? ClientReply.newBuilder()
+                                .setStatus(Status.UNAVAILABLE)
+                                .setMessage("the partition changed owner")
+                            : reply));
   }
 }

@@ -43,6 +43,7 @@ public final class Reclaimer {
   private final PeerClient peers;
   private final EventLoop loop;
   private final TokenBucket entryBudget;
+  private final LinkReclamations linkReclamations;
   private final Deque<Item> backlog = new ArrayDeque<>();
   private int callCount;
 
@@ -63,10 +64,16 @@ public final class Reclaimer {
     this.peers = peers;
     this.loop = loop;
     this.entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
+    this.linkReclamations = new LinkReclamations(peers, loop);
+  }
+
+  public LinkReclamations getLinkReclamations() {
+    return linkReclamations;
   }
 
   /** Starts the work of {@code record} once commit {@code sequence} is durable. */
   public void trackReclamation(OwnedPartition partition, PendingRecord record, long sequence) {
+    linkReclamations.addRecord(partition, record.getReclamation());
     partition
         .getLog()
         .awaitDurable(
@@ -75,6 +82,8 @@ public final class Reclaimer {
               if (durable) {
                 backlog.add(new Item(partition, record, PAGE_LIMIT));
                 sendCalls();
+              } else {
+                linkReclamations.removeRecord(partition, record.getReclamation());
               }
             });
   }
@@ -104,9 +113,12 @@ public final class Reclaimer {
                 .setCreationTimeMicros(reclamation.getCreationTimeMicros())
                 .build();
         callCount++;
-        peers.call(
-            PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true),
-            reply -> onReply(item, directory, reply));
+        PartitionRequest.Builder request =
+            PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true);
+        request.getDirectoryBuilder().setMayHaveLinks(reclamation.getOriginId() != 0);
+        peers.call(request, reply -> onReply(item, directory, reply));
+      } else {
+        endItem(item);
       }
     }
   }
@@ -158,11 +170,19 @@ public final class Reclaimer {
   private void endCall(Item item, boolean reclaimed) {
     if (!reclaimed) {
       backlog.add(item);
-    } else if (item.partition.isServing()) {
-      item.partition.getLog().appendRecordRemoval(item.record);
-      item.partition.getLog().endOperation();
+    } else {
+      linkReclamations.awaitDescendants(
+          item.partition, item.record.getReclamation(), () -> endItem(item));
     }
     callCount--;
     sendCalls();
+  }
+
+  private void endItem(Item item) {
+    if (item.partition.isServing()) {
+      item.partition.getLog().appendRecordRemoval(item.record);
+      item.partition.getLog().endOperation();
+    }
+    linkReclamations.removeRecord(item.partition, item.record.getReclamation());
   }
 }
