@@ -4,10 +4,12 @@ import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.client.DirectoryTimes;
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
@@ -23,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Renames and listings finish while other operations keep contending for their entries. */
 class ContentionScenarioTest {
@@ -129,11 +133,17 @@ class ContentionScenarioTest {
     assertThat(later).allMatch(outcome -> getFirstName(outcome.get()).equals("a"));
   }
 
-  @Test
-  void renameToATakenNameFailsWhileRemovalsOfAnAncestorKeepFailing() {
+  @ParameterizedTest
+  @ValueSource(strings = {"rmdir", "touch"})
+  void renameToATakenNameFailsWhileAnAncestorKeepsBeingInvalidated(String command) {
     List<SpatePath> parents = scenario.makeDirectories(directory, "d", 6);
     parents.forEach(parent -> runSuccessfully(scenario.first, createFile(parent.resolve("f"))));
-    startLoops(64, _ -> Requests.delete(directory, false));
+    startLoops(
+        64,
+        _ ->
+            command.equals("rmdir")
+                ? Requests.delete(directory, false)
+                : Requests.setAttributes(directory, changes -> changes.setMtimeNow(true)));
 
     for (int index = 1; index < parents.size(); index++) {
       ClientRequest.Builder rename =
@@ -145,6 +155,42 @@ class ContentionScenarioTest {
                       assertThat(scenario.startOperation(rename).get().getStatus())
                           .isEqualTo(Status.ALREADY_EXISTS)))
           .isLessThan(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
+  void timeOfASplitDirectoryIsNotOlderThanItsMode() {
+    splitDirectory();
+    var outcome = scenario.startOperation(Requests.getChildChangeTime(directory));
+    scenario
+        .interceptNext(envelope -> envelope.getPeer().getRequest().hasReadChildChangeTime())
+        .deliverMessage();
+    var fragmentReply = scenario.interceptNext(envelope -> envelope.getPeer().hasReply());
+    scenario.scheduler.runFor(20 * Scheduler.MILLISECOND);
+    Attributes created = runSuccessfully(scenario.second, createFile(directory.resolve("new")));
+    runSuccessfully(
+        scenario.second, Requests.setAttributes(directory, changes -> changes.setMode(0555)));
+    fragmentReply.deliverMessage();
+
+    Attributes attributes = DirectoryTimes.decode(outcome.get());
+    assertThat(attributes.getMtimeMicros() == created.getCtimeMicros())
+        .isEqualTo(attributes.getMode() == 0555);
+  }
+
+  @Test
+  void readsASplitDirectoryWhileItsAttributesKeepChanging() {
+    splitDirectory();
+    startLoops(64, _ -> Requests.setAttributes(directory, changes -> changes.setMode(0755)));
+
+    for (ClientRequest.Builder read :
+        List.of(Requests.getChildChangeTime(directory), Requests.list(directory, 10))) {
+      assertThat(
+              scenario.measureDuration(
+                  () ->
+                      assertThat(scenario.startOperation(read).get().getStatus())
+                          .isEqualTo(Status.OK)))
+          .as("%s", read.getOperationCase())
+          .isLessThan(Duration.ofSeconds(2));
     }
   }
 

@@ -183,6 +183,7 @@ public final class OperationExecutor {
     int partition = task.getProcedure().getPartitionIndex();
     return fleet.isReadReplica(partition)
         && task.getProcedure().isReplicaRead()
+        && !task.getTransaction().requiresOwner()
         && task.getSuspensionCount() < MAX_REPLICA_SUSPENSIONS
         && ownership.getOwned(partition) == null;
   }

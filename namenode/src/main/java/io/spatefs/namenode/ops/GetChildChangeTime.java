@@ -14,8 +14,9 @@ final class GetChildChangeTime extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    EntryRow directory = resolveDirectory(transaction);
-    long micros = transaction.readChildChangeMicros(directory);
+    Transaction.ChildChange change = transaction.readChildChange(resolveDirectory(transaction));
+    EntryRow directory = change.directory();
+    long micros = change.micros();
     long creationMicros =
         directory.getCreationTimeMicros() != 0
             ? directory.getCreationTimeMicros()

@@ -56,6 +56,6 @@ final class FragmentRequests {
       OwnerTransaction transaction, EntryRow fragment) {
     return PartitionReply.newBuilder()
         .setStatus(Status.OK)
-        .setChildChangeMicros(transaction.readChildChangeMicros(fragment));
+        .setChildChangeMicros(transaction.readChildChange(fragment).micros());
   }
 }

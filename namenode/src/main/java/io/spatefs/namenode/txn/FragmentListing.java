@@ -69,7 +69,7 @@ final class FragmentListing {
       if (permit == null || page != null) {
         permit =
             scheduler.requestPermit(
-                new PageKey(transaction.findPartition(), directoryId, start, limit));
+                new PageKey(transaction.getPartition(), directoryId, start, limit));
       }
       ListingScheduler.Permit requested = permit;
       transaction.awaitIfPresent(requested.findWaiters());

@@ -2,6 +2,7 @@ package io.spatefs.namenode.txn;
 
 import io.spatefs.namenode.cache.Name;
 import io.spatefs.namenode.peer.PeerClient;
+import io.spatefs.namenode.txn.Transaction.ChildChange;
 import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.runtime.EventLoop;
@@ -25,34 +26,48 @@ public final class FragmentTimes {
 
   /** A request to all fragments, which is sent after the arrival of every reader that uses it. */
   static final class Query {
-    private final long directoryId;
+
     private final WaitList waiters = new WaitList();
     private long lastChangeMicros;
     private int missingReplyCount;
 
     private Query(EntryRow directory) {
-      directoryId = directory.getId();
+
       missingReplyCount = directory.getFragmentPartitionsCount();
     }
   }
+
+  /** A reader's query, and the directory's entry and the time when it joined that. */
+  record Subscription(Query query, EntryRow directory, long timeMicros) {}
 
   public FragmentTimes(EventLoop loop, PeerClient peers) {
     this.loop = loop;
     this.peers = peers;
   }
 
-  long readChildChangeMicros(OwnerTransaction transaction, EntryRow directory) {
+  ChildChange readChildChange(OwnerTransaction transaction, EntryRow directory) {
 
-    Query query = transaction.getTimeQuery();
-    if (query != null && query.directoryId == directory.getId() && query.missingReplyCount == 0) {
-      return query.lastChangeMicros;
+    Subscription earlier = transaction.getTimeSubscription();
+    if (earlier != null
+        && earlier.directory.getId() == directory.getId()
+        && earlier.query.missingReplyCount == 0) {
+      long micros = earlier.query.lastChangeMicros;
+      if (earlier.directory.getCtimeMicros() == directory.getCtimeMicros()
+          || directory.getCtimeMicros() <= micros) {
+        return new ChildChange(directory, micros);
+      }
+      // The newer entry may follow a child change that the query has missed.
+      if (micros <= earlier.timeMicros) {
+        return new ChildChange(earlier.directory, micros);
+      }
     }
-    query = nextQueries.get(directory.getId());
+    Query query = nextQueries.get(directory.getId());
     if (query == null) {
       query = new Query(directory);
       sendQuery(directory, query);
     }
-    transaction.setTimeQuery(query);
+    transaction.setTimeSubscription(
+        new Subscription(query, directory, transaction.getTimeMicros()));
     throw transaction.suspendOn(query.waiters);
   }
 

@@ -34,8 +34,8 @@ public final class ListingScheduler {
   private int runningCount;
   private long lastSequence;
 
-  /** Identifies a page. {@code partition} is that of the listing, or null on a read replica. */
-  record PageKey(@Nullable OwnedPartition partition, long directoryId, Name start, int limit) {}
+  /** Identifies a page. {@code partition} is that of the listing. */
+  record PageKey(OwnedPartition partition, long directoryId, Name start, int limit) {}
 
   /**
    * An encoded page as of one run.

@@ -14,7 +14,9 @@ import io.spatefs.namenode.wait.WaitList;
 import io.spatefs.namenode.wait.Waiter;
 import io.spatefs.protocol.HardLinks;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The entry locks of one transaction. Taking one also invalidates the entry's copies (C1). */
@@ -28,6 +30,13 @@ final class LockSet {
    * wounds the holder of a second entry is woken for that too.
    */
   private final List<EntryKey> wokenKeys = new ArrayList<>();
+
+  /**
+   * For each locked entry, the waiter of the invalidation of its directory's listings. Pages that
+   * are shared later omit the locked name. Invalidating those too would never end for two
+   * directories.
+   */
+  private final Map<EntryKey, Waiter> listingInvalidations = new HashMap<>();
 
   LockSet(Reader holder, OwnedPartition partition) {
     this.holder = holder;
@@ -67,6 +76,7 @@ final class LockSet {
   void releaseAll() {
     keys.forEach(key -> partition.getLocks().release(key, holder));
     keys.clear();
+    listingInvalidations.clear();
   }
 
   /** Must be called after each run, and when the transaction leaves its partition. */
@@ -91,13 +101,21 @@ final class LockSet {
     }
     holder.awaitIfPresent(sharers.ping(key));
     WaitList entryInvalidation = sharers.invalidate(key);
+    Waiter earlier = listingInvalidations.get(key);
     WaitList listingInvalidation =
-        sharers.invalidate(new EntryKey(key.directoryId(), Name.LISTING));
+        earlier != null && earlier.isDone()
+            ? null
+            : sharers.invalidate(new EntryKey(key.directoryId(), Name.LISTING));
     WaitList invalidation = entryInvalidation != null ? entryInvalidation : listingInvalidation;
     if (mode != null || invalidation != null) {
       partition.getLocks().assign(key, holder, mode == null ? Lock.Mode.WRITE : mode);
       if (!keys.contains(key)) {
         keys.add(key);
+      }
+      if (listingInvalidation != null && earlier == null) {
+        Waiter completion = new Waiter(() -> {});
+        listingInvalidation.add(completion);
+        listingInvalidations.put(key, completion);
       }
       if (entryInvalidation != null) {
         partition.getLocks().recordInvalidation(key);

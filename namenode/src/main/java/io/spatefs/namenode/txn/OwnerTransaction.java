@@ -64,7 +64,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private PrepareLimiter.@Nullable Permit preparePermit;
   private @Nullable SubtreePermission subtreePermission;
   private @Nullable FragmentListing fragmentListing;
-  private FragmentTimes.@Nullable Query timeQuery;
+  private FragmentTimes.@Nullable Subscription timeSubscription;
   private @Nullable IntentBarrier intentBarrier;
   private @Nullable List<CachedEntry> unlockedCallVersions;
   private @Nullable Runnable commitAction;
@@ -77,6 +77,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private boolean additionRecorded;
   private boolean progressed;
   private boolean awaitedLock;
+  private boolean ownerRequired;
 
   /** Intents after {@code sequence} are concurrent with the read of {@code directory}'s time. */
   private record IntentBarrier(EntryRow directory, long sequence) {}
@@ -185,12 +186,12 @@ public final class OwnerTransaction implements Transaction, Reader {
     }
   }
 
-  FragmentTimes.@Nullable Query getTimeQuery() {
-    return timeQuery;
+  FragmentTimes.@Nullable Subscription getTimeSubscription() {
+    return timeSubscription;
   }
 
-  void setTimeQuery(FragmentTimes.Query query) {
-    timeQuery = query;
+  void setTimeSubscription(FragmentTimes.Subscription subscription) {
+    timeSubscription = subscription;
   }
 
   /** Runs {@code action} right after the writes of this run are applied, if they are. */
@@ -215,6 +216,11 @@ public final class OwnerTransaction implements Transaction, Reader {
   public OwnedPartition getPartition() {
     checkState(partition != null, "a read replica has no partition to lock or write");
     return Objects.requireNonNull(partition);
+  }
+
+  /** Returns whether a run has found that a read replica cannot complete the transaction. */
+  public boolean requiresOwner() {
+    return ownerRequired;
   }
 
   public boolean wasWounded() {
@@ -468,6 +474,12 @@ public final class OwnerTransaction implements Transaction, Reader {
   public ByteString readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     if (Fragments.isSplit(directory)) {
+      if (partition == null) {
+        // A replica gives up after a few suspensions, which would leave the ranges locked.
+        ownerRequired = true;
+        createWaiter().wake();
+        throw new Suspension();
+      }
       if (fragmentListing == null || fragmentListing.getDirectoryId() != directory.getId()) {
         releaseFragmentListing();
         fragmentListing = new FragmentListing(services.listingScheduler(), this, directory.getId());
@@ -491,9 +503,9 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public long readChildChangeMicros(EntryRow directory) {
+  public ChildChange readChildChange(EntryRow directory) {
     if (Fragments.isSplit(directory)) {
-      return services.fragmentTimes().readChildChangeMicros(this, directory);
+      return services.fragmentTimes().readChildChange(this, directory);
     }
     long micros = loadChildChangeMicros(directory);
     if (intentBarrier == null) {
@@ -509,10 +521,10 @@ public final class OwnerTransaction implements Transaction, Reader {
       // The reply shows a newer entry of the directory, which a later intent may precede.
       services.resolver().requireListable(this, directory, Name.MIN);
     }
-    return micros;
+    return new ChildChange(directory, micros);
   }
 
-  /** Like {@link #readChildChangeMicros} for one fragment, but ignores the intents in doubt. */
+  /** Like {@link #readChildChange} for one fragment, but ignores the intents in doubt. */
   public long loadChildChangeMicros(EntryRow directory) {
     return services.resolver().readChildChangeMicros(this, directory);
   }

@@ -125,8 +125,11 @@ public interface Transaction {
     return null;
   }
 
-  /** Returns when a child of {@code directory} last changed, or 0 if none has. */
-  long readChildChangeMicros(EntryRow directory);
+  /** A directory's entry, and when a child last changed or 0 if none has, as of one instant. */
+  record ChildChange(EntryRow directory, long micros) {}
+
+  /** The instant may be an earlier one, under the conditions of {@link #readInodeSnapshot}. */
+  ChildChange readChildChange(EntryRow directory);
 
   /**
    * Reads rows of the transaction's partition from the store. The result has every write that was

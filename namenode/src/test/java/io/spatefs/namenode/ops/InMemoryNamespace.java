@@ -220,8 +220,8 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public long readChildChangeMicros(EntryRow directory) {
-      return 0;
+    public ChildChange readChildChange(EntryRow directory) {
+      return new ChildChange(directory, 0);
     }
 
     @Override

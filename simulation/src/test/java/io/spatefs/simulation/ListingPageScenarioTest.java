@@ -1,24 +1,29 @@
 package io.spatefs.simulation;
 
+import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.testing.ExpectedFailure;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A page of a listing fits a frame, however large its entries are. */
-class PageSizeScenarioTest {
+/** The size and the order of a listing's pages. */
+class ListingPageScenarioTest {
   private static final int NAME_COUNT = 600;
   private static final String TARGET = "/target".repeat(2_300);
 
@@ -58,5 +63,22 @@ class PageSizeScenarioTest {
 
   private static ClientRequest.Builder createSymlink(SpatePath path) {
     return Requests.createSymlink(path, "/target", options -> options.setNamespaceTarget(TARGET));
+  }
+
+  @Test
+  @ExpectedFailure("a byte that is not valid UTF-8 sorts as its escape, before all valid ones")
+  void listsNamesThatAreNotUtf8InByteOrder() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(1, 1));
+    List<String> names =
+        List.of("cafe", FileNames.escape("café".getBytes(StandardCharsets.ISO_8859_1)));
+    names.forEach(
+        name -> runSuccessfully(scenario.first, createFile(SpatePath.ROOT.resolve(name))));
+
+    ListingPage page =
+        Messages.parse(
+            ListingPage.parser(),
+            scenario.first.runOperation(Requests.list(SpatePath.ROOT, 10)).getPage());
+
+    assertThat(page.getNamesList()).map(ByteString::toStringUtf8).isEqualTo(names);
   }
 }
