@@ -23,4 +23,8 @@ public final class Obstacle {
     this.node = node;
     this.start = start;
   }
+
+  public int getFailedProofCount() {
+    return failedProofCount;
+  }
 }

@@ -45,6 +45,9 @@ public final class RemovalCheck {
   private boolean movesForgotten;
   long lastUseNanos;
 
+  /** Proofs whose replies no delete has consumed. An abandoned one ends with the idle check. */
+  private int pendingProofCount;
+
   RemovalCheck(EventLoop loop, PeerClient peers, RemovalRules rules, Runnable onProgress) {
     this.loop = loop;
     this.peers = peers;
@@ -72,8 +75,17 @@ public final class RemovalCheck {
     visit.revisitLink(link);
   }
 
+  /**
+   * Counts a proof that has found its obstacle. Returns whether other deletes still await theirs.
+   */
+  public boolean confirmObstacle(Obstacle obstacle) {
+    obstacle.failedProofCount = 0;
+    return --pendingProofCount > 0;
+  }
+
   /** Returns the request that proves {@code obstacle}, less the top's path and ids. */
   public PartitionRequest.Builder createProofRequest(Obstacle obstacle) {
+    pendingProofCount++;
     ObstacleProof.Builder proof = ObstacleProof.newBuilder();
     traceAncestors(obstacle.node).reversed().forEach(node -> proof.addNames(node.name));
     return PeerClient.createRequest(obstacle.fragment, obstacle.start)
@@ -85,8 +97,11 @@ public final class RemovalCheck {
    * Continues after a proof that found no obstacle.
    *
    * @param current the attributes of the obstacle's directory, or null if the path led elsewhere
+   * @param failedProofCount that of {@code obstacle} when the proof was sent. Concurrent proofs
+   *     fail for one reason, and count once
    */
-  public void refuteObstacle(Obstacle obstacle, @Nullable EntryRow current) {
+  public void refuteObstacle(Obstacle obstacle, @Nullable EntryRow current, int failedProofCount) {
+    pendingProofCount--;
     if (findObstacle() != obstacle) {
       return;
     }
@@ -96,7 +111,8 @@ public final class RemovalCheck {
     } else if (!mayHaveMoved(node)) {
       // Any move within the subtree is announced, so the directory has left it.
       visit.replaceObstacle(List.of());
-    } else if (++obstacle.failedProofCount == MAX_FAILED_PROOF_COUNT) {
+    } else if (failedProofCount == obstacle.failedProofCount
+        && ++obstacle.failedProofCount == MAX_FAILED_PROOF_COUNT) {
       restart();
     }
     onProgress.run();

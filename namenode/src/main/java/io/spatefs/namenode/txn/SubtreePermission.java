@@ -24,7 +24,11 @@ final class SubtreePermission {
   private @Nullable Proof proof;
 
   private record Proof(
-      WatchedSubtree subtree, RemovalCheck check, Obstacle obstacle, PartitionRequest request) {
+      WatchedSubtree subtree,
+      RemovalCheck check,
+      Obstacle obstacle,
+      int failedProofCount,
+      PartitionRequest request) {
     boolean isAbout(EntryRow parent, EntryRow top) {
       return request.getProveObstacle().getTopParentId() == parent.getId()
           && request.getProveObstacle().getTopId() == top.getId();
@@ -59,7 +63,7 @@ final class SubtreePermission {
           .setTopPath(path.encode())
           .setTopParentId(parent.getId())
           .setTopId(entry.getId());
-      proof = new Proof(subtree, check, obstacle, request.build());
+      proof = new Proof(subtree, check, obstacle, obstacle.getFailedProofCount(), request.build());
     }
   }
 
@@ -88,9 +92,12 @@ final class SubtreePermission {
             ? Messages.parse(EntryRow.parser(), reply.getAttributes())
             : null;
     if (directory != null && rules.isObstacle(directory, reply)) {
-      awaited.subtree.endCheck(awaited.check);
+      // Each end and restart of a check voids the announcements of the subtree's writers.
+      if (!awaited.check.confirmObstacle(awaited.obstacle)) {
+        awaited.subtree.endCheck(awaited.check);
+      }
       throw new OperationException(Status.PERMISSION_DENIED);
     }
-    awaited.check.refuteObstacle(awaited.obstacle, directory);
+    awaited.check.refuteObstacle(awaited.obstacle, directory, awaited.failedProofCount);
   }
 }
