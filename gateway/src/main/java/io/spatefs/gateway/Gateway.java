@@ -79,6 +79,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
+    ChunkSplitter.attachTo(exchange);
     idleTimeout.guardBodies(exchange);
     WebHdfsResponse response = new WebHdfsResponse(exchange);
     try {

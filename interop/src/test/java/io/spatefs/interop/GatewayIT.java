@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -243,11 +242,17 @@ class GatewayIT {
   }
 
   @Test
-  @ExpectedFailure("the JDK's server reads a chunk size of 2^32 as 0, which ends the body")
   void keepsOldFileWhenHugeChunkIsCutOff() throws IOException {
     sendRawRequest(
         "PUT", "CREATE&overwrite=true", "Transfer-Encoding: chunked\r\n\r\n100000000\r\n\r\n");
     assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void storesChunkedUpload() throws IOException {
+    String body = "2;name=value\r\nbc\r\nA\r\n0123456789\r\n0\r\n\r\n";
+    sendRawRequest("POST", "APPEND", "Transfer-Encoding: chunked\r\n\r\n" + body);
+    assertThat(first.readFile(path)).isEqualTo("abc0123456789".getBytes(UTF_8));
   }
 
   @Test
