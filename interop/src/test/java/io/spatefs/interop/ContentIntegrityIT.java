@@ -21,7 +21,9 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.ReadExtentPageRequest;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,30 +198,26 @@ class ContentIntegrityIT extends ContentsFixture {
     }
   }
 
-  /** The checksum of earlier bytes stands for damage on the source's disk. */
   @Test
   void detectsDamagedSourceWithUnchangedAttributes() throws IOException {
-    Path source = Files.writeString(sources.resolve("source"), "GATTACA".repeat(1000));
-    ExternalSource intact =
-        ExternalSources.addChecksum(ExternalSources.describeFile(source, false), DataSeeker.NONE);
-    Files.writeString(source, "CATTACA".repeat(1000));
-    ExternalSource damaged =
-        intact.toBuilder().mergeFrom(ExternalSources.describeFile(source, false)).build();
-    root.client.execute(
-        Requests.create(
-            SpatePath.parse(path),
-            0666,
-            false,
-            options ->
-                options
-                    .setAdopted(ExternalSources.createContent(damaged))
-                    .setSize(damaged.getSize())));
+    adoptDamagedSource();
     assertThatThrownBy(() -> readText(path)).hasMessageContaining("checksum differs");
     try (OpenFile file = alice.contents.openForWrite(path)) {
       file.truncate(7);
       assertThatThrownBy(file::rewrite).hasMessageContaining("checksum differs");
     }
     root.client.delete(path);
+  }
+
+  @Test
+  @ExpectedFailure("a source has one checksum, which only a complete read verifies")
+  void detectsDamagedSourceInPartialRead() throws IOException {
+    adoptDamagedSource();
+    try (OpenFile file = alice.contents.openForRead(path)) {
+      root.client.delete(path);
+      assertThatThrownBy(() -> file.read(ByteBuffer.allocate(7), 0))
+          .hasMessageContaining("checksum differs");
+    }
   }
 
   @Test
@@ -241,6 +239,25 @@ class ContentIntegrityIT extends ContentsFixture {
         .setMinSize(7)
         .addAllExtents(forged.getExtentsList());
     assertFailure(Status.INVALID_ARGUMENT, () -> alice.contents.openForWrite(open));
+  }
+
+  /** The checksum of earlier bytes stands for damage on the source's disk. */
+  private void adoptDamagedSource() throws IOException {
+    Path source = Files.writeString(sources.resolve("source"), "GATTACA".repeat(1000));
+    ExternalSource intact =
+        ExternalSources.addChecksum(ExternalSources.describeFile(source, false), DataSeeker.NONE);
+    Files.writeString(source, "CATTACA".repeat(1000));
+    ExternalSource damaged =
+        intact.toBuilder().mergeFrom(ExternalSources.describeFile(source, false)).build();
+    root.client.execute(
+        Requests.create(
+            SpatePath.parse(path),
+            0666,
+            false,
+            options ->
+                options
+                    .setAdopted(ExternalSources.createContent(damaged))
+                    .setSize(damaged.getSize())));
   }
 
   private long adoptFile(Path source, boolean owned) throws IOException {
