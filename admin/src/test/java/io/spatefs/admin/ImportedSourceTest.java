@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImportedSourceTest {
@@ -166,5 +167,13 @@ class ImportedSourceTest {
     store.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/distant");
     assertThat(Timestamps.getMtime(readEntry("/distant/file")).get(ChronoField.NANO_OF_SECOND))
         .isEqualTo(Integer.parseInt(stored.strip()));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void refusesToReplaceAListedNameByANumber() throws IOException {
+    Files.setAttribute(file, "unix:uid", 61_001);
+    assertThatThrownBy(() -> importListing("f,644,ann,lab,5,1,file", "/unknown"))
+        .hasMessageContaining("61001");
   }
 }

@@ -166,6 +166,8 @@ class PostgresFailoverTest {
       TestCluster.pollUntil(
           "the receiver has ended",
           () -> !postgres.executeSql(STANDBY, "SELECT FROM pg_stat_wal_receiver"));
+      cluster.stopNodes(0);
+      cluster.startInProcess(0);
       var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
       PostgresFaultTest.assertRefused(cluster, commit, "has not received");
       postgres.stopServer(STANDBY);
@@ -182,6 +184,21 @@ class PostgresFailoverTest {
             startCluster(
                 postgres.getUrl().replaceAll(":\\d+/", ":" + silent.getLocalPort() + "/"))) {
       assertThat(cluster.getStore().claim(0, 0, 1).getEpoch()).isOne();
+    }
+  }
+
+  @Test
+  void standbyThatServesNoReadsMustReplicate() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    postgres.executeSql(STANDBY, "ALTER SYSTEM SET hot_standby = off");
+    postgres.executeSql(STANDBY, "ALTER SYSTEM SET primary_conninfo = ''");
+    postgres.stopServer(STANDBY);
+    postgres.startServer(STANDBY);
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      PostgresFaultTest.assertRefused(
+          cluster,
+          cluster.getStore().submitCommit(createCommit(0, 0, 1)),
+          "may have been promoted");
     }
   }
 }

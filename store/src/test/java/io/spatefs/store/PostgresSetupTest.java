@@ -63,6 +63,11 @@ class PostgresSetupTest {
       first.startInProcess(0);
       second.startInProcess(0);
       assertThatThrownBy(() -> intruder.startInProcess(0)).hasMessageContaining("another cluster");
+      Path copy = Files.createDirectory(directory.resolve("copy"));
+      StoreNode.start(first.getSettings(), first.getAddress(1), copy).close();
+      Settings moved = first.getSettings().with(Setting.STORE_ADDRESSES, first.getAddress(3));
+      assertThatThrownBy(() -> StoreNode.start(moved, first.getAddress(3), copy).close())
+          .hasMessageContaining("another cluster");
       Settings mixed = first.getSettings().with(Setting.POSTGRES_URLS, firstUrl + " " + secondUrl);
       assertThatThrownBy(
               () -> StoreNode.start(mixed, first.getAddress(1), directory.resolve("mixed")).close())

@@ -1,5 +1,6 @@
 package io.spatefs.admin.source;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
 
@@ -135,6 +136,8 @@ public final class ListedFiles {
       List<String> listedAccounts = List.of(entry.getOwner(), entry.getGroup());
       accountNames.setAccounts(entry, file, local);
       if (!listedAccounts.equals(List.of(entry.getOwner(), entry.getGroup()))) {
+        requireName(listedAccounts.get(0), entry.getOwner());
+        requireName(listedAccounts.get(1), entry.getGroup());
         changedAccountCount++;
       }
       permissions.applyAcls(LocalXattrs.readAll(file, SourcePermissions::isAcl), entry);
@@ -143,6 +146,14 @@ public final class ListedFiles {
       entry.setMode(entry.getMode() & ~SET_ID_AND_SHARED_BITS);
       throw e;
     }
+  }
+
+  private static void requireName(String listed, String actual) {
+    checkArgument(
+        listed.matches("\\d+") || !actual.matches("\\d+"),
+        "the account is %s, but its id in --source, %s, has no name on this machine; import where the accounts are known",
+        listed,
+        actual);
   }
 
   /** A directory that has become a link would give the listed owner a file outside the source. */

@@ -51,7 +51,7 @@ final class PostgresHost implements AutoCloseable {
           + " WHERE NOT pg_is_in_recovery()";
 
   private static final String STANDBY_SQL =
-      "SELECT (SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0'";
+      "SELECT coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)), greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0'";
 
   private static final int SOCKET_TIMEOUT_SECONDS = 30;
   private static final int PROBE_TIMEOUT_SECONDS = 3;
@@ -63,6 +63,8 @@ final class PostgresHost implements AutoCloseable {
     PRIMARY,
     STANDBY,
     STOPPED,
+    /** The server runs, but accepts no connection. */
+    RECOVERING,
     /** The host did not answer, or gave an error. */
     UNKNOWN
   }
@@ -79,7 +81,7 @@ final class PostgresHost implements AutoCloseable {
     }
   }
 
-  /** How far a standby has the log, and the last timeline on which it was seen streaming. */
+  /** How far a standby has the log, and the latest timeline that it is known to have followed. */
   record Progress(long timelineNumber, long lsn) {}
 
   private final PGSimpleDataSource dataSource;
@@ -193,7 +195,7 @@ final class PostgresHost implements AutoCloseable {
       try (PreparedStatement query = probeConnection.prepareStatement(STANDBY_SQL);
           ResultSet row = query.executeQuery()) {
         row.next();
-        long timelineNumber = row.getLong(1) == 0 ? progress.timelineNumber : row.getLong(1);
+        long timelineNumber = Math.max(progress.timelineNumber, row.getLong(1));
         progress = new Progress(timelineNumber, row.getLong(2));
         return new State(Role.STANDBY, "it is a standby");
       }
@@ -202,8 +204,10 @@ final class PostgresHost implements AutoCloseable {
       if (reused && !(e.getCause() instanceof SocketTimeoutException)) {
         return queryState();
       }
-      boolean stopped =
-          e.getCause() instanceof ConnectException || CANNOT_CONNECT_NOW.equals(e.getSQLState());
+      if (CANNOT_CONNECT_NOW.equals(e.getSQLState())) {
+        return new State(Role.RECOVERING, String.valueOf(e.getMessage()));
+      }
+      boolean stopped = e.getCause() instanceof ConnectException;
       return new State(stopped ? Role.STOPPED : Role.UNKNOWN, String.valueOf(e.getMessage()));
     }
   }

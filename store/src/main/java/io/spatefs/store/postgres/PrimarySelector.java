@@ -111,8 +111,9 @@ final class PrimarySelector implements AutoCloseable {
 
   /** Returns the hosts of unknown role that may have been promoted. */
   List<PostgresHost> listSilentStandbys(Survey survey) {
-    return survey.listHosts(Role.UNKNOWN).stream()
-        .filter(host -> !usedTimeline.wasPrimary(host))
+    return Stream.concat(
+            survey.listHosts(Role.UNKNOWN).stream().filter(host -> !usedTimeline.wasPrimary(host)),
+            survey.listHosts(Role.RECOVERING).stream())
         .toList();
   }
 

@@ -29,7 +29,7 @@ record SchemaOwner(Set<String> keyIds, Set<String> addresses) {
         addresses);
   }
 
-  /** Records this owner. Only a node that has served the store may change it wholly. */
+  /** Records this owner. Only a node that has served the store may bring another secret. */
   void claimSchema(ShardSchema schema, boolean servedBefore) throws SQLException {
     try (Connection connection = schema.server().openTransaction();
         PreparedStatement update =
@@ -38,7 +38,7 @@ record SchemaOwner(Set<String> keyIds, Set<String> addresses) {
                     """
             UPDATE $shard.format f SET key_ids = own.key_ids, addresses = own.addresses
             FROM (SELECT ?::text[] AS key_ids, ?::text[] AS addresses) own
-            WHERE ? OR f.key_ids IS NULL OR (f.key_ids && own.key_ids AND f.addresses && own.addresses)"""))) {
+            WHERE f.key_ids IS NULL OR ((? OR f.key_ids && own.key_ids) AND f.addresses && own.addresses)"""))) {
       // A node must be able to start while the standby is down.
       executeSql(connection, "SET LOCAL synchronous_commit = local");
       update.setArray(1, connection.createArrayOf("text", keyIds.toArray()));

@@ -69,7 +69,8 @@ final class TimelineFile {
     Timeline timeline = survey.getPrimaryState().timeline();
     requireCurrent(timeline);
     Set<String> hosts = new TreeSet<>(primaries);
-    hosts.add(survey.primary().toString());
+    survey.listHosts(PostgresHost.Role.PRIMARY).forEach(host -> hosts.add(host.toString()));
+    survey.listHosts(PostgresHost.Role.RECOVERING).forEach(host -> hosts.remove(host.toString()));
     survey.listHosts(PostgresHost.Role.STANDBY).forEach(host -> hosts.remove(host.toString()));
     if (!timeline.equals(latest) || !hosts.equals(primaries)) {
       List<String> replaced = new ArrayList<>(replacedSystemIds);
