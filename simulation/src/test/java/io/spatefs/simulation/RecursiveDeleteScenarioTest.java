@@ -14,6 +14,7 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -252,6 +253,59 @@ class RecursiveDeleteScenarioTest {
     changeOwner(file, "alice");
     assertThat(deleteTree()).isEqualTo(Status.OK);
     ClusterChecker.checkCluster(scenario.cluster);
+  }
+
+  /** Adds links of Alice to further files in the sticky directory, before its other name. */
+  private void addOwnedLinks(int linkCount) {
+    List<SpatePath> files =
+        IntStream.range(0, linkCount)
+            .mapToObj(index -> TOP.resolve("sticky").resolve("f" + index))
+            .toList();
+    assertThat(scenario.runConcurrently(alice, files.stream().map(Scenario::createFile).toList()))
+        .containsOnly(Status.OK);
+    assertThat(
+            scenario.runConcurrently(
+                alice,
+                files.stream()
+                    .map(file -> Requests.link(file, SpatePath.parse(file + "-link")))
+                    .toList()))
+        .containsOnly(Status.OK);
+  }
+
+  @Test
+  void noticesAnOwnerChangeAmongThousandsOfLinkedFiles() {
+    runSuccessfully(alice, Requests.mkdir(TOP, 0777));
+    SpatePath file = linkIntoStickyDirectory();
+    addOwnedLinks(4_200);
+    long lastId =
+        runSuccessfully(superuser, Requests.stat(scenario.makeDirectoryOnOtherInstance(TOP)))
+            .getId();
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> envelope.getPeer().getRequest().getDirectory().getId() == lastId);
+    List<Status> statuses = new ArrayList<>();
+    alice.startOperation(Requests.delete(TOP, true), reply -> statuses.add(reply.getStatus()));
+    scenario.scheduler.runFor(Scheduler.SECOND);
+
+    changeOwner(file, "bob");
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+
+    scenario.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
+    changeOwner(file, "alice");
+    assertThat(deleteTree()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedFailure("a delete is refused if sticky bits make it depend on over 20,000 linked files")
+  void deletesAnyNumberOfOwnLinksUnderAStickyBit() {
+    runSuccessfully(alice, Requests.mkdir(TOP, 0777));
+    linkIntoStickyDirectory();
+    addOwnedLinks(20_000);
+
+    assertThat(deleteTree()).isEqualTo(Status.OK);
   }
 
   @Test

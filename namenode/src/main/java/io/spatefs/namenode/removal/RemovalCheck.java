@@ -1,11 +1,13 @@
 package io.spatefs.namenode.removal;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ObstacleProof;
 import io.spatefs.protocol.wire.PartitionRequest;
+import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.SubtreeChange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,9 +67,21 @@ public final class RemovalCheck {
     return visit.findObstacle();
   }
 
-  /** Returns the links whose inodes must still be the user's. A chown of those is not announced. */
+  /**
+   * Returns the links whose inodes must still be the user's. A chown of those is not announced.
+   * Denies the delete if they are too many to verify.
+   */
   public List<EntryRow> listOwnedLinks() {
-    return visit.listOwnedLinks();
+    List<EntryRow> links = visit.listOwnedLinks();
+    if (links.size() > SubtreeVisit.MAX_OWNED_LINK_COUNT) {
+      // The next delete counts the links again.
+      restart();
+      throw new OperationException(
+          Status.PERMISSION_DENIED,
+          "the tree has over %d hard-linked files in other users' sticky directories; delete some of them first"
+              .formatted(SubtreeVisit.MAX_OWNED_LINK_COUNT));
+    }
+    return links;
   }
 
   /** Continues after the inode of {@code link} has turned out to be another user's. */

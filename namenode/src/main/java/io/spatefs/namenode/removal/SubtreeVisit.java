@@ -35,7 +35,7 @@ final class SubtreeVisit {
   private static final int SCAN_WEIGHT = 32;
 
   /** The deciding run needs copies of the inodes of all these links at once. */
-  private static final int MAX_OWNED_LINK_COUNT = 4096;
+  static final int MAX_OWNED_LINK_COUNT = 20_000;
 
   private final EventLoop loop;
   private final PeerClient peers;
@@ -146,7 +146,7 @@ final class SubtreeVisit {
       obstacles.add(new Obstacle(range.node, range.fragment, range.start));
     } else {
       for (EntryRow link : summary.getOwnedLinksList()) {
-        if (ownedLinks.size() < MAX_OWNED_LINK_COUNT) {
+        if (ownedLinks.size() <= MAX_OWNED_LINK_COUNT) {
           ownedLinks.computeIfAbsent(link, _ -> new LinkedHashSet<>()).add(range.node);
         }
       }
