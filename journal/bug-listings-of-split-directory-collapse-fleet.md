@@ -1,0 +1,13 @@
+# Concurrent listings of a split directory stalled the fleet
+
+**Found by** the stress tester, with `listings-of-split-directory-collapse-fleet` and `creates-starve-listings-of-split-directory`.
+
+**Symptom.** 145 of 40,000 listings succeeded in 45 s, and unrelated stats took 26 s.
+
+**Cause.** Each listing read and validated every fragment, with no limit on how many did so at once. Rounds outlasted their range locks and timeouts, and were repeated.
+
+**Fix.** `ListingScheduler` lets an instance run 4 listings per directory and 32 in all, queues 256 per directory and refuses the rest. A listing that was waiting when another merged the same page takes that page if its path has the same versions. Validations skip the admission queue. In the first run afterwards, all 40,000 succeeded, at 1,467 a second.
+
+**Alternatives and mistakes.** Permits alone would leave the rate of 20 workers, about 300 a second, at which 40,000 listings outlast the client's deadline.
+
+**Test.** Two tests of `ContentionScenarioTest`, which count fragment reads, failed before the fix. The scripts pass on a real cluster.
