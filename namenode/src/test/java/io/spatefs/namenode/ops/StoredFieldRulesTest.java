@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
@@ -142,6 +143,25 @@ class StoredFieldRulesTest {
     assertThat(reply.getStatus()).isEqualTo(Status.OK);
     assertThat(reply.getContent().getPath().getLocatorsCount())
         .isLessThanOrEqualTo(SpatePath.MAX_DEPTH);
+  }
+
+  @Test
+  void renameOfAFileWithManyWritersToALongPathFitsACommit() {
+    runSuccessfully(createRequest(FILE).setCreate(CreateRequest.getDefaultInstance()));
+    for (int index = 0; index < 1_000; index++) {
+      ClientRequest.Builder open = createRequest(FILE);
+      open.getOpenForWriteBuilder()
+          .getWriterBuilder()
+          .setToken(ByteString.copyFromUtf8("%016d".formatted(index)));
+      runSuccessfully(open);
+    }
+    SpatePath destination = makeDirectoryChain("d".repeat(29)).resolve("file");
+
+    runSuccessfully(
+        createRequest(FILE)
+            .setRename(RenameRequest.newBuilder().setDestination(destination.encode())));
+
+    assertThat(namespace.getLastWrites().computeByteCount()).isLessThan(WriteSet.MAX_BYTES);
   }
 
   private SpatePath makeDirectoryChain(String name) {
