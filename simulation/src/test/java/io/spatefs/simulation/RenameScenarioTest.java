@@ -63,7 +63,11 @@ class RenameScenarioTest {
         scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasResolve());
     assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
 
+    long startNanos = scenario.scheduler.getNanos();
     long inDoubtMicros = timeReader.getAsLong();
+    assertThat(scenario.scheduler.getNanos() - startNanos)
+        .as("the participant asks for the outcome after 250 ms")
+        .isLessThan(300 * Scheduler.MILLISECOND);
 
     assertThat(inDoubtMicros)
         .isGreaterThan(initialMicros)
