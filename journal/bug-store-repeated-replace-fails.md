@@ -6,7 +6,7 @@
 
 **Cause.** A node without replicas was taken for a mistyped address. `store remove` did the same, and then never evened out the leaders.
 
-**Fix.** Both accept an address that some node has recorded as a peer. The tester's leads of the same kind were fixed from reading:
+**Fix.** Both accept an address that some node has recorded as a voter. The tester's leads of the same kind were fixed from reading:
 - `replace` and `remove` fail if their node has a replica at the end. Two simultaneous removals had once both succeeded with replicas on a removed node. That race has no test.
 - `vouch` waits until the replicas are open, and survives a reopening: `OldDiskTest.vouchingSurvivesTheReopeningOfAReplica` fails without that.
 

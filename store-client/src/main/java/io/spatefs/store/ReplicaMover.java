@@ -56,8 +56,7 @@ public final class ReplicaMover {
     StoreStatus status = admin.waitUntil(ReplicaMover::isPlacementStable, AVAILABILITY_TIMEOUT);
     boolean known =
         status.nodes().values().stream()
-            .flatMap(node -> node.getIdentity().getPeerStartsList().stream())
-            .anyMatch(start -> start.getMember().getAddress().equals(source));
+            .anyMatch(node -> node.getIdentity().getVoterAddressesList().contains(source));
     if (!known && !hasReplica(status, source)) {
       throw new StoreException("no shard has a replica on " + source);
     }

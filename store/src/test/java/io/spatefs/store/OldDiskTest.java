@@ -201,9 +201,27 @@ class OldDiskTest {
   }
 
   @Test
+  void vouchingEndsWhenAReplicaIsDeleted() throws IOException {
+    cluster.stopNodes(0, 1, 2);
+    Files.createDirectories(
+        cluster.getDataDirectory(1).resolve("shard-0/vote/raft_meta.tmp/child"));
+    cluster.startInProcess(0, 1);
+    cluster.getAdmin().forceRecovery(cluster.getAddress(0));
+    cluster.getAdmin().forceRecovery(cluster.getAddress(1));
+    waitUntilReported(cluster.getAddress(1) + " is FAILED");
+    DurableFiles.deleteDirectory(cluster.getDataDirectory(1).resolve("shard-0"));
+    waitUntilReported(
+        "%s is RECOVERING: waiting to hear from the replicas on [%s]"
+            .formatted(cluster.getAddress(1), cluster.getAddress(2)));
+  }
+
+  @Test
   void completedReplacementAndRemovalCanBeRepeated() {
     ReplicaMover mover = new ReplicaMover(cluster.getAdmin(), _ -> {});
     cluster.startInProcess(3);
+    cluster.waitUntil(status -> status.nodes().toString().contains(cluster.getAddress(3)));
+    assertThatThrownBy(() -> mover.replaceNode(cluster.getAddress(3), cluster.getAddress(2)))
+        .hasMessageContaining("no shard has a replica on");
     mover.replaceNode(cluster.getAddress(2), cluster.getAddress(3));
     cluster.stopNodes(2);
     mover.replaceNode(cluster.getAddress(2), cluster.getAddress(3));

@@ -184,6 +184,16 @@ public final class DataDirectory implements AutoCloseable {
         .filter(id -> id != 0);
   }
 
+  public synchronized void recordVoterAddresses(List<String> addresses) throws IOException {
+    List<String> added =
+        addresses.stream()
+            .filter(address -> !identity.getVoterAddressesList().contains(address))
+            .toList();
+    if (!added.isEmpty()) {
+      saveIdentity(identity.toBuilder().addAllVoterAddresses(added).build());
+    }
+  }
+
   /** Records {@code cluster}, and creates the replicas that it assigns to this disk. */
   public synchronized void joinCluster(StoreCluster cluster) throws IOException {
     ShardLayout layout = ShardLayout.fromIdentity(identity);

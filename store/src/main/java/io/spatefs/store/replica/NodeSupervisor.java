@@ -178,6 +178,7 @@ public final class NodeSupervisor implements AutoCloseable {
     }
     List<ReplicaStatus> statuses = replicas.getStatuses();
     statuses.forEach(this::logDetail);
+    context.directory().recordVoterAddresses(getPeerAddresses());
     return status.isAvailable()
         && statuses.stream().allMatch(replica -> replica.getDetail().isEmpty());
   }

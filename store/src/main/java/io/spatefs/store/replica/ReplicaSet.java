@@ -123,6 +123,9 @@ public final class ReplicaSet implements AutoCloseable {
       DurableFiles.deleteDirectory(context.directory().getShardDirectory(shard));
     } else {
       replica.runMaintenance(view);
+      if (view.isHealthy()) {
+        vouchedShards.remove(shard);
+      }
     }
   }
 
@@ -140,7 +143,9 @@ public final class ReplicaSet implements AutoCloseable {
     }
     try {
       var replica = new ShardReplica(context, shard, () -> yieldToNewLeaders(shard));
-      if (vouchedShards.contains(shard)) {
+      if (ShardView.isEmptyReplica(replica.getStatus())) {
+        vouchedShards.remove(shard);
+      } else if (vouchedShards.contains(shard)) {
         replica.getRaft().forceRecovery();
       }
       replicas.put(shard, replica);
