@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
 import io.spatefs.protocol.SpatePath;
@@ -16,6 +17,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -219,6 +221,17 @@ class ContentReclamationIT extends ContentsFixture {
       put.destroyForcibly();
     }
     assertThat(alice.getSize(path)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure("a paused backup suspends all collection, even of files that it cannot need")
+  void collectsFileCreatedAfterBackupStarted() throws IOException {
+    try (CollectionLock unused = CollectionLock.acquireShared(cluster.getContentDirectory())) {
+      alice.writeFile(path, createBytes(10));
+      long id = alice.client.delete(path).getId();
+      collectGarbage(Duration.ZERO, Duration.ZERO);
+      assertThat(findBlobs(id)).isEmpty();
+    }
   }
 
   private Process startPut() throws IOException {
