@@ -10,6 +10,6 @@
 
 **Failed attempts.** Namenodes first reported the latest of the majority's medians as their lower bound. That spread a lone fast coordinator's lead of 2.7 s; they now report the earliest. Feeding a lone coordinator's time from the times that instances return to it accumulated 1.4 s a minute. Running fleet time slow while it leads was not built, because clients' estimates would run ahead of it.
 
-**Cost.** In a tie, a clock that runs slow is followed. Coordinators that cannot reach each other lose up to 5% of the time until they can. After a start of all servers, two disagreeing clocks give no evidence, so the slower still counts.
+**Cost.** In a tie, a clock that runs slow is followed. Coordinators that cannot reach each other lose up to 5% of the time until they can. After a start of all servers, two disagreeing clocks give no evidence, so the slower still counts; that has an expected-failure test. Not tried: making clients retry while the two clocks disagree on their token.
 
 **Tests.** Seen failing before: `OutlyingClockScenarioTest.coordinatorThatRestartsWithASlowClockRevivesNoToken` (three coordinators, and a sole one), `fastClockIsIgnoredWhileAnotherCoordinatorIsDown`, `fastClockOfALoneCoordinatorAccumulatesNoLead`, and `AuthenticationTest.serverWithoutAMedianClockNeitherAcceptsNorRefusesAToken`. Each script passed 3 of 3 runs.

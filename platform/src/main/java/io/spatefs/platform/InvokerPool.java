@@ -64,12 +64,10 @@ public final class InvokerPool implements FunctionPlatform {
         .sum();
   }
 
+  /** Includes unavailable invokers, whose instances may still serve. */
   @Override
   public int getCoreCount() {
-    return invokers.stream()
-        .filter(invoker -> invoker.available)
-        .mapToInt(invoker -> invoker.state.getCoreCount())
-        .sum();
+    return invokers.stream().mapToInt(invoker -> invoker.state.getCoreCount()).sum();
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,6 +144,24 @@ class OutlyingClockScenarioTest {
     }
     assertThat(scenario.cluster.getCoordinators().getFirst().getMedianWallClockMicros())
         .isCloseTo(SimulatedProcess.getTrueMicros(scenario.scheduler), within(250_000L));
+  }
+
+  @Test
+  @ExpectedFailure("no server knows an earlier median, so the slower of two clocks expires tokens")
+  void slowClockRevivesNoTokenAfterAStartOfAllServersButOneCoordinator() {
+    scenario.cluster.getCoordinators().getLast().setSuspended(true);
+    scenario.cluster.setProcessListener(
+        process ->
+            process.stepWallClock(
+                process.toString().equals("coordinator0") ? -TimeUnit.DAYS.toMicros(30) : 0));
+    long startMicros = SimulatedProcess.getTrueMicros(scenario.scheduler);
+    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    scenario.cluster.getCoordinators().subList(0, 2).forEach(SimulatedProcess::crash);
+    scenario.scheduler.runFor(5 * Scheduler.SECOND);
+
+    assertThat(scenario.cluster.getNamenodes())
+        .extracting(SimulatedProcess::getMedianWallClockMicros)
+        .allMatch(micros -> micros == 0 || micros > startMicros);
   }
 
   @Test

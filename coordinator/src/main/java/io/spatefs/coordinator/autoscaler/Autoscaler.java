@@ -57,6 +57,11 @@ public final class Autoscaler {
    */
   private static final int MAX_GROWTH_PER_SAMPLE = 6;
 
+  private static final int CORES_PER_START = 3;
+
+  /** At this multiple of the target delay, instances beyond the core count are removed. */
+  private static final int STARVED_DELAY_FACTOR = 10;
+
   /** A longer mean wait for an answer stops scale-in. */
   private static final double MAX_BACKLOG_SECONDS = 0.1;
 
@@ -182,10 +187,12 @@ public final class Autoscaler {
     trackRise();
     Demand demand = computeDemand(sample, resources);
     // On starved machines, new instances only take CPU from the running ones.
-    if (resources.starved() && demand.instanceCount > coreCount) {
+    double delayMicros = computeWindowMedian(0, FleetSample::queueingDelayMicros);
+    if ((resources.starved() || delayMicros > STARVED_DELAY_FACTOR * targetDelayMicros)
+        && demand.instanceCount > coreCount) {
       demand =
           new Demand(coreCount, demand.cause + ", limited to the core count because CPU is short");
-    } else if (computeWindowMedian(0, FleetSample::queueingDelayMicros) > targetDelayMicros) {
+    } else if (delayMicros > targetDelayMicros) {
       // Growth must stop before starvation, because the instances that are starting add to it.
       demand =
           new Demand(
@@ -203,7 +210,12 @@ public final class Autoscaler {
             computeQueueDemand(resources).instanceCount - desiredCount,
             MAX_GROWTH_PER_SAMPLE,
             MAX_GROWTH_PER_SAMPLE * (WINDOW_SAMPLE_COUNT + 1));
-    int growthLimit = Math.max(coreCount / 2, desiredCount + maxGrowth);
+    // Past the core count, the delay must show each step's effect before the next one.
+    int startLimit =
+        Math.max(coreCount, resources.instanceCount() + Math.ceilDiv(coreCount, CORES_PER_START));
+    int growthLimit =
+        Math.min(
+            Math.max(coreCount / 2, desiredCount + maxGrowth), Math.max(desiredCount, startLimit));
     demand = new Demand(Math.min(demand.instanceCount, growthLimit), demand.cause);
     recentDemands.addFirst(demand);
     if (clampToLimits(demand.instanceCount) > desiredCount) {

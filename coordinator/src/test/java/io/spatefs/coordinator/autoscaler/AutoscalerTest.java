@@ -122,6 +122,22 @@ class AutoscalerTest {
   }
 
   @Test
+  void growthPastTheCoresWaitsForTheStartingInstances() {
+    for (int index = 0; index < 10; index++) {
+      autoscaler.addSample(
+          new FleetSample(6_000_000, 0, 0, 0, 0, 0, 0), new FleetResources(10, 0, 6, false, true));
+    }
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(12);
+  }
+
+  @Test
+  void fleetWithALongDelayShrinksToTheCoreCount() {
+    addSamples(50, new FleetSample(6_000_000, 0, 0, 0, 0, 0, 0));
+    addSamples(50, new FleetSample(6_000_000, 100_000, 0.1, 0, 0, 0, 0));
+    assertThat(autoscaler.getDesiredCount()).isEqualTo(CORE_COUNT);
+  }
+
+  @Test
   void connectionsGrowTheFleet() {
     addSamples(1, new FleetSample(0, 0, 0, 160_000, 0, 0, 0));
 
