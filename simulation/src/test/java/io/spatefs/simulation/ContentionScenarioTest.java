@@ -4,14 +4,18 @@ import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.DirectoryTimes;
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
@@ -192,6 +196,37 @@ class ContentionScenarioTest {
           .as("%s", read.getOperationCase())
           .isLessThan(Duration.ofSeconds(2));
     }
+  }
+
+  @Test
+  void listingReturnsAShorterPageIfItCannotGetAllInodesAtOnce() {
+    splitDirectory();
+    SpatePath file = SpatePath.parse("/file");
+    long fileId = runSuccessfully(scenario.first, createFile(file)).getId();
+    runSuccessfully(scenario.first, Requests.link(file, directory.resolve("link")));
+    ByteString inodeName = ByteString.copyFrom(HardLinks.getInodeName(fileId));
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> envelope.getPeer().getRequest().getName().equals(inodeName));
+    ClientRequest.Builder request =
+        Requests.list(directory, 1_000).setPartition(scenario.getPartition(directory));
+    String address =
+        scenario.cluster.getPlatform().getInstances().stream()
+            .filter(instance -> instance.process().equals(scenario.getOwner(directory)))
+            .findAny()
+            .orElseThrow()
+            .address();
+
+    ClientReply reply =
+        scenario
+            .callServer(address, Principal.SERVER, Envelope.newBuilder().setClientRequest(request))
+            .getClientReply();
+
+    assertThat(reply.getStatus()).isEqualTo(Status.OK);
+    assertThat(getFirstName(reply)).isEqualTo("f0");
+    assertThat(Messages.parse(ListingPage.parser(), reply.getPage()).getHasMore()).isTrue();
   }
 
   @Test

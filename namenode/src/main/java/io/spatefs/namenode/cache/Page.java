@@ -2,6 +2,7 @@ package io.spatefs.namenode.cache;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.EntryRows;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.ListingPage;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -19,16 +20,26 @@ public record Page(long directoryId, List<CachedEntry> entries, Name end) {
     return entries.size() >= limit || computeByteCount() >= MAX_BYTES;
   }
 
+  public boolean hasLinks() {
+    return entries.stream().anyMatch(entry -> HardLinks.isLink(entry.getEncoded()));
+  }
+
+  public Page limitEntries(int entryCount) {
+    return entries.size() <= entryCount
+        ? this
+        : new Page(
+            directoryId,
+            entries.subList(0, entryCount),
+            entries.get(entryCount - 1).getName().getSuccessor());
+  }
+
   /** Returns the part of the page that is within the byte limit, by {@code byteCounter}. */
   public Page limitBytes(ToIntFunction<CachedEntry> byteCounter) {
     long byteCount = 0;
     for (int index = 0; index < entries.size() - 1; index++) {
       byteCount += byteCounter.applyAsInt(entries.get(index));
       if (byteCount >= MAX_BYTES) {
-        return new Page(
-            directoryId,
-            entries.subList(0, index + 1),
-            entries.get(index).getName().getSuccessor());
+        return limitEntries(index + 1);
       }
     }
     return this;

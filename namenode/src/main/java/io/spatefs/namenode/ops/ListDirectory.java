@@ -52,7 +52,9 @@ final class ListDirectory extends ClientOperation {
                 : omitAttributes(encoded));
   }
 
-  private static ByteString encodePage(Transaction transaction, Page page) {
+  private static ByteString encodePage(Transaction transaction, Page read) {
+    // Inodes that keep changing may never all have copies at once.
+    Page page = read.hasLinks() ? read.limitEntries(transaction.getLinkPageLimit()) : read;
     Inodes.loadInodes(transaction, page);
     return page.limitBytes(entry -> Inodes.readFile(transaction, entry.getEncoded()).size())
         .encode(entry -> EntryRows.toAttributes(Inodes.readFile(transaction, entry)))

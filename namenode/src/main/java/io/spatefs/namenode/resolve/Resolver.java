@@ -308,12 +308,10 @@ public final class Resolver {
       return encoded;
     }
     Page page = readPage(reader, directory, start, limit);
-    int readCount = reader.getReadSet().getEntries().size();
+
     encoded = encoder.apply(page);
-    // An encoding that depends on other entries would not be invalidated with them.
-    if (start == Name.MIN
-        && !page.hasMore()
-        && readCount == reader.getReadSet().getEntries().size()) {
+    // An encoding that depends on inodes would not be invalidated with them.
+    if (start == Name.MIN && !page.hasMore() && !page.hasLinks()) {
       cached.setEncodedListing(encoded, page.entries().size());
     }
     return encoded;

@@ -52,6 +52,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Most transactions are one cached read, so the parts that others need are created on demand.
  */
 public final class OwnerTransaction implements Transaction, Reader {
+  /**
+   * A page with links is halved at this interval, once the longest holds (H4) have had their turn.
+   */
+  private static final Duration LINK_PAGE_HALVING_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration LINK_PAGE_HALVING_DELAY = Duration.ofMillis(400);
+
   private final TransactionServices services;
   private final Procedure<?> procedure;
   private final Runnable resume;
@@ -72,6 +79,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private long[] ids = LongArrays.EMPTY_ARRAY;
   private int usedIdCount;
   private long timeMicros;
+  private @Nullable Long linkPageStartNanos;
   private int woundCount;
   private boolean loadRecorded;
   private boolean additionRecorded;
@@ -453,6 +461,18 @@ public final class OwnerTransaction implements Transaction, Reader {
   public ByteString readInodeSnapshot(EntryRow directory, Name name) {
     checkState(getRequestClass() == RequestClass.CLIENT_READ, "only a read may use a snapshot");
     return services.resolver().readInodeSnapshot(this, directory, name);
+  }
+
+  @Override
+  public int getLinkPageLimit() {
+    long nowNanos = services.environment().loop().getMonotonicNanos();
+    if (linkPageStartNanos == null) {
+      linkPageStartNanos = nowNanos;
+    }
+    long halvingCount =
+        (nowNanos - linkPageStartNanos - LINK_PAGE_HALVING_DELAY.toNanos())
+            / LINK_PAGE_HALVING_INTERVAL.toNanos();
+    return Math.max(1, Page.MAX_ENTRY_COUNT >> Math.clamp(halvingCount, 0, Integer.SIZE - 1));
   }
 
   @Override

@@ -97,6 +97,13 @@ public interface Transaction {
    */
   ByteString readInodeSnapshot(EntryRow directory, Name name);
 
+  /**
+   * Returns how many entries a page with links may have. It shrinks while their inodes are awaited.
+   */
+  default int getLinkPageLimit() {
+    return Page.MAX_ENTRY_COUNT;
+  }
+
   /** Declares that the errors of later steps hold for every version of {@code entry}. */
   void ignoreVersion(CachedEntry entry);
 
