@@ -6,6 +6,6 @@
 
 **Cause.** The fix that lets vouching survive a reopening checked for an empty replica only when the command arrived.
 
-**Fix.** Vouching ends when a replica reopens empty, and as soon as its shard is healthy.
+**Fix.** Vouching ends when a replica reopens empty or with a shorter log than it was closed with, and as soon as its shard is healthy.
 
 **Test.** `OldDiskTest.vouchingEndsWhenAReplicaIsDeleted` fails without the fix.

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks and replicas that have missed a change of voters, a salvage or a start. */
 class OldDiskTest {
@@ -200,8 +202,9 @@ class OldDiskTest {
     assertThat(obstacle).doesNotExist();
   }
 
-  @Test
-  void vouchingEndsWhenAReplicaIsDeleted() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"shard-0", "shard-0/log"})
+  void vouchingEndsWhenAReplicaIsDeleted(String deletedPath) throws IOException {
     cluster.stopNodes(0, 1, 2);
     Files.createDirectories(
         cluster.getDataDirectory(1).resolve("shard-0/vote/raft_meta.tmp/child"));
@@ -209,7 +212,7 @@ class OldDiskTest {
     cluster.getAdmin().forceRecovery(cluster.getAddress(0));
     cluster.getAdmin().forceRecovery(cluster.getAddress(1));
     waitUntilReported(cluster.getAddress(1) + " is FAILED");
-    DurableFiles.deleteDirectory(cluster.getDataDirectory(1).resolve("shard-0"));
+    Files.move(cluster.getDataDirectory(1).resolve(deletedPath), directory.resolve("deleted"));
     waitUntilReported(
         "%s is RECOVERING: waiting to hear from the replicas on [%s]"
             .formatted(cluster.getAddress(1), cluster.getAddress(2)));

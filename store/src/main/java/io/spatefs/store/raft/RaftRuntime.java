@@ -213,6 +213,11 @@ public final class RaftRuntime implements AutoCloseable {
     return status.setShard(shard).setLogBytes(logStorage.getUsedBytes());
   }
 
+  /** Returns the last index that the log had synced when the replica was closed. */
+  public long getClosedLogIndex() {
+    return closedLogIndex;
+  }
+
   /** Leaves a {@link StopMarker}. The replica must be closed for the rest of the node's start. */
   public void recordCleanStop() throws IOException {
     Optional<ReplicaStop.Builder> stop = gate.createStop();

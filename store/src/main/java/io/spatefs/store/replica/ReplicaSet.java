@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +41,8 @@ public final class ReplicaSet implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
 
-  private final Set<Integer> vouchedShards = ConcurrentHashMap.newKeySet();
+  /** For each vouched replica, the last log index that it must have when it is reopened. */
+  private final Map<Integer, Long> vouchedShards = new ConcurrentHashMap<>();
 
   public ReplicaSet(NodeContext context) {
     this.context = context;
@@ -71,7 +71,7 @@ public final class ReplicaSet implements AutoCloseable {
     replicas.forEach(
         (shard, replica) -> {
           if (!ShardView.isEmptyReplica(replica.getStatus())) {
-            vouchedShards.add(shard);
+            vouchedShards.put(shard, Long.MAX_VALUE);
             replica.getRaft().forceRecovery();
           }
         });
@@ -107,6 +107,7 @@ public final class ReplicaSet implements AutoCloseable {
       failures.put(shard, new Failure(failureReason, System.nanoTime(), replica.isCorrupt()));
       replicas.remove(shard);
       replica.close();
+      vouchedShards.replace(shard, replica.getRaft().getClosedLogIndex());
     } else if (SalvageTerms.hasMissedSalvage(
         status.getTerm(), status.getLastLogIndex(), view.getMaxTerm())) {
       removeReplica(shard, replica);
@@ -143,9 +144,11 @@ public final class ReplicaSet implements AutoCloseable {
     }
     try {
       var replica = new ShardReplica(context, shard, () -> yieldToNewLeaders(shard));
-      if (ShardView.isEmptyReplica(replica.getStatus())) {
+      ReplicaStatus status = replica.getStatus();
+      if (ShardView.isEmptyReplica(status)
+          || status.getLastLogIndex() < vouchedShards.getOrDefault(shard, Long.MAX_VALUE)) {
         vouchedShards.remove(shard);
-      } else if (vouchedShards.contains(shard)) {
+      } else {
         replica.getRaft().forceRecovery();
       }
       replicas.put(shard, replica);
