@@ -3,6 +3,7 @@
 import concurrent.futures
 import ctypes
 import fcntl
+import itertools
 import os
 import time
 
@@ -113,6 +114,13 @@ class RaceTest(PageCacheTest):
             with concurrent.futures.ThreadPoolExecutor(len(readers)) as threads:
                 prefixes = list(threads.map(follow_log, readers))
         self.assertEqual(list(map(self.file.read_bytes().startswith, prefixes)), [True] * len(readers))
+
+    def test_stat_during_truncation_is_not_behind_other_mount(self):
+        local, remote = self.open_on_both_mounts()
+        sizes = itertools.count(100)
+        with repeat_in_background(lambda: os.ftruncate(local, next(sizes))):
+            for _ in count_until_deadline():
+                self.assertLessEqual(os.fstat(remote).st_size, os.fstat(local).st_size)
 
     def test_read_under_lock_ends_at_shorter_size(self):
         reader, writer = self.open_on_both_mounts()

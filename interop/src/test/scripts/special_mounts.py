@@ -21,7 +21,7 @@ from mount_page_cache import PageCacheTest, repeat_in_background
 SPATE, CONFIG = sys.argv[3:5]
 
 
-class SpecialMountTest(PageCacheTest):
+class ThirdMountTest(PageCacheTest):
     def start_mount(self, *options, prefix=(), java_options=""):
         """Returns the test's directory on the new mount."""
         mount_point = tempfile.mkdtemp()
@@ -34,11 +34,17 @@ class SpecialMountTest(PageCacheTest):
         self.addCleanup(subprocess.run, ["umount", "--lazy", mount_point], check=True)
         return pathlib.Path(mount_point, self.first.name)
 
-    def test_directory_cache_verifies_names_and_permissions(self):
+    def issue_mount_token(self, *options):
+        """Returns the option of a mount that selects the new token."""
         token = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
-        command = [SPATE, "token", "issue", "node", "--mount", f"--output={token}", f"--config={CONFIG}"]
+        command = [SPATE, "token", "issue", "node", "--mount", *options, f"--output={token}", f"--config={CONFIG}"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        home = self.start_mount("--directory-cache-timeout=1h", f"--set=token.file={token}") / "home"
+        return f"--set=token.file={token}"
+
+
+class SpecialMountTest(ThirdMountTest):
+    def test_directory_cache_verifies_names_and_permissions(self):
+        home = self.start_mount("--directory-cache-timeout=1h", self.issue_mount_token()) / "home"
         self.first.chmod(0o777)
         with run_as(ADA):
             home.mkdir(0o700)

@@ -78,7 +78,7 @@ final class SizeResets {
         }
         return true;
       }
-      if (!inode.truncating) {
+      if (inode.truncationReply.isDone()) {
         CallingThread child = resets.computeIfAbsent(inode, this::startChild).thread;
         boolean blocked =
             child != null

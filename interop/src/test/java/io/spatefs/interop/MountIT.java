@@ -172,10 +172,19 @@ class MountIT {
         "direct_read_into_mapping",
         "rwf_noappend_above_earlier_size",
         "large_rwf_dsync_append",
+        "reader_of_fcntl_appends",
         "rename_of_held_moved_directory"
       })
   @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
   void matchesLocalFileSystem(String testName) throws IOException {
+    runKnownBug(testName);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stale_pages_without_service", "scope_of_lost_lock"})
+  @ExpectedFailure(value = "the mount cannot tell who relies on a page or a write", racy = true)
+  void failsExactlyTheAffectedCalls(String testName) throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
     runKnownBug(testName);
   }
 
@@ -230,6 +239,8 @@ class MountIT {
         "known_bugs.py",
         IS_ROOT ? getTestMount("shared") : userMount,
         getOperatorMount(),
+        TestCluster.SPATE,
+        cluster.getOperatorConfig().toString(),
         "KnownBugTest.test_" + testName);
   }
 
