@@ -92,7 +92,10 @@ class UnpublishedWritesTest(MountTest):
                 self.assert_errno(errno.EACCES, os.fstat, directory)
             with self.subTest("cached pages"):
                 self.wait_until(lambda: not try_call(os.pread, reader, 3, 0))
-            self.assert_errno(errno.EACCES, os.ftruncate, truncated.fileno(), 0)
+            # The first mutation can go to an idle connection, whose closing leaves its outcome unknown.
+            with self.assertRaises(OSError) as raised:
+                os.ftruncate(truncated.fileno(), 0)
+            self.assertIn(raised.exception.errno, (errno.EACCES, errno.EIO))
             file.write(b"new")
             self.assert_errno(errno.EACCES, os.fsync, file)
             with run_as(ROOT):
