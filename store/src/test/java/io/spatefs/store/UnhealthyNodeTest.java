@@ -69,9 +69,8 @@ class UnhealthyNodeTest {
                           .contains(cluster.getAddress(2) + " is stalled")))
           .returns(false, StoreStatus::isHealthy);
     } finally {
-      try (var _ = new RandomAccessFile(fifo.toFile(), "rw")) {
-        Files.delete(fifo);
-      }
+      // The released write fails, and must not find the FIFO again.
+      new RandomAccessFile(Files.move(fifo, directory.resolve("fifo")).toFile(), "rw").close();
     }
     load.verifyReplicas();
   }
