@@ -11,3 +11,6 @@
 **Alternatives and mistakes.** Permits alone would leave the rate of 20 workers, about 300 a second, at which 40,000 listings outlast the client's deadline.
 
 **Test.** Two tests of `ContentionScenarioTest`, which count fragment reads, failed before the fix. The scripts pass on a real cluster.
+
+**One unexplained failure.** The first script passed 5 of 6 runs. In the other, 1,173 listings succeeded, and unrelated stats took 15 s already with 20 workers. Builds and the simulator's tests shared its cores.
+With only the simulator beside it, the script and its control both passed, so CPU starvation is likely but not shown. The servers' logs of that run were not kept.
