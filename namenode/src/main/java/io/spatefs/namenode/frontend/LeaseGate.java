@@ -177,6 +177,11 @@ public final class LeaseGate implements Network {
     }
 
     @Override
+    public boolean hasValidCredentials() {
+      return getTransport().hasValidCredentials();
+    }
+
+    @Override
     public boolean isSameMachine() {
       return getTransport().isSameMachine();
     }
@@ -216,7 +221,13 @@ public final class LeaseGate implements Network {
     void deliverProven() {
       while (!messages.isEmpty() && lease.isConfirmed(messages.element().renewalSequence)) {
         HeldMessage message = removeFirst();
-        message.connection.handler.onMessage(message.connection, message.envelope);
+        // After a pause, only the grant has corrected the clock by which tokens expire.
+        if (message.connection.hasValidCredentials()) {
+          message.connection.handler.onMessage(message.connection, message.envelope);
+        } else {
+          // Unlike UNAVAILABLE, this status tells the client that the attempt had no effect.
+          refuse(message, Status.OVERLOADED, "the token has expired or been revoked");
+        }
       }
     }
 

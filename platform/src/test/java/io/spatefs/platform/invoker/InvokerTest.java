@@ -155,6 +155,7 @@ class InvokerTest {
               poolRuntime.callAndWait(
                   () -> List.of(pool.listInstances().size(), pool.getCapacity())))
           .containsExactly(0, 0);
+      assertThat(poolRuntime.callAndWait(pool::getCoreCount)).isPositive();
     } finally {
       arguments.complete(List.of("true"));
     }

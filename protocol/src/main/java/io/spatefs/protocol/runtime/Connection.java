@@ -18,6 +18,11 @@ public interface Connection {
   /** Returns the authenticated identity of the remote side of an inbound connection. */
   Principal getPrincipal();
 
+  /** Returns false once the remote side's token has expired or been revoked. A close follows. */
+  default boolean hasValidCredentials() {
+    return true;
+  }
+
   /** Returns whether the handshake has completed and the remote side has this machine's address. */
   default boolean isSameMachine() {
     return false;

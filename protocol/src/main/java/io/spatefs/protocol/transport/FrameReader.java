@@ -185,6 +185,17 @@ final class FrameReader extends ByteToMessageDecoder {
     connection.completeHandshake(principal, inbound);
   }
 
+  boolean hasValidCredentials() {
+    try {
+      if (remoteIsUser) {
+        Objects.requireNonNull(handshake).checkValidity(credentials.get());
+      }
+      return true;
+    } catch (AuthenticationException e) {
+      return false;
+    }
+  }
+
   /** Applies expiry, revocation and key retirement to an authenticated connection. */
   void checkCredentials() {
     if (!inbound && handshake != null) {

@@ -163,6 +163,11 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
   }
 
   @Override
+  public boolean hasValidCredentials() {
+    return reader.hasValidCredentials();
+  }
+
+  @Override
   public @Nullable String getRefusal() {
     return refusal;
   }

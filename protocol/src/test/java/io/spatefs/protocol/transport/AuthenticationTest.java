@@ -87,8 +87,11 @@ class AuthenticationTest extends TransportFixture {
   @Test
   void tokensExpireByTheCoordinatorsMedianClock() throws InterruptedException {
     Token token = issueToken();
+    connect(token).assertEchoes(REQUEST);
+    assertThat(accepted.element().hasValidCredentials()).isTrue();
     try {
       server.setMedianWallClock(server.getWallClockMicros() + TimeUnit.DAYS.toMicros(1));
+      assertThat(accepted.element().hasValidCredentials()).isFalse();
       connect(token).assertRefused("the token expired");
     } finally {
       server.setMedianWallClock(server.getWallClockMicros());

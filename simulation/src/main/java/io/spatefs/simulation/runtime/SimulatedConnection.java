@@ -55,6 +55,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean hasValidCredentials() {
+    return !getPeer().process.isTokenExpired();
+  }
+
+  @Override
   public void send(Envelope envelope) {
     if (!closed && peer != null) {
       process.addOutput(() -> network.transmitMessage(this, envelope));

@@ -43,6 +43,7 @@ public final class SimulatedProcess implements EventLoop {
   private boolean iterationPending;
   private boolean alive = true;
   private boolean suspended;
+  private boolean tokenExpired;
   private int clockReadsUntilInterrupt;
   private Runnable interrupt = () -> {};
 
@@ -93,6 +94,14 @@ public final class SimulatedProcess implements EventLoop {
 
   public Principal getPrincipal() {
     return principal;
+  }
+
+  public void expireToken() {
+    tokenExpired = true;
+  }
+
+  boolean isTokenExpired() {
+    return tokenExpired;
   }
 
   public boolean isAlive() {

@@ -185,6 +185,18 @@ class LeaseGateTest {
     plane.assertWithinMillis(8, () -> zombie.consumedCount == 1_000);
   }
 
+  /** After a pause, only the grant tells the zombie the time. */
+  @Test
+  void tokenIsCheckedWhenItsRequestIsReleased() {
+    pauseZombie();
+    client.sendRequest();
+    plane.assertWithinMillis(20, () -> zombie.gate.getHeldCount() == 1);
+    client.process.expireToken();
+    plane.assertWithinMillis(1_000, () -> !client.refusals.isEmpty());
+
+    assertThat(zombie.consumedCount).isZero();
+  }
+
   @Test
   void invalidationDoesNotOvertakeAHeldReply() {
     List<PeerMessage.BodyCase> bodies = new ArrayList<>();
