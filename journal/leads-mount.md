@@ -30,7 +30,8 @@ The counts are over successive stages of the fixes, and omit the failures of the
 |---|---|
 | The ten of lost data that the first tester, the reviewer and the tester of pipelines wrote | 3 of 3 each |
 | Their others, except those below | At least 3 of 3 each |
-| `large-marker-removed-before-data`, `mount-clock-step-backdates-writes`, `mount-runs-out-of-memory-in-tree-walk`, `append-unsupported-after-failed-synchronous-append`, `directory-stat-is-stale-with-revoked-token`, `disconnected-mount-reads-stale-bytes`, `lock-reads-stale-file-after-missed-rename` | At least 1 of 1 each |
+| `lock-reads-stale-file-after-missed-rename` | 1 of 1 |
+| `mount-runs-out-of-memory-in-tree-walk` | 1 of 3. At a load average of 160, two walks reached only 18,054 and 14,722 of 60,000 files before the script's deadline. The mount still answered and logged no `OutOfMemoryError`; whether it was slowed by its heap was not determined. |
 | The other fixed ones of the second tester and the tester of the fixes | 3 of 3 each |
 
 pjdfstest fails the same four checks of `rename/24.t` as before.
