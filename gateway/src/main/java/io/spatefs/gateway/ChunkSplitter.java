@@ -29,7 +29,7 @@ final class ChunkSplitter extends InputStream {
   /** The bytes of the client's chunk that no header covers yet. */
   private long remainingByteCount;
 
-  private ChunkSplitter(InputStream encoded) {
+  ChunkSplitter(InputStream encoded) {
     this.encoded = encoded;
   }
 
@@ -63,6 +63,11 @@ final class ChunkSplitter extends InputStream {
     int byteCount = encoded.read(buffer, offset, (int) Math.min(length, copyByteCount));
     copyByteCount -= Math.max(0, byteCount);
     return byteCount;
+  }
+
+  @Override
+  public int available() throws IOException {
+    return encoded.available();
   }
 
   private void startChunk() throws IOException {
