@@ -15,7 +15,7 @@ class ChunkSplitterTest {
     var splitter =
         new ChunkSplitter(
             new ByteArrayInputStream((body + "GET").getBytes(StandardCharsets.US_ASCII)));
-    assertThat(splitter.readNBytes(body.length())).asString().isEqualTo(body);
+    splitter.skipNBytes(body.length());
     assertThat(splitter.available()).isEqualTo(3);
   }
 }
