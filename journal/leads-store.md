@@ -8,3 +8,6 @@
 | An invoker passes on outdated `store.addresses` | Not tried. The manual requires the update |
 | Equally overloaded nodes hand over often | Not tried |
 | A salvage from a snapshot whose rows are newer than its log | Not tried |
+| A second salvage, from a disk that missed the first, may reuse its term and ids | Not tried |
+| A salvage against the status's warning, while the shard's current nodes are down, moves their replicas aside | Seen once. Refusing it while a known node is silent was not tried |
+| A start with under 32 MiB free voids the proof of a clean stop | Not tried |

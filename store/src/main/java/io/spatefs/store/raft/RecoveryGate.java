@@ -88,7 +88,10 @@ public final class RecoveryGate {
     if (isDiskCurrent(shard, heard.keySet())) {
       provenCurrent = true;
       voters.stream()
-          .filter(voter -> shard.hasLostReplica(voter) || shard.hasFailedReplica(voter))
+          .filter(
+              voter ->
+                  shard.hasLostReplica(voter)
+                      || (shard.hasFailedReplica(voter) && isDiskCurrent(shard, Set.of(voter))))
           .forEach(accountedFor::add);
     }
     if (hasMajority(newest.getVotersList(), accountedFor)

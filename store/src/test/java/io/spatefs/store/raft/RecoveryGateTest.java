@@ -148,6 +148,33 @@ class RecoveryGateTest {
   }
 
   @Test
+  void failedReplicaIsSkippedOnlyIfItsNodeKnowsNoLaterStart() {
+    NodeStart start =
+        NodeStart.newBuilder()
+            .setMember(MEMBERS.get(0))
+            .setStartId(3)
+            .setPreviousStartId(1)
+            .build();
+    gate.expectStart(3, ReplicaStop.newBuilder().setStartId(1).build());
+    StoreNodeStatus.Builder peer = StoreNodeStatus.newBuilder();
+    peer.getIdentityBuilder().setMember(MEMBERS.get(1)).addPeerStarts(start);
+    for (long previousStartId : new long[] {2, 1}) {
+      StoreNodeStatus.Builder failed = StoreNodeStatus.newBuilder();
+      failed.addReplicasBuilder().setRole(ReplicaStatus.Role.FAILED);
+      failed
+          .getIdentityBuilder()
+          .setMember(MEMBERS.get(2))
+          .addPeerStarts(start.toBuilder().setPreviousStartId(previousStartId));
+      gate.observeShard(
+          new ShardView(
+              0,
+              Map.of(MEMBERS.get(1), createStatus(5, 10)),
+              Map.of("replica-1:1", peer.build(), "replica-2:1", failed.build())));
+      assertThat(gate.hasFloor()).isEqualTo(previousStartId == 1);
+    }
+  }
+
+  @Test
   void peerCoversALostVoterOnlyOnceItHasTheLogThatWasPolledAfterTheLoss() {
     LostVoterTracker peer = new LostVoterTracker(MEMBERS.get(1));
     LongFunction<ReplicaStatus> peerStatus =
