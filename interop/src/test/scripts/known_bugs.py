@@ -40,12 +40,18 @@ class KnownBugTest(ThirdMountTest):
         self.assertEqual(self.file.read_bytes().count(row), 4)
 
     def test_stale_pages_without_service(self):
+        (self.first / "input").write_bytes(b"old bytes")
         directory = self.start_mount(self.issue_mount_token("--superuser", "--lifetime=10s"))
         descriptor = self.open_file(directory / "f", os.O_RDWR)
         self.assertEqual(os.pread(descriptor, 3, 0), b"old")
+        # The opener exits, and its child reads after the end of its input.
+        script = 'exec 3< "$0" 4<&0; (cat <&4; dd bs=3 count=1 status=none <&3) &'
+        daemon = subprocess.Popen(["sh", "-c", script, directory / "input"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.wait_until(lambda: not os.path.exists(directory))
         self.file.write_bytes(b"new bytes")
         time.sleep(12)
+        with self.subTest("inherited descriptor"):
+            self.assertEqual(daemon.communicate()[0], b"")
         self.assertRaises(OSError, os.pread, descriptor, 3, 0)
 
     def test_scope_of_lost_lock(self):

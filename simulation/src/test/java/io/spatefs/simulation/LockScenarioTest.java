@@ -25,6 +25,7 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,26 @@ class LockScenarioTest {
     scenario.scheduler.runFor(FileLocks.RELEASE_TIMEOUT.multipliedBy(2).toNanos());
 
     assertThat(takeLock(holderId).hasConflict()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("a file has one reservation, which an older waiter for another range keeps")
+  void keepsFreeRangeForItsLongestWaiter() {
+    LockRequest.Builder held = createLock(holderId);
+    held.getLockBuilder().setEnd(1);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, held));
+    for (int offset = 0; offset < 2; offset++) {
+      LockRequest.Builder waiting = createLock(contenderId).setWaitMicros(5_000_000 >> offset);
+      waiting.getLockBuilder().setOwnerId(offset + 1L).setStart(offset).setEnd(offset);
+      runLockRequest(scenario.second, LockRequests.setLock(handle, waiting));
+    }
+    setLock(holderId, FileLock.Mode.UNLOCKED);
+    LockRequest.Builder repeated = createLock(holderId);
+    repeated.getLockBuilder().setStart(1).setEnd(1);
+
+    assertThat(
+            runLockRequest(scenario.second, LockRequests.setLock(handle, repeated)).hasConflict())
+        .isTrue();
   }
 
   @Test
