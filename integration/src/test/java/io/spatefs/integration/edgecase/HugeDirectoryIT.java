@@ -1,6 +1,7 @@
 package io.spatefs.integration.edgecase;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
@@ -14,6 +15,7 @@ import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ListingPage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -63,7 +65,11 @@ class HugeDirectoryIT extends NamespaceFixture {
 
   @Test
   void isListedWithSmallHeapsWhileWritersAdd() throws Exception {
-    List<ProcessHandle> namenodes = cluster.findNamenodes();
+    // Two coordinators can each start instances during the first election. The surplus is drained.
+    List<ProcessHandle> namenodes =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(cluster::findNamenodes, found -> found.size() == 2);
     List<String> names = createFiles(root, FILE_COUNT);
     AtomicLong addedCount = new AtomicLong();
     try (BackgroundLoad writers =
