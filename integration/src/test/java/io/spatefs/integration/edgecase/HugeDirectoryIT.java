@@ -111,7 +111,7 @@ class HugeDirectoryIT extends NamespaceFixture {
 
   @Test
   @ExpectedFailure(value = "a busy instance is ejected for its queueing delay", racy = true)
-  void keepsItsNamenodesDuringTheListing() {
+  void keepsItsNamenodesDuringTheListing() throws IOException {
     assertThat(cluster.findNamenodes()).containsExactlyInAnyOrderElementsOf(namenodes);
   }
 
