@@ -25,5 +25,10 @@
       <groupId>io.spatefs</groupId>
       <artifactId>spate-testing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.spatefs</groupId>
+      <artifactId>spate-virtual-time</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

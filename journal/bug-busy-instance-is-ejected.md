@@ -1,9 +1,15 @@
-# Open: a busy instance is ejected with no fault
+# A busy instance was ejected with no fault
 
-**Found by** `HugeDirectoryIT`, which failed in four of four full runs after the lease fix, in one of them because two coordinators had each started instances.
+**Found by** `HugeDirectoryIT`, which failed in four of four full runs after the lease fix.
 
-**Symptom.** On a quiet machine, one of two instances was ejected for a queueing delay of 271 ms, and replaced. The listing was right.
+**How it showed.** On a quiet machine, one of two instances was ejected for a queueing delay of 271 ms, and replaced. The listing was right.
 
-**Cause.** Unknown. The wait for a renewal before each request is a suspect. A lease of 2 s did not prevent it.
+**Cause.** Thousands of creates in one directory waited in their owner's admission queue for up to 950 ms, while its renewals took 4 to 70 ms. The queue counted as a sign of a slow machine unless the last load report showed a saturated loop.
 
-**Test.** The comparison of pids is now `keepsItsNamenodesDuringTheListing`, which is expected to fail. The listing's test finds an exhausted heap in the namenodes' logs.
+**Fix.** A request whose own partition has most of the queue does not count toward the instance's delay. Any owner would have that backlog.
+
+**Failed attempts.** A lease of 2 s changed nothing, and is reverted. The wait for renewals, which was the suspect, is not part of the delay.
+
+**Cost.** One hot partition's backlog no longer asks for more instances, which could not have served it.
+
+**Tests.** `OverloadScenarioTest.backlogOfOneDirectoryEjectsNoInstance`, seen failing before. `HugeDirectoryIT` is again as at 453971e3.

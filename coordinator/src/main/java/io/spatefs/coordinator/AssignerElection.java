@@ -110,6 +110,11 @@ final class AssignerElection {
   }
 
   private int chooseCandidate(List<CoordinatorHeartbeat> recent) {
+    // That candidate may already have counted this vote, so a change could elect a second one.
+    if (recent.stream()
+        .anyMatch(peer -> peer.getSender().getIndex() == vote && peer.getVote() == vote)) {
+      return vote;
+    }
     CoordinatorStatus self =
         CoordinatorStatus.newBuilder().setIndex(index).setAssigner(assigner).build();
     return Stream.concat(

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -70,6 +72,31 @@ class OverloadScenarioTest {
     assertThat(statuses).containsOnly(Status.NOT_FOUND, Status.OK);
     // 32 MiB hold about 2,080 of the large requests.
     assertThat(statuses.indexOf(Status.OK)).isLessThan(2_300);
+  }
+
+  /** Another owner would have the same backlog, and a handoff would add to it. */
+  @Test
+  void backlogOfOneDirectoryEjectsNoInstance() {
+    Scenario scenario =
+        new Scenario(ClusterOptions.createDefault(4, 16).withSetting(Setting.SPLIT_RATE, 0));
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    SimulatedProcess owner = scenario.getOwner(directory);
+    owner.setClockReadNanos(20_000);
+    List<Status> statuses = new ArrayList<>();
+    int startedCount = 0;
+
+    // A closed loop, which takes a second to reach 4,000 operations in flight.
+    for (int millis = 0; millis < 2_000; millis++) {
+      while (startedCount - statuses.size() < Math.min(4 * millis, 4_000)) {
+        scenario.first.startOperation(
+            createFile(directory.resolve("f" + startedCount++)),
+            reply -> statuses.add(reply.getStatus()));
+      }
+      scenario.scheduler.runFor(Scheduler.MILLISECOND);
+    }
+
+    assertThat(statuses).containsOnly(Status.OK);
+    assertThat(scenario.getOwner(directory)).isEqualTo(owner);
   }
 
   /** Returns a list that receives the intervals between each instance's renewals. */

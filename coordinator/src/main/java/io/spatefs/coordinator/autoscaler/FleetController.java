@@ -147,8 +147,8 @@ public final class FleetController {
         expired.add(instance);
       }
     }
-    if (expired.size() > Math.max(1, liveCount)) {
-      // A common cause, such as a stalled machine, is likelier, and the rest could not take the
+    if (expired.size() > Math.max(1, liveCount) || fleet.hasCommonSilences()) {
+      // A common cause, such as a stalled machine, is likelier, and takeovers would add to its
       // load.
       expired.removeIf(this::isBrieflySilent);
     }

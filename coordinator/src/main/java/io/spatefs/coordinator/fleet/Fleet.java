@@ -44,6 +44,8 @@ public final class Fleet {
   /** A longer lease prevents lapses, but every request still waits for a renewal. */
   private static final Duration MAX_STARVATION_DELAY = Duration.ofMillis(50);
 
+  private static final Duration BRIEF_SILENCE_RETENTION = Duration.ofSeconds(10);
+
   private final RunningClock clock;
   private final Duration silenceTimeout;
   private final Duration suspicionDelay;
@@ -70,6 +72,11 @@ public final class Fleet {
             leaseId.getInstanceId(), _ -> new Instance(leaseId, clock.getNanos()));
     if (startingSpareIds.remove(instance.getId())) {
       changeState(instance, InstanceState.SPARE);
+    }
+    if (!instance.isSpare()
+        && !isLive(instance)
+        && !clock.hasElapsed(instance.getLastRenewalNanos(), BRIEF_SILENCE)) {
+      instance.recordBriefSilence(clock.getNanos());
     }
     instance.recordRenewal(source, clock.getNanos());
     instance.getQueueingDelay().addSample(renewal);
@@ -259,6 +266,22 @@ public final class Fleet {
     List<Instance> members = listMembers();
     return InstanceLoad.computeMedianDelayMicros(members) * 1_000 > starvationDelay.toNanos()
         && InstanceLoad.computeMedianUtilization(members) < MAX_STARVED_UTILIZATION;
+  }
+
+  /**
+   * Returns whether a quarter of the instances, and at least three, have recently returned from a
+   * brief silence. The next silence is then probably no failure either.
+   */
+  public boolean hasCommonSilences() {
+    List<Instance> running =
+        instances.values().stream()
+            .filter(instance -> instance.getConnection() != null && !instance.isSpare())
+            .toList();
+    return running.stream()
+            .map(Instance::getBriefSilenceEndNanos)
+            .filter(endNanos -> !clock.hasElapsed(endNanos, BRIEF_SILENCE_RETENTION))
+            .count()
+        >= Math.max(3, running.size() / 4);
   }
 
   public void changeState(Instance instance, InstanceState state) {

@@ -28,6 +28,7 @@ public final class Instance {
   private Renewal reportingRenewal = Renewal.getDefaultInstance();
   private InstanceLoad load = InstanceLoad.NONE;
   private long lastRenewalNanos;
+  private long briefSilenceEndNanos = Long.MIN_VALUE / 2;
   private boolean exited;
   private boolean revoked;
   private boolean suspended;
@@ -234,6 +235,15 @@ public final class Instance {
   void recordRenewal(Connection source, long nowNanos) {
     connection = source;
     lastRenewalNanos = nowNanos;
+  }
+
+  /** Returns when it last renewed late enough to count as lost, but after only a brief silence. */
+  long getBriefSilenceEndNanos() {
+    return briefSilenceEndNanos;
+  }
+
+  void recordBriefSilence(long endNanos) {
+    briefSilenceEndNanos = endNanos;
   }
 
   void recordReport(Renewal renewal) {

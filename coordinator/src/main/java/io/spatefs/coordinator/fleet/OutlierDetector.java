@@ -181,7 +181,8 @@ public final class OutlierDetector {
 
   /**
    * A slow instance still carries load. Without replacements or idle time, each ejection would
-   * overload the successors and cause the next one.
+   * overload the successors and cause the next one. Loops that wait for a core look idle, so the
+   * median delay must be short too.
    */
   private boolean hasHeadroomWithout(Instance outlier, int desiredCount) {
     long readyCount =
@@ -191,6 +192,7 @@ public final class OutlierDetector {
     List<Instance> members = fleet.listMembers();
     double utilization = InstanceLoad.computeMedianUtilization(members);
     return utilization <= InstanceLoad.SATURATED_UTILIZATION
+        && InstanceLoad.computeMedianDelayMicros(members) <= SLOW_DELAY_MARGIN_MICROS
         && (desiredCount - readyCount <= Math.max(1, desiredCount / 10)
             || utilization * members.size() < MAX_SUCCESSOR_UTILIZATION * readyCount
             || hasCollapsed(outlier, members));

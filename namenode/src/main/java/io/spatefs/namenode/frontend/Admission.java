@@ -245,6 +245,9 @@ public final class Admission {
     private final long startNanos;
     private final boolean sessionIdle;
 
+    /** Another owner would have the same backlog, so this wait says nothing about the instance. */
+    private final boolean behindOwnPartition;
+
     QueuedRequest(
         Connection connection,
         ClientRequest request,
@@ -256,6 +259,7 @@ public final class Admission {
       this.responder = responder;
       this.startNanos = startNanos;
       sessionIdle = queue.isIdle(connection, request.getSessionId());
+      behindOwnPartition = queue.isDominatedBy(request.getPartition());
       if (!sessionIdle) {
         lastHeavyArrivalNanos = startNanos;
       }
@@ -265,7 +269,9 @@ public final class Admission {
     public void run() {
       queuedBytes -= request.getSerializedSize();
       long delayMillis = (environment.loop().getMonotonicNanos() - startNanos) / 1_000_000;
-      environment.meter().recordAdmissionDelay(delayMillis);
+      if (!behindOwnPartition) {
+        environment.meter().recordAdmissionDelay(delayMillis);
+      }
       if (!sessionIdle) {
         backlogSpanMillis = (lastHeavyArrivalNanos - startNanos) / 1_000_000;
       }

@@ -72,6 +72,12 @@ final class FairQueue<T> {
     return size;
   }
 
+  /** Returns whether {@code partition} has more than half of the items. */
+  boolean isDominatedBy(int partition) {
+    Flow<T> flow = partitions.get(partition);
+    return flow != null && 2 * flow.size > size;
+  }
+
   /** Returns whether a session has no item, while the sessions with items have many each. */
   boolean isIdle(Object connection, long sessionId) {
     if (size <= MIN_HEAVY_ITEM_COUNT * sessionCount) {

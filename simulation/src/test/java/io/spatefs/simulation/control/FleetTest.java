@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +125,44 @@ class FleetTest {
       assertThat(plane.listProbationIds()).isEmpty();
     }
     assertThat(plane.holders).isEqualTo(original);
+  }
+
+  /** Each takeover is a message to every instance, which would make more of them lapse. */
+  @Test
+  void briefSilencesThatManyInstancesShareMoveNoPartitions() {
+    plane = new ControlPlane(1, ControlPlane.createSettings(12));
+    List<LeaseHolder> original = List.copyOf(plane.holders);
+    IntConsumer pauseInstance =
+        index -> {
+          original.get(index % 12).process.freeze(400 * MILLISECOND, StoppedClocks.NONE);
+          plane.runForMillis(500);
+        };
+    IntStream.range(0, 6).forEach(pauseInstance);
+    long version = original.getFirst().view.getVersion();
+
+    IntStream.range(6, 60).forEach(pauseInstance);
+
+    assertThat(original.getFirst().view.getVersion()).isEqualTo(version);
+    LeaseHolder lost = original.getLast();
+    lost.process.freeze(1_000 * SECOND, StoppedClocks.NONE);
+    plane.assertWithinMillis(1_100, () -> !plane.listOwnerIds().contains(lost.id));
+    plane.runForMillis(10_000);
+    LeaseHolder frozen = original.getFirst();
+    frozen.process.freeze(1_000 * SECOND, StoppedClocks.NONE);
+    plane.assertWithinMillis(280, () -> !plane.listOwnerIds().contains(frozen.id));
+  }
+
+  /** On starved machines the loops look idle, and some instance is always the slowest. */
+  @Test
+  void fleetWhoseMedianInstanceIsDelayedEjectsNoneForItsDelay() {
+    plane.load = new LeaseHolder.Load(_ -> 100, _ -> 0);
+    plane.holders.forEach(holder -> holder.admissionDelayMillis = 20);
+    plane.runForMillis(2_000);
+
+    plane.holders.getLast().admissionDelayMillis = 500;
+    plane.runForMillis(2_000);
+
+    assertThat(plane.listProbationIds()).isEmpty();
   }
 
   @Test
