@@ -10,6 +10,8 @@
 
 **Failed attempts.** Namenodes first reported the latest of the majority's medians as their lower bound. That spread a lone fast coordinator's lead of 2.7 s; they now report the earliest. Feeding a lone coordinator's time from the times that instances return to it accumulated 1.4 s a minute. Running fleet time slow while it leads was not built, because clients' estimates would run ahead of it.
 
-**Cost.** In a tie, a clock that runs slow is followed. Coordinators that cannot reach each other lose up to 5% of the time until they can. After a start of all servers, two disagreeing clocks give no evidence, so the slower still counts; that has an expected-failure test. Not tried: making clients retry while the two clocks disagree on their token.
+**Cost.** In a tie, a clock that runs slow is followed. Coordinators that cannot reach each other lose up to 5% of the time until they can.
+
+**After a start of all servers** two disagreeing clocks give no evidence. Until a majority of clocks has agreed once, a coordinator's grants carry the distance to the faster clock as a margin. A token that expires within it is neither accepted nor refused. So one clock that is far ahead now stops the holders of tokens until the third coordinator answers or the clock is corrected; that case cannot be told from one that is far behind. `wrongClockDecidesOnNoTokenAfterAStartOfAllServersButOneCoordinator` and `AuthenticationTest.judgesOnlyTheTokensOnWhichTwoClocksAgree` fail without the margin.
 
 **Tests.** Seen failing before: `OutlyingClockScenarioTest.coordinatorThatRestartsWithASlowClockRevivesNoToken` (three coordinators, and a sole one), `fastClockIsIgnoredWhileAnotherCoordinatorIsDown`, `fastClockOfALoneCoordinatorAccumulatesNoLead`, and `AuthenticationTest.serverWithoutAMedianClockNeitherAcceptsNorRefusesAToken`. Each script passed 3 of 3 runs.

@@ -227,6 +227,7 @@ public final class Coordinator {
     grant
         .setFleetTimeMicros(time.getFleetTimeMicros())
         .setWallClockMicros(time.getWallClockMicros())
+        .setWallClockMarginMicros(time.getMarginMicros())
         .setFromAssigner(election.isAssigner())
         .setExitRequested(
             election.isAssigner()

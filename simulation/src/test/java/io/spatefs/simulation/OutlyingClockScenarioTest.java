@@ -17,7 +17,6 @@ import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
-import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,22 +145,50 @@ class OutlyingClockScenarioTest {
         .isCloseTo(SimulatedProcess.getTrueMicros(scenario.scheduler), within(250_000L));
   }
 
-  @Test
-  @ExpectedFailure("no server knows an earlier median, so the slower of two clocks expires tokens")
-  void slowClockRevivesNoTokenAfterAStartOfAllServersButOneCoordinator() {
+  @ParameterizedTest
+  @ValueSource(longs = {30, -30})
+  void wrongClockDecidesOnNoTokenAfterAStartOfAllServersButOneCoordinator(long days) {
     scenario.cluster.getCoordinators().getLast().setSuspended(true);
     scenario.cluster.setProcessListener(
         process ->
             process.stepWallClock(
-                process.toString().equals("coordinator0") ? -TimeUnit.DAYS.toMicros(30) : 0));
-    long startMicros = SimulatedProcess.getTrueMicros(scenario.scheduler);
+                process.toString().equals("coordinator0") ? TimeUnit.DAYS.toMicros(days) : 0));
+    long startMicros = SimulatedProcess.getTrueMicros(scenario.scheduler) - 100_000;
     scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
     scenario.cluster.getCoordinators().subList(0, 2).forEach(SimulatedProcess::crash);
-    scenario.scheduler.runFor(5 * Scheduler.SECOND);
-
+    for (int millis = 0; millis < 5_000; millis += 5) {
+      scenario.scheduler.runFor(5 * Scheduler.MILLISECOND);
+      long trueMicros = SimulatedProcess.getTrueMicros(scenario.scheduler);
+      assertThat(scenario.cluster.getProcesses())
+          .filteredOn(process -> process.getMedianWallClockMicros() != 0)
+          .allMatch(process -> process.getMaxMedianMicros() > startMicros)
+          .allMatch(process -> process.getMedianWallClockMicros() < trueMicros + TOLERANCE_MICROS);
+    }
     assertThat(scenario.cluster.getNamenodes())
-        .extracting(SimulatedProcess::getMedianWallClockMicros)
-        .allMatch(micros -> micros == 0 || micros > startMicros);
+        .isNotEmpty()
+        .allMatch(process -> process.getMedianWallClockMicros() != 0);
+
+    scenario.cluster.getCoordinators().getLast().setSuspended(false);
+    scenario.scheduler.runFor(3 * Scheduler.SECOND);
+    assertNamenodesKnowTrueTime();
+  }
+
+  @Test
+  void coordinatorThatRestartsWithAFastClockDelaysNoToken() {
+    scenario.cluster.getCoordinators().getLast().setSuspended(true);
+    scenario.cluster.setProcessListener(
+        process -> process.stepWallClock(TimeUnit.DAYS.toMicros(30)));
+    scenario.cluster.getCoordinators().getFirst().crash();
+    scenario.scheduler.runFor(4 * Scheduler.SECOND);
+    assertNamenodesKnowTrueTime();
+  }
+
+  private void assertNamenodesKnowTrueTime() {
+    long trueMicros = SimulatedProcess.getTrueMicros(scenario.scheduler);
+    assertThat(scenario.cluster.getNamenodes())
+        .flatExtracting(
+            SimulatedProcess::getMedianWallClockMicros, SimulatedProcess::getMaxMedianMicros)
+        .allMatch(micros -> Math.abs((Long) micros - trueMicros) < 250_000);
   }
 
   @Test

@@ -32,6 +32,8 @@ public final class TokenCommand {
       description = "Signs a token with the cluster secret and prints its id.",
       showDefaultValues = true)
   static final class Issue implements Runnable {
+    private static final Duration MAX_LOCAL_CLOCK_LEAD = Duration.ofMinutes(1);
+
     @Spec CommandSpec spec = CommandSpec.create();
     @Mixin ConfigOptions config = new ConfigOptions();
 
@@ -85,12 +87,17 @@ public final class TokenCommand {
       }
       // Tokens expire by the coordinators' median. Without a cluster, the local clock stands for
       // it.
-      Duration localLifetime = findMedianOffset(settings).map(lifetime::plus).orElse(lifetime);
+      Optional<Duration> medianOffset = findMedianOffset(settings);
+      Duration localLifetime = medianOffset.map(lifetime::plus).orElse(lifetime);
       Token token =
           mount
               ? secret.issueMountToken(user, superuser, localLifetime)
               : secret.issueToken(
                   user, groups == null ? List.of() : groups, superuser, localLifetime);
+      if (medianOffset.isEmpty()) {
+        // A local clock that is ahead must not lengthen the lifetime.
+        token = secret.addNotBefore(token, Instant.now().minus(MAX_LOCAL_CLOCK_LEAD));
+      }
       token.write(outputFile);
       spec.commandLine()
           .getOut()

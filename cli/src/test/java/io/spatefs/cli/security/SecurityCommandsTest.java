@@ -1,15 +1,22 @@
 package io.spatefs.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.cli.SpateCommand;
 import io.spatefs.platform.local.FreeAddresses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.runtime.Principal;
+import io.spatefs.protocol.security.AuthenticationException;
+import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.security.ExpiryClock;
+import io.spatefs.protocol.security.Handshake;
 import io.spatefs.protocol.security.Token;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.HandshakeFrame;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -104,6 +111,23 @@ class SecurityCommandsTest {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
             .isEqualTo("rw-------");
       }
+    }
+  }
+
+  @Test
+  void clockThatIsAheadLengthensNoLifetimeWithoutCoordinators() throws AuthenticationException {
+    Token token = issueToken();
+    HandshakeFrame hello = new Handshake(token, ByteString.EMPTY).createHello();
+    Handshake server = new Handshake(ClusterSecret.read(secretFile), ByteString.EMPTY);
+    Instant now = Instant.now();
+    try {
+      ExpiryClock.synchronize(now.minusSeconds(5).toEpochMilli() * 1_000, 0);
+      assertThat(server.answerHello(hello).getProof()).isNotEmpty();
+      ExpiryClock.synchronize(now.minus(Duration.ofDays(365)).toEpochMilli() * 1_000, 0);
+      assertThatThrownBy(() -> server.answerHello(hello))
+          .hasMessageContaining("its issuer's clock was ahead");
+    } finally {
+      ExpiryClock.synchronize(System.currentTimeMillis() * 1_000, 0);
     }
   }
 

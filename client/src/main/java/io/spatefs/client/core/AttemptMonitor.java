@@ -3,6 +3,8 @@ package io.spatefs.client.core;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.RoutedInstance;
 import io.spatefs.protocol.wire.Status;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The timers of one {@link Call}: decides when an attempt has failed and when the next is due. */
@@ -12,6 +14,8 @@ final class AttemptMonitor {
    */
   private static final long REROUTE_SILENCE_NANOS = 50_000_000;
 
+  private record UnansweredAttempt(Link link, long callId) {}
+
   private final ClientCore core;
   private final Router router;
   private final long startNanos;
@@ -20,6 +24,7 @@ final class AttemptMonitor {
   /** The link of the latest attempt, while its reply is expected. */
   private @Nullable Link link;
 
+  private long callId;
   private @Nullable Link failedLink;
 
   /** The owner in the routing table when the latest attempt was sent. */
@@ -34,8 +39,11 @@ final class AttemptMonitor {
   private boolean timeoutExtended;
   private boolean overloaded;
 
-  /** An attempt under the current id, other than the one in flight, may have executed. */
+  /** An attempt under the current id may have executed, whatever the links report later. */
   private boolean inDoubt;
+
+  /** Ended attempts under the current id that their links may still prove to be discarded. */
+  private final List<UnansweredAttempt> unansweredAttempts = new ArrayList<>();
 
   private String lastFailure = "";
 
@@ -61,17 +69,38 @@ final class AttemptMonitor {
     return link;
   }
 
+  /** Records the id under which the attempt in flight is sent. */
+  void setCallId(long callId) {
+    this.callId = callId;
+  }
+
   @Nullable Link getLink() {
     return link;
   }
 
+  /**
+   * An attempt under the current id, other than the one in flight, may have executed or still can.
+   */
   boolean isInDoubt() {
-    return inDoubt;
+    unansweredAttempts.removeIf(attempt -> attempt.link.hasDiscarded(attempt.callId));
+    return inDoubt || !unansweredAttempts.isEmpty();
+  }
+
+  /** Discards the attempts that wait for a handshake, and with them those of other calls. */
+  void cancelHandshakes() {
+    unansweredAttempts.forEach(attempt -> attempt.link.cancelHandshake());
+    if (link != null) {
+      link.cancelHandshake();
+    }
+  }
+
+  boolean isReplyExpected() {
+    return link != null && !link.isClosed() && !link.hasDiscarded(callId);
   }
 
   /** The latest refusal was {@code OVERLOADED}, and no attempt has executed or still can. */
   boolean isRefusedAsOverloaded() {
-    return overloaded && !inDoubt;
+    return overloaded && !isInDoubt();
   }
 
   /** Schedules the next attempt after a reply with a retryable status. */
@@ -86,6 +115,7 @@ final class AttemptMonitor {
   void restart(int partition, boolean inDoubt, String reason) {
     this.partition = partition;
     this.inDoubt = inDoubt;
+    unansweredAttempts.clear();
     failedLink = null;
     lastFailure = reason;
   }
@@ -95,15 +125,15 @@ final class AttemptMonitor {
     if (link == null) {
       return nowNanos - resendNanos >= 0 || hasNewOwner();
     }
-    if (link.isClosed()) {
+    if (!isReplyExpected()) {
       lastFailure = "the connection to " + link.getAddress() + " was closed";
-      endAttempt(link.getRefusal() == null);
+      abandonAttempt();
       scheduleResend(nowNanos, 0);
       return false;
     }
     if (router.hasReplaced(link)) {
       lastFailure = "no reply from " + link.getAddress();
-      endAttempt(true);
+      abandonAttempt();
       return true;
     }
     if (nowNanos - attemptStartNanos < REROUTE_SILENCE_NANOS && link.isHealthy()) {
@@ -190,7 +220,7 @@ final class AttemptMonitor {
       }
     }
     lastFailure = "no reply from " + current.getAddress();
-    endAttempt(true);
+    abandonAttempt();
     if (liveRelay) {
       keepLiveRelay(nowNanos);
     }
@@ -207,6 +237,14 @@ final class AttemptMonitor {
     resendNanos =
         (overloaded ? nowNanos : attemptStartNanos)
             + core.retryPolicy.drawBackoffNanos(nowNanos - startNanos, requestedDelayMillis);
+  }
+
+  /** Ends the attempt in flight, if any, without its reply. */
+  void abandonAttempt() {
+    if (link != null && !inDoubt) {
+      unansweredAttempts.add(new UnansweredAttempt(link, callId));
+    }
+    endAttempt(false);
   }
 
   void endAttempt(boolean mayHaveExecuted) {

@@ -168,6 +168,7 @@ public final class Call {
     } else {
       request.clearRestoreId();
     }
+    attempts.setCallId(callId);
     link.startCall(Envelope.newBuilder().setCallId(callId).setClientRequest(request).build());
   }
 
@@ -242,10 +243,18 @@ public final class Call {
         : attempts.describeFailure();
   }
 
+  void cancelHandshakes() {
+    attempts.cancelHandshakes();
+  }
+
+  boolean isReplyExpected() {
+    return attempts.isReplyExpected();
+  }
+
   /** Ends the call with {@code status} if it certainly had no effect, else as unknown. */
   void abandon(Status status, String message) {
     if (callId != 0) {
-      attempts.endAttempt(true);
+      attempts.abandonAttempt();
       complete(
           ClientReply.newBuilder()
               .setStatus(mutation && attempts.isInDoubt() ? Status.OUTCOME_UNKNOWN : status)

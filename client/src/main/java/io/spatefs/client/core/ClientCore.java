@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,7 @@ public final class ClientCore {
   /** Ends every unfinished operation, as its deadline would, and closes all connections. */
   public void close() {
     closed = true;
-    abandonCalls(Status.UNAVAILABLE, "the client was closed");
+    abandonCalls(call -> true, Status.UNAVAILABLE, "the client was closed");
     discovery.close();
     directRouter.close();
     lightRouters.forEach(Router::close);
@@ -106,8 +107,21 @@ public final class ClientCore {
     calls.remove(callId);
   }
 
-  void abandonCalls(Status status, String message) {
-    List.copyOf(calls.values()).forEach(call -> call.abandon(status, message));
+  /**
+   * A call whose attempt a server has accepted keeps waiting, because only its reply is certain.
+   */
+  void refuseCalls(String message) {
+    abandonCalls(call -> !call.isReplyExpected(), Status.PERMISSION_DENIED, message);
+  }
+
+  private void abandonCalls(Predicate<Call> filter, Status status, String message) {
+    List<Call> pendingCalls = List.copyOf(calls.values());
+    pendingCalls.forEach(Call::cancelHandshakes);
+    for (Call call : pendingCalls) {
+      if (filter.test(call)) {
+        call.abandon(status, message);
+      }
+    }
   }
 
   void dispatchReply(Envelope envelope, long nowNanos) {

@@ -8,7 +8,6 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RoutingReply;
 import io.spatefs.protocol.wire.RoutingRequest;
 import io.spatefs.protocol.wire.RoutingTable;
-import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -119,8 +118,7 @@ final class Discovery {
         String refusal = query.link.getRefusal();
         if (refusal != null && ++refusalCount >= MAX_REFUSAL_COUNT) {
           requester = null;
-          core.abandonCalls(
-              Status.PERMISSION_DENIED,
+          core.refuseCalls(
               "authentication with " + query.link.getAddress() + " failed: " + refusal);
           return;
         }

@@ -22,6 +22,10 @@ final class Link implements Network.Handler {
   private final Connection connection;
   private long lastActivityNanos;
   private int pendingCallCount;
+
+  /** The server has announced that it ignores the calls from this id on. */
+  private long firstIgnoredCallId = Long.MAX_VALUE;
+
   private boolean answered;
   private boolean suspect;
   private boolean pingPending;
@@ -58,6 +62,20 @@ final class Link implements Network.Handler {
       closed = true;
       connection.close();
     }
+  }
+
+  /** Closes the link if no request has left yet, so that none ever does. */
+  void cancelHandshake() {
+    if (!closed && !connection.isAuthenticated()) {
+      closed = true;
+      connection.close();
+    }
+  }
+
+  /** Returns whether the request with {@code callId} has not been executed, and never will be. */
+  boolean hasDiscarded(long callId) {
+    return callId >= firstIgnoredCallId
+        || (closed && (!connection.isAuthenticated() || getRefusal() != null));
   }
 
   /** Marks the link unhealthy until the server sends something, and asks it to. */
@@ -112,6 +130,12 @@ final class Link implements Network.Handler {
 
   @Override
   public void onMessage(Connection source, Envelope envelope) {
+    if (envelope.hasCloseReason()) {
+      firstIgnoredCallId = envelope.getCallId();
+      closeWhenIdle();
+      core.expediteCheck();
+      return;
+    }
     lastActivityNanos = core.loop.getMonotonicNanos();
     answered = true;
     suspect = false;

@@ -38,6 +38,11 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
   /** The namenodes that know only the first table. */
   final Set<String> staleAddresses = new HashSet<>();
 
+  /** The addresses at which a new connection's handshake never completes. */
+  final Set<String> silentHandshakeAddresses = new HashSet<>();
+
+  private final List<ScriptedConnection> connections = new ArrayList<>();
+
   Consumer<Attempt> script = attempt -> attempt.reply(Status.OK);
   @Nullable String refusal;
   Duration latency = Duration.ofMillis(1);
@@ -79,7 +84,19 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
   @Override
   public Connection connect(String address, Handler handler) {
     openConnections.add(address);
-    return new ScriptedConnection(address, handler);
+    ScriptedConnection connection = new ScriptedConnection(address, handler);
+    connections.add(connection);
+    return connection;
+  }
+
+  /** Refuses new connections, and drains the open ones as the transport does. */
+  void expireToken() {
+    refusal = "the token expired";
+    connections.forEach(ScriptedConnection::drain);
+  }
+
+  void closeConnections() {
+    connections.forEach(ScriptedConnection::close);
   }
 
   @Override
@@ -115,6 +132,9 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
     private final String address;
     private final Handler handler;
     private boolean closed;
+    private boolean authenticated;
+    private boolean draining;
+    private long maxCallId;
 
     ScriptedConnection(String address, Handler handler) {
       this.address = address;
@@ -128,9 +148,16 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
 
     private void serveRequest(Envelope request) {
       Envelope.Builder reply = Envelope.newBuilder().setReplyTo(request.getCallId());
-      if (refusal != null || killedAddresses.contains(address)) {
+      if (draining || (!authenticated && silentHandshakeAddresses.contains(address))) {
+        return;
+      }
+      if (getRefusal() != null || killedAddresses.contains(address)) {
         close();
-      } else if (request.getClientRequest().getPath().equals(SpatePath.ROOT.encode())) {
+        return;
+      }
+      authenticated = true;
+      maxCallId = Math.max(maxCallId, request.getCallId());
+      if (request.getClientRequest().getPath().equals(SpatePath.ROOT.encode())) {
         // The client's time query, which is no attempt of a test's operation.
         deliverReply(
             reply.setClientReply(
@@ -157,6 +184,14 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
       }
     }
 
+    void drain() {
+      if (authenticated) {
+        draining = true;
+        deliverReply(Envelope.newBuilder().setCloseReason("expired").setCallId(maxCallId + 1));
+        schedule(Duration.ofMillis(500), this::close);
+      }
+    }
+
     private void deliverReply(Envelope.Builder reply) {
       schedule(
           latency,
@@ -174,7 +209,13 @@ final class ScriptedCluster extends VirtualTimeLoop implements Network {
 
     @Override
     public @Nullable String getRefusal() {
-      return refusal;
+      return authenticated || silentHandshakeAddresses.contains(address) ? null : refusal;
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+      return authenticated
+          || (!closed && !silentHandshakeAddresses.contains(address) && refusal == null);
     }
 
     @Override

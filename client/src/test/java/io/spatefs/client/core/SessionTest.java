@@ -362,6 +362,55 @@ class SessionTest {
     assertThat(outcomes).containsExactly(Status.PERMISSION_DENIED);
   }
 
+  private Session openConnectedSession(ClientMode mode) {
+    Session session = core.openSession(mode);
+    createFile(session);
+    cluster.advanceMillis(100);
+    outcomes.clear();
+    cluster.attempts.clear();
+    return session;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mutationThatCrossesTheCloseForAnExpiredTokenIsRefused(ClientMode mode) {
+    Session session = openConnectedSession(mode);
+    cluster.expireToken();
+    createFile(session);
+    cluster.advanceMillis(2_000);
+    assertThat(outcomes).containsExactly(Status.PERMISSION_DENIED);
+    assertThat(cluster.attempts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mutationThatWaitsForAHandshakeWithAnExpiredTokenIsRefused(ClientMode mode) {
+    Session session = openConnectedSession(mode);
+    cluster.closeConnections();
+    cluster.silentHandshakeAddresses.addAll(ScriptedCluster.NAMENODES);
+    cluster.refusal = "the token expired";
+    cluster.advanceMillis(1_000);
+    createFile(session);
+    cluster.advanceMillis(20_000);
+    assertThat(outcomes).containsExactly(Status.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, OK", "false, OUTCOME_UNKNOWN"})
+  void mutationThatPrecedesTheExpiryOfItsTokenIsNotRefused(boolean answered, Status expected) {
+    Session session = openConnectedSession(ClientMode.DIRECT);
+    cluster.script = attempt -> {};
+    createFile(session);
+    cluster.advanceMillis(5);
+    cluster.expireToken();
+    cluster.advanceMillis(20);
+    if (answered) {
+      getLastAttempt().reply(Status.OK);
+    }
+    cluster.advanceMillis(5_000);
+    assertThat(outcomes).containsExactly(expected);
+  }
+
   @Test
   void mkdirsRestartsIfItsAncestorIsDeleted() {
     Iterator<ClientReply.Builder> replies =

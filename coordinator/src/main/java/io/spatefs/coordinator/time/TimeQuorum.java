@@ -48,6 +48,11 @@ public final class TimeQuorum {
   private long medianMicros;
   private long medianNanos;
 
+  /** Whether a majority of clocks has ever confirmed the median, which then decides ties. */
+  private boolean medianConfirmed;
+
+  private long marginMicros;
+
   /** The highest lower bound of the median that others have sent since its last update. */
   private long reportedMedianMicros;
 
@@ -67,6 +72,11 @@ public final class TimeQuorum {
   /** Returns the median wall clock, or 0 until a majority's clocks have been received. */
   public long getWallClockMicros() {
     return medianMicros == 0 ? 0 : medianMicros + (loop.getMonotonicNanos() - medianNanos) / 1_000;
+  }
+
+  /** Returns how far the true time may be ahead of the median, because a tie is undecided. */
+  public long getMarginMicros() {
+    return marginMicros;
   }
 
   private long getMinMedianMicros() {
@@ -140,8 +150,12 @@ public final class TimeQuorum {
               : breakTie(votes.get(middle - 1), votes.get(middle));
       medianNanos = loop.getMonotonicNanos();
       reportedMedianMicros = 0;
+      medianConfirmed |=
+          votes.size() % 2 == 1
+              || votes.get(middle) - votes.get(middle - 1) <= MAX_VOTE_ERROR_MICROS;
+      marginMicros = medianConfirmed ? 0 : Math.max(0, votes.get(middle) - medianMicros);
       adoptTime(medianMicros);
-      loop.setMedianWallClock(medianMicros);
+      loop.setMedianWallClock(medianMicros, marginMicros);
     }
   }
 

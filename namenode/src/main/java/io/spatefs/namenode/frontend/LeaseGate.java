@@ -226,7 +226,7 @@ public final class LeaseGate implements Network {
           message.connection.handler.onMessage(message.connection, message.envelope);
         } else {
           // Unlike UNAVAILABLE, this status tells the client that the attempt had no effect.
-          refuse(message, Status.OVERLOADED, "the token has expired or been revoked");
+          refuse(message, Status.OVERLOADED, "the token is expired, revoked or not verifiable now");
         }
       }
     }

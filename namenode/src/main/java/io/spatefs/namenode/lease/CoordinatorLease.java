@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -197,7 +196,7 @@ public final class CoordinatorLease implements Lease {
     Generation sender = generation;
     SentRenewal sent =
         new SentRenewal(++sentSequence, loop.getMonotonicNanos(), loop.getWallClockMicros());
-    LongConsumer medianCollector = medianClock.createCollector(links.size() / 2 + 1);
+    Consumer<Grant> medianCollector = medianClock.createCollector(links.size() / 2 + 1);
     common
         .setLeaseId(sender.getLeaseId())
         .setFleetTimeMicros(fleetClock.getMicros())
@@ -218,7 +217,7 @@ public final class CoordinatorLease implements Lease {
           .sendRenewal(
               renewal,
               grant -> {
-                medianCollector.accept(grant.getWallClockMicros());
+                medianCollector.accept(grant);
                 if (sender.equals(generation)) {
                   handleGrant(coordinatorIndex, sent, grant);
                 }

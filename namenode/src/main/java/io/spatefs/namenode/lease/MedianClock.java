@@ -2,8 +2,9 @@ package io.spatefs.namenode.lease;
 
 import io.spatefs.protocol.runtime.Drift;
 import io.spatefs.protocol.runtime.EventLoop;
+import io.spatefs.protocol.wire.Grant;
 import java.util.LongSummaryStatistics;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** The coordinators' median wall clock as an instance knows it, by which it expires tokens. */
 final class MedianClock {
@@ -23,14 +24,20 @@ final class MedianClock {
   /**
    * Returns a consumer of the medians in the grants of one renewal. Of the first {@code majority},
    * the latest expires tokens and the earliest is the lower bound. No single coordinator can
-   * therefore revive a token, or advance the others' median.
+   * therefore revive a token, or advance the others' median. Each grant's margin gives an upper
+   * bound, so the lowest counts.
    */
-  LongConsumer createCollector(int majority) {
+  Consumer<Grant> createCollector(int majority) {
     LongSummaryStatistics medians = new LongSummaryStatistics();
-    return micros -> {
-      medians.accept(micros);
+    LongSummaryStatistics upperBounds = new LongSummaryStatistics();
+    return grant -> {
+      medians.accept(grant.getWallClockMicros());
+      if (grant.getWallClockMicros() != 0) {
+        upperBounds.accept(grant.getWallClockMicros() + grant.getWallClockMarginMicros());
+      }
       if (medians.getCount() == majority && medians.getMax() != 0) {
-        loop.setMedianWallClock(medians.getMax());
+        loop.setMedianWallClock(
+            medians.getMax(), Math.max(0, upperBounds.getMin() - medians.getMax()));
         medianMicros = medians.getMin();
         medianNanos = loop.getMonotonicNanos();
       }

@@ -18,7 +18,12 @@ public interface Connection {
   /** Returns the authenticated identity of the remote side of an inbound connection. */
   Principal getPrincipal();
 
-  /** Returns false once the remote side's token has expired or been revoked. A close follows. */
+  /** Returns false if the handshake has not completed, so that no envelope has left yet. */
+  default boolean isAuthenticated() {
+    return true;
+  }
+
+  /** Returns whether the remote side's token is known to be neither expired nor revoked. */
   default boolean hasValidCredentials() {
     return true;
   }

@@ -14,9 +14,14 @@ public interface EventLoop {
 
   /**
    * Sets the time by which this process expires tokens. While {@code micros} is 0, the time is
-   * unknown and no token is judged. {@link #getWallClockMicros} stays.
+   * unknown and no token is judged. {@link #getWallClockMicros} stays. A token that expires within
+   * {@code marginMicros} is not judged either.
    */
-  default void setMedianWallClock(long micros) {}
+  default void setMedianWallClock(long micros, long marginMicros) {}
+
+  default void setMedianWallClock(long micros) {
+    setMedianWallClock(micros, 0);
+  }
 
   /** Ends the process at once, if this is the loop of a server that has one of its own. */
   default void haltProcess() {}

@@ -4,7 +4,7 @@ package io.spatefs.protocol.security;
 public final class ClockUnavailableException extends AuthenticationException {
   private static final long serialVersionUID = 1;
 
-  ClockUnavailableException() {
-    super("the expiry of tokens cannot be checked until a majority of the coordinators answers");
+  ClockUnavailableException(String condition) {
+    super("the expiry of a token cannot be checked until " + condition);
   }
 }

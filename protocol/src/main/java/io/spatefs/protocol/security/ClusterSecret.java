@@ -200,7 +200,17 @@ public final class ClusterSecret extends Credentials {
               + " bytes; the limit is "
               + MAX_CLAIMS_BYTES);
     }
-    return new Token(claims, signClaims(key, claims.toByteString()));
+    return createToken(claims);
+  }
+
+  /** Returns {@code token}, which this secret has just issued, with a start of its validity. */
+  public Token addNotBefore(Token token, Instant notBefore) {
+    return createToken(
+        token.getClaims().toBuilder().setNotBeforeMillis(notBefore.toEpochMilli()).build());
+  }
+
+  private Token createToken(TokenClaims claims) {
+    return new Token(claims, signClaims(getNewestKey(), claims.toByteString()));
   }
 
   private static void validateName(String name) {

@@ -6,7 +6,6 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.HandshakeFrame;
 import io.spatefs.protocol.wire.TokenClaims;
 import java.security.MessageDigest;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -139,9 +138,8 @@ public final class Handshake {
     if (claims != null && secret.isRevoked(claims.getId())) {
       throw new AuthenticationException("token " + claims.getId() + " has been revoked");
     }
-    if (claims != null && claims.getExpiryMillis() <= ExpiryClock.getMillis()) {
-      throw new AuthenticationException(
-          "the token expired at " + Instant.ofEpochMilli(claims.getExpiryMillis()));
+    if (claims != null) {
+      ExpiryClock.checkLifetime(claims);
     }
   }
 

@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.HandshakeFrame;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The inbound side of a connection: splits frames, runs the handshake and enforces limits. */
 final class FrameReader extends ByteToMessageDecoder {
+  /** The time for the replies to the requests that were delivered before a token ended. */
+  private static final Duration DRAIN_DURATION = Duration.ofMillis(500);
+
   private final NettyRuntime runtime;
   private final NettyConnection connection;
   private final Supplier<Credentials> credentials;
@@ -32,6 +36,8 @@ final class FrameReader extends ByteToMessageDecoder {
   private @Nullable Handshake handshake;
   private boolean authenticated;
   private boolean remoteIsUser;
+  private boolean draining;
+  private long maxDeliveredCallId;
   private int maxFrameBytes = FrameCodec.MAX_HANDSHAKE_BYTES;
 
   FrameReader(
@@ -159,9 +165,13 @@ final class FrameReader extends ByteToMessageDecoder {
               + envelope.getBodyCase());
     } else if (envelope.hasRenewal()) {
       Objects.requireNonNull(handshake).applyRenewal(envelope.getRenewal(), credentials.get());
-    } else if (envelope.hasCloseReason()) {
+    } else if (envelope.hasCloseReason() && envelope.getCallId() == 0) {
       connection.abort("the peer reports: " + envelope.getCloseReason());
-    } else {
+    } else if (envelope.hasCloseReason()) {
+      connection.logClose("the peer reports: " + envelope.getCloseReason());
+      connection.deliver(envelope);
+    } else if (!draining) {
+      maxDeliveredCallId = Math.max(maxDeliveredCallId, envelope.getCallId());
       connection.deliver(envelope);
     }
   }
@@ -188,6 +198,10 @@ final class FrameReader extends ByteToMessageDecoder {
   boolean hasValidCredentials() {
     try {
       if (remoteIsUser) {
+        // First, because a reload may complete between the two checks.
+        if (!runtime.hasRecentCredentials()) {
+          return false;
+        }
         Objects.requireNonNull(handshake).checkValidity(credentials.get());
       }
       return true;
@@ -203,13 +217,26 @@ final class FrameReader extends ByteToMessageDecoder {
       if (renewal != null) {
         connection.send(Envelope.newBuilder().setRenewal(renewal).build());
       }
-    } else if (handshake != null) {
+    } else if (handshake != null && !draining) {
       try {
         handshake.checkValidity(credentials.get());
       } catch (AuthenticationException e) {
-        rejectFrame(String.valueOf(e.getMessage()));
+        if (remoteIsUser) {
+          drainConnection(String.valueOf(e.getMessage()));
+        } else {
+          rejectFrame(String.valueOf(e.getMessage()));
+        }
       }
     }
+  }
+
+  /** An immediate close would leave the user in doubt about every request in flight. */
+  private void drainConnection(String reason) {
+    draining = true;
+    connection.logClose(reason);
+    connection.send(
+        Envelope.newBuilder().setCloseReason(reason).setCallId(maxDeliveredCallId + 1).build());
+    runtime.schedule(DRAIN_DURATION, connection::close);
   }
 
   /** Tells the peer the {@code reason}, in the frame type that it expects, and closes. */

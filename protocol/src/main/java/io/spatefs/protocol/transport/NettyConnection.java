@@ -163,6 +163,11 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
   }
 
   @Override
+  public boolean isAuthenticated() {
+    return principal != null;
+  }
+
+  @Override
   public boolean hasValidCredentials() {
     return reader.hasValidCredentials();
   }
@@ -200,9 +205,13 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
   /** Closes the connection for a {@code reason} that an operator should see. */
   void abort(String reason) {
     if (!closed) {
-      connections.logWarning("Closing the connection with " + remoteAddress + ": " + reason);
+      logClose(reason);
       discard();
     }
+  }
+
+  void logClose(String reason) {
+    connections.logWarning("Closing the connection with " + remoteAddress + ": " + reason);
   }
 
   /** Closes the connection and drops unsent frames. */

@@ -160,9 +160,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
-  public void setMedianWallClock(long micros) {
+  public void setMedianWallClock(long micros, long marginMicros) {
     if (!isolated) {
-      ExpiryClock.synchronize(micros);
+      ExpiryClock.synchronize(micros, marginMicros);
     }
   }
 
@@ -252,6 +252,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** Returns what this runtime currently authenticates with. */
   public Credentials getCredentials() {
     return credentials.get();
+  }
+
+  boolean hasRecentCredentials() {
+    return credentials.isRecent();
   }
 
   /** Returns a view of this runtime whose outbound connections authenticate by {@code identity}. */

@@ -27,9 +27,12 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthenticationTest extends TransportFixture {
   @BeforeEach
@@ -114,6 +117,22 @@ class AuthenticationTest extends TransportFixture {
   }
 
   @Test
+  void judgesOnlyTheTokensOnWhichTwoClocksAgree() throws InterruptedException {
+    try {
+      server.setMedianWallClock(server.getWallClockMicros(), TimeUnit.DAYS.toMicros(1));
+      connect(secret.issueToken("ada", List.of(), false, Duration.ofDays(2))).assertEchoes(REQUEST);
+      connect(secret.issueToken("ada", List.of(), false, Duration.ofHours(-1)))
+          .assertRefused("the token expired");
+      TestClient disputed = connect(issueToken());
+      disputed.assertCloses();
+      assertThat(disputed.connection.getRefusal()).isNull();
+      assertThat(accepted).hasSize(1);
+    } finally {
+      server.setMedianWallClock(server.getWallClockMicros());
+    }
+  }
+
+  @Test
   void closesOnlyTheConnectionOfARevokedToken() throws InterruptedException {
     Token token = issueToken();
     TestClient revoked = connect(token);
@@ -123,6 +142,53 @@ class AuthenticationTest extends TransportFixture {
     revoked.assertCloses();
     connect(token).assertRefused("has been revoked");
     other.assertEchoes(REQUEST);
+  }
+
+  @Test
+  void namesTheFirstIgnoredCallBeforeClosingForARevokedToken() throws InterruptedException {
+    Token token = issueToken();
+    TestClient client = connect(token);
+    client.assertEchoes(REQUEST);
+    secret.revokeToken(token.getClaims().getId()).write(getSecretFile());
+
+    assertThat(client.received.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .extracting(Envelope::getCallId)
+        .isEqualTo(REQUEST.getCallId() + 1);
+    client.connection.send(REQUEST);
+    client.assertCloses();
+    assertThat(client.received).isEmpty();
+    assertThat(client.connection.isAuthenticated()).isTrue();
+    TestClient refused = connect(token);
+    refused.assertRefused("has been revoked");
+    assertThat(refused.connection.isAuthenticated()).isFalse();
+  }
+
+  /** A blocked loop reloads nothing, like a stopped process. */
+  @ParameterizedTest(name = "monotonicClockStops={0}")
+  @ValueSource(booleans = {false, true})
+  void tokenThatIsRevokedDuringAPauseIsInvalidAtItsEnd(boolean monotonicClockStops)
+      throws InterruptedException {
+    Token token = issueToken();
+    connect(token).assertEchoes(REQUEST);
+    waitForReload(server);
+    try {
+      assertThat(
+              server.callAndWait(
+                  () -> {
+                    secret.revokeToken(token.getClaims().getId()).write(getSecretFile());
+                    if (monotonicClockStops) {
+                      server.setMedianWallClock(server.getWallClockMicros() + 3_000_000);
+                    } else {
+                      new CompletableFuture<Boolean>()
+                          .completeOnTimeout(true, 2_100, TimeUnit.MILLISECONDS)
+                          .join();
+                    }
+                    return accepted.element().hasValidCredentials();
+                  }))
+          .isFalse();
+    } finally {
+      server.setMedianWallClock(server.getWallClockMicros());
+    }
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class SimulatedProcess implements EventLoop {
   private List<Runnable> inputs = new ArrayList<>();
   private long wallOriginMicros = START_MICROS;
   private long medianWallClockMicros;
+  private long medianMarginMicros;
   private double clockRate;
   private double reportedUtilization;
   private long stoppedClockNanos;
@@ -119,8 +120,14 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   @Override
-  public void setMedianWallClock(long micros) {
+  public void setMedianWallClock(long micros, long marginMicros) {
     medianWallClockMicros = micros;
+    medianMarginMicros = marginMicros;
+  }
+
+  /** Returns the time after which a token must expire to be accepted, or 0. */
+  public long getMaxMedianMicros() {
+    return medianWallClockMicros + medianMarginMicros;
   }
 
   /** Returns the last time that was set for the expiry of tokens, or 0. */

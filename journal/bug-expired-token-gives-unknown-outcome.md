@@ -1,0 +1,11 @@
+# A mutation with an expired token had an unknown outcome
+
+**Found by** the mount's tests under load, as `EIO` instead of `EACCES`.
+
+**Cause.** The client took every unanswered attempt for one that may have run. That included an attempt that still waited for its connection's handshake when the refusal ended the call, and one that crossed the server's close.
+
+**Fix.** An attempt whose connection closes before its handshake has completed had no effect. A refusal closes such connections, and leaves a call alone while an accepted attempt may still be answered. A server no longer closes a user's connection at once: it names the first call id that it ignores, and answers the earlier ones for another 500 ms.
+
+**Cost.** The close comes 500 ms later; no request is accepted meanwhile. An attempt that a server received and did not answer in time stays in doubt, as it must.
+
+**Tests.** `SessionTest.mutationThatCrossesTheCloseForAnExpiredTokenIsRefused`, `mutationThatWaitsForAHandshakeWithAnExpiredTokenIsRefused` and `AuthenticationTest.namesTheFirstIgnoredCallBeforeClosingForARevokedToken`, seen failing before.
