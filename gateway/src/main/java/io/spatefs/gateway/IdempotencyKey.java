@@ -42,12 +42,8 @@ record IdempotencyKey(long sessionId, long timestampMicros) {
         TimeUnit.SECONDS.toMicros(Long.parseLong(matcher.group(1))));
   }
 
-  /** Refuses a time in the future. The gateway's own clock may be wrong, so it refuses nothing. */
+  /** Refuses a time in the future. The gateway's own clock may be wrong, so it decides nothing. */
   void requireNotInFuture(SpateClient client) throws SpateException {
-    if (timestampMicros
-        <= TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + MAX_CLOCK_LEAD_MICROS) {
-      return;
-    }
     long serviceMicros = client.execute(Requests.stat(SpatePath.ROOT)).getTimestampMicros();
     if (timestampMicros > serviceMicros + MAX_CLOCK_LEAD_MICROS) {
       throw new IllegalArgumentException(
