@@ -91,6 +91,20 @@ class ClusterCommandIT {
     runCluster("up").requireOutput();
     assertThat(Cli.run(cluster, "fs", "ls").requireOutput()).isEqualTo("kept\n");
     assertThat(listSharedPaths()).containsExactlyInAnyOrderElementsOf(SHARED_PATHS);
+
+    assertNewNamenodeGetsChangedStoreAddresses();
+  }
+
+  private void assertNewNamenodeGetsChangedStoreAddresses() throws IOException {
+    String addresses = cluster.loadSettings().getAddresses(Setting.STORE_ADDRESSES).getLast();
+    runShell(
+        "sed -i 's/^store.addresses=.*/store.addresses=" + addresses + "/' cluster.properties");
+    cluster.findNamenodes().forEach(ProcessHandle::destroyForcibly);
+    Cli.run(cluster, "fs", "touch", "/later").requireOutput();
+    assertThat(
+            Settings.load(cluster.getDirectory().resolve("invoker-0/namenode.properties"))
+                .getString(Setting.STORE_ADDRESSES))
+        .isEqualTo(addresses);
   }
 
   /** Returns what other users have any permission on, without the content directory's entries. */

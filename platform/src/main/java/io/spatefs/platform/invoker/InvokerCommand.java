@@ -1,6 +1,7 @@
 package io.spatefs.platform.invoker;
 
 import io.spatefs.protocol.config.ConfigOptions;
+import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +45,17 @@ public final class InvokerCommand implements Callable<Integer> {
     NamenodeCommand command =
         new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
-        Invoker invoker = new Invoker(runtime, runtime, settings, address, directory, command)) {
+        Invoker invoker =
+            new Invoker(
+                runtime,
+                runtime,
+                settings,
+                address,
+                directory,
+                (request, instanceAddress) -> {
+                  updateStoreAddresses(settings, configFile);
+                  return command.buildArguments(request, instanceAddress);
+                })) {
       // A copy, because it includes the --set overrides.
       settings.store(configFile);
       runtime.runAndWait(invoker::start);
@@ -52,6 +64,19 @@ public final class InvokerCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** The store's nodes may all have been replaced since this process read its configuration. */
+  private void updateStoreAddresses(Settings settings, Path namenodeConfigFile) {
+    try {
+      String addresses = config.loadSettings().getString(Setting.STORE_ADDRESSES);
+      if (!addresses.equals(Settings.load(namenodeConfigFile).getString(Setting.STORE_ADDRESSES))) {
+        settings.with(Setting.STORE_ADDRESSES, addresses).store(namenodeConfigFile);
+      }
+    } catch (ConfigurationException | IOException e) {
+      LoggerFactory.getLogger(InvokerCommand.class)
+          .warn("Keeping the previous store.addresses: {}", e.getMessage());
+    }
   }
 
   /** Version 0.1.0 left these readable. Their directories may hold other programs' files. */
