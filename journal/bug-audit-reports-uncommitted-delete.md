@@ -10,4 +10,4 @@
 
 **Cost.** Twice the lines for successful mutations.
 
-**Tests.** Four new cases of `AuditLogIT`, each seen failing before. The exemption for uploads and the status of unapplied publications have no test of their own. Each script passed 3 of 3 runs.
+**Tests.** Four new cases of `AuditLogIT`, each seen failing before. `logsOnlyAnUploadUnderAnotherNameOfItsDirectory` and `AuditFileTest.onlyAnAppliedPublicationIsOk` were added later, and fail with their fixes reverted. Each script passed 3 of 3 runs.

@@ -12,4 +12,4 @@
 
 **Cost.** Fleets with more instances than cores grow only while they have no queue.
 
-**Tests.** `AutoscalerTest.rateDoesNotGrowAFleetThatAlreadyWaitsForItsCores`, `growthPastTheCoresWaitsForTheStartingInstances` and `fleetWithALongDelayShrinksToTheCoreCount`, seen failing before. The threshold of 50 ms has no test of its own. The script then passed 4 of 4 runs.
+**Tests.** `AutoscalerTest.rateDoesNotGrowAFleetThatAlreadyWaitsForItsCores`, `growthPastTheCoresWaitsForTheStartingInstances` and `fleetWithALongDelayShrinksToTheCoreCount`, seen failing before. `FleetControllerTest.longLeaseDoesNotHideStarvation` fails without the threshold of 50 ms. The script then passed 4 of 4 runs.

@@ -6,11 +6,11 @@
 |---|---|
 | An invoker with a hung disk keeps its queued starts | Shown by `InvokerTest`, and fixed |
 | A lost invoker's drained instances use the allowance for replacements | Shown by `FleetTest`, and fixed: they exit |
-| The sort by expiry can throw when a lifetime ends during it | Read, and fixed without a test |
-| Failed starts leave logs and temporary records | Read, and fixed without a test |
-| A capacity below the running count stops replacements | Read, and fixed without a test |
+| The sort by expiry can throw when a lifetime ends during it | Fixed. `FleetControllerTest.lifetimesMayEndDuringAResize` throws without the fix |
+| Failed starts leave logs and temporary records | Fixed. `InvokerTest.failedStartsLeaveABoundedNumberOfFiles` fails without the fix |
+| A capacity below the running count stops replacements | Fixed. `FleetTest.instancesAreReplacedAfterTheCapacityFallsBelowTheirCount` fails without the fix |
 | SIGTERM does not end suspended spares | The manual now says SIGKILL |
-| An invoker gives new namenodes its old `store.addresses` | Read: true, like any setting. The manual now says to restart it |
+| An invoker gives new namenodes its old `store.addresses` | [Fixed](bug-invoker-passes-old-store-addresses.md) |
 | A restarted coordinator takes a suspended spare's age for 0 | Read: true. The spare reports its uptime when it resumes, and is then replaced. Not changed |
 | A frozen invoker runs timed-out starts, and a restarting one's silent processes are not counted | Read: the fleet can exceed its maximum until the excess is drained. No answer depends on it. Not changed |
 | A fleet of one on `invoker.capacity=1` is never replaced | Read: true, because that would need an outage. `replace-instances` fails at its timeout |

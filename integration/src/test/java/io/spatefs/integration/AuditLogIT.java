@@ -3,6 +3,7 @@ package io.spatefs.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -13,8 +14,11 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.ActingUser;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryHandle;
+import io.spatefs.protocol.wire.EntryLocator;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -116,6 +120,33 @@ class AuditLogIT {
               .addHandles(handle.toBuilder().setInodePartition(partition)));
     }
     assertThat(readLines(root, "SET_ATTRIBUTES"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("former_path"));
+  }
+
+  @Test
+  void logsOnlyAnUploadUnderAnotherNameOfItsDirectory() throws IOException {
+    String root = SharedCluster.createDirectory();
+    try (SpateClient client = SharedCluster.connect();
+        FileContents contents = new FileContents(client, SharedCluster.get().loadSettings())) {
+      contents.upload(
+          Requests.create(SpatePath.parse(root + "/uploaded"), 0644, false),
+          new ByteArrayInputStream(new byte[1]));
+      Attributes parent = client.stat(root);
+      contents
+          .openForWrite(
+              Requests.openForWrite(SpatePath.parse(root + "/other"), false)
+                  .setExpectedId(client.stat(root + "/uploaded").getId())
+                  .setLocator(
+                      EntryLocator.newBuilder()
+                          .setPartition(parent.getChildPartition())
+                          .setDirectoryId(parent.getId())
+                          .setName(ByteString.copyFromUtf8("uploaded"))))
+          .close();
+    }
+    assertThat(readCommitLines(root))
+        .anyMatch(line -> line.contains("\"path\":\"" + root + "/uploaded\""));
+    assertThat(readLines(root, "OPEN_FOR_WRITE"))
         .isNotEmpty()
         .allMatch(line -> line.contains("former_path"));
   }

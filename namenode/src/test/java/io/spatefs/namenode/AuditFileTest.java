@@ -10,6 +10,7 @@ import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.CreateRequest;
 import io.spatefs.protocol.wire.NewEntry;
 import io.spatefs.protocol.wire.Status;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditFileTest {
   @Test
@@ -46,5 +49,22 @@ class AuditFileTest {
         .containsExactly(
             "{\"time\":\"1970-01-01T00:00:01Z\",\"user\":\"alice\",\"operation\":\"CREATE\","
                 + "\"path\":\"/a\\nb\",\"status\":\"OK\",\"request_id\":\"ff-7\",\"mode\":\"0640\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"APPLIED, OK", "CONFLICT, CONFLICT", "EXPIRED, EXPIRED", "ABORTED, ABORTED"})
+  void onlyAnAppliedPublicationIsOk(ContentReply.Result result, String expectedStatus) {
+    var event =
+        new AuditLog.Event(
+            1,
+            Principal.SERVER,
+            ClientRequest.getDefaultInstance(),
+            true,
+            ClientReply.newBuilder()
+                .setStatus(Status.OK)
+                .setContent(ContentReply.newBuilder().setResult(result)));
+
+    assertThat(AuditLines.createLine(event, AuditLog.Stage.COMPLETED).path("status").asText())
+        .isEqualTo(expectedStatus);
   }
 }

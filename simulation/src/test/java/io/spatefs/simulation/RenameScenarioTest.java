@@ -82,6 +82,28 @@ class RenameScenarioTest {
   }
 
   @Test
+  void directoryTimeWaitsOnlyForTheResolutionOfAnEntryInDoubt() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
+    SpatePath source = SpatePath.parse("/source");
+    SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    runSuccessfully(scenario.second, createFile(source));
+    long initialMicros =
+        scenario.second.runOperation(Requests.getChildChangeTime(directory)).getChildChangeMicros();
+    var outcome = scenario.startOperation(Requests.rename(source, directory.resolve("f"), false));
+    var resolution =
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasResolve());
+    assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
+
+    long startNanos = scenario.scheduler.getNanos();
+    var time = scenario.startOperation(Requests.getChildChangeTime(directory));
+    scenario.scheduler.runFor(10 * Scheduler.MILLISECOND);
+    resolution.deliverMessage();
+
+    assertThat(time.get().getChildChangeMicros()).isGreaterThan(initialMicros);
+    assertThat(scenario.scheduler.getNanos() - startNanos).isLessThan(20 * Scheduler.MILLISECOND);
+  }
+
+  @Test
   void boundsThePreparesThatAreOutstandingInOnePartition() {
     Scenario scenario =
         new Scenario(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.platform.InvokerPool;
+import io.spatefs.platform.local.FreeAddresses;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.InstanceProcess;
 import io.spatefs.protocol.wire.InstanceSignal;
+import io.spatefs.protocol.wire.StartRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -177,6 +179,32 @@ class InvokerTest {
     assertThat(signalInstance(1, InstanceSignal.RESUME)).isTrue();
     waitUntil(() -> pool.listInstances().stream().noneMatch(InstanceProcess::getSuspended));
     assertThat(statusFile).content().doesNotContain("(stopped)");
+  }
+
+  @Test
+  void failedStartsLeaveABoundedNumberOfFiles() throws IOException {
+    Path instanceDirectory = Files.createDirectory(directory.resolve("instances"));
+    String port = FreeAddresses.findLoopbackAddress().replaceFirst(".*:", "");
+    var processes =
+        new InstanceProcesses(instanceDirectory, createPortRange(port + "-" + port), SLEEP);
+    try {
+      for (long id = 1; id <= 205; id++) {
+        // No record can replace a directory.
+        Path record = instanceDirectory.resolve("namenode-%x-%s.process".formatted(id, port));
+        Files.createDirectory(record);
+        StartRequest request = StartRequest.newBuilder().setInstanceId(id).build();
+        assertThatThrownBy(() -> processes.startProcess(request, () -> {}))
+            .isInstanceOf(IOException.class);
+        Files.delete(record);
+      }
+      processes.removeExitedProcesses();
+    } finally {
+      processes.close();
+    }
+
+    assertThat(instanceDirectory.toFile().list())
+        .hasSize(200)
+        .allMatch(name -> name.endsWith(".log"));
   }
 
   @Test

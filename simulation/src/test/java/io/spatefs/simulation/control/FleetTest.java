@@ -411,6 +411,16 @@ class FleetTest {
   }
 
   @Test
+  void instancesAreReplacedAfterTheCapacityFallsBelowTheirCount() {
+    plane = new ControlPlane(1, SETTINGS.with(Setting.INSTANCE_LIFETIME, "30s"));
+    List<LeaseHolder> original = List.copyOf(plane.holders);
+    plane.capacity = 3;
+
+    plane.assertWithinMillis(60_000, () -> Collections.disjoint(plane.holders, original));
+    plane.assertWithinMillis(10_000, () -> Set.copyOf(plane.listOwnerIds()).size() == 3);
+  }
+
+  @Test
   void expiredDrainingInstanceIsReusedWhenTheOnlyActiveInstanceExits() {
     plane = new ControlPlane(1, ControlPlane.createSettings(3));
     // Under load, draining instances keep partitions for several seconds.
