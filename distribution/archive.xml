@@ -15,6 +15,14 @@
       <outputDirectory>docs</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../journal</directory>
+      <outputDirectory>journal</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../examples</directory>
+      <outputDirectory>examples</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../cli/target/lib/tools</directory>
       <outputDirectory>lib/tools</outputDirectory>
     </fileSet>

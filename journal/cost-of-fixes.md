@@ -16,3 +16,22 @@
 
 No run had a wrong or unfinished operation. The first pair was slow for both; the host withheld 315 core-seconds from its first run.
 The fixes were not timed separately. The coordinators' time points to the renewal that every request now waits for. Nothing was tuned.
+
+## 100 instances
+
+453971e3 and 60ab63ec ran alternately on the same kind of machine, with the default lease of 250 ms:
+
+    spate cluster up --instances 100 --set invoker.capacity=150 --set 'instance.jvm.options=-XX:+UseSerialGC -Xmn16m -XX:TieredStopAtLevel=1'
+    spate bench run pipeline --profile 100-2000:25s,2000:5s       # cold
+    spate bench run pipeline --profile 2000-10000:10s,10000:30s
+
+| Three runs each | 453971e3 | 60ab63ec |
+|---|---|---|
+| Lapsed leases until the end of the cold run, with its setup | 563, 374, 245 | 227, 458, 161 |
+| Ejections until then | 130, 92, 64 | 30, 13, 16 |
+| Lapsed leases in the second run | 3, 0, 0 | 1, 1, 1 |
+| Its worst-window read p99, ms | 2.9, 3.0, 2.9 | 4.9, 7.9, 4.6 |
+| Its worst-window write p99, ms | 15, 14, 15 | 23, 25, 22 |
+| Its coordinators' CPU per operation, µs | 168, 157, 158 | 570, 552, 588 |
+
+No operation was wrong or unfinished. The three coordinators used about 5 cores together. The cause of the one lapse in each run is not known; a resumed spare counts as one.

@@ -3,12 +3,14 @@ package io.spatefs.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -21,6 +23,7 @@ class DistributionIT {
   private static final Pattern TOOL_ENTRY =
       Pattern.compile(
           "^io/spatefs/(bench|chaos|demo|simulation|synthetic)/|GenomicsNames|SyntheticNamespace");
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):#]+)[#)]");
   private static final String NAME = "spate-" + System.getProperty("spate.version");
 
   @TempDir static Path installDirectory;
@@ -43,6 +46,19 @@ class DistributionIT {
                 .filter(command -> command.contains(temporaryDirectory.toString())))
         .isEmpty();
     assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void manualLinksOnlyToFilesOfTheArchive() throws IOException {
+    Path root = installDirectory.resolve(NAME);
+    List<Path> pages = new ArrayList<>(List.of(root.resolve("README.md")));
+    try (Stream<Path> files = Files.list(root.resolve("docs"))) {
+      files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+    }
+    for (Path page : pages) {
+      assertThat(RELATIVE_LINK.matcher(Files.readString(page)).results())
+          .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
+    }
   }
 
   @Test
