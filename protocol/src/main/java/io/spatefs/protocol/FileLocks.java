@@ -17,7 +17,7 @@ public final class FileLocks {
   /** A session that has not been renewed for this long may be ended by anyone. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(15);
 
-  /** How long an announced release makes contenders wait for it. */
+  /** How long a reservation lasts, and a mount waits for the release that a close announces. */
   public static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds the size of an entry. */

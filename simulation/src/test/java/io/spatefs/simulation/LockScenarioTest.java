@@ -25,7 +25,6 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.SimulatedProcess;
-import io.spatefs.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,7 +82,6 @@ class LockScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("a file has one reservation, which an older waiter for another range keeps")
   void keepsFreeRangeForItsLongestWaiter() {
     LockRequest.Builder held = createLock(holderId);
     held.getLockBuilder().setEnd(1);
@@ -100,6 +98,34 @@ class LockScenarioTest {
     assertThat(
             runLockRequest(scenario.second, LockRequests.setLock(handle, repeated)).hasConflict())
         .isTrue();
+  }
+
+  @Test
+  void keepsFreeRangeFromHolderOfAnotherRange() {
+    LockRequest.Builder held = createLock(holderId);
+    held.getLockBuilder().setEnd(1);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, held));
+    LockRequest.Builder waiting = createLock(contenderId).setWaitMicros(5_000_000);
+    waiting.getLockBuilder().setOwnerId(1).setEnd(0);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, waiting));
+    held.getLockBuilder().setEnd(0).setMode(FileLock.Mode.UNLOCKED);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, held));
+
+    assertThat(takeLock(holderId).hasConflict()).isTrue();
+  }
+
+  @Test
+  void announcedReleaseLastsUntilLockIsSetAgain() {
+    takeLock(holderId);
+    LockRequest.Builder announcement = createLock(holderId).setAnnounceRelease(true);
+    announcement.getLockBuilder().setMode(FileLock.Mode.UNLOCKED);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, announcement));
+
+    scenario.scheduler.runFor(FileLocks.RELEASE_TIMEOUT.multipliedBy(3).toNanos());
+    assertThat(takeLock(contenderId).getReleasing()).isTrue();
+
+    takeLock(holderId);
+    assertThat(takeLock(contenderId).getReleasing()).isFalse();
   }
 
   @Test

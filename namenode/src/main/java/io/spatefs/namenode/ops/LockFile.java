@@ -60,7 +60,7 @@ final class LockFile extends ClientOperation {
       boolean granted = validConflicts.isEmpty();
       LockRow.Builder changed =
           LockRow.newBuilder().addAllLocks(changeLocks(transaction, locks, granted));
-      reservations.computeReservation(granted).ifPresent(changed::setReservation);
+      changed.addAllReservations(reservations.computeReservations(granted));
       if (!changed.build().equals(row)) {
         LockRows.putLocks(transaction, location, changed);
       }
@@ -120,7 +120,7 @@ final class LockFile extends ClientOperation {
     Map<Long, EntryRow> overdue = LockRows.findSessions(transaction, conflicts);
     overdue.values().removeIf(session -> !LockRows.isOverdue(transaction, session));
     long minClosingMicros =
-        transaction.getTimeMicros() - TimeUnit.MICROSECONDS.convert(FileLocks.RELEASE_TIMEOUT);
+        transaction.getTimeMicros() - TimeUnit.MICROSECONDS.convert(FileLocks.SESSION_TIMEOUT);
     for (FileLock held : conflicts) {
       if (!overdue.containsKey(held.getSessionId()) && held.getClosingMicros() < minClosingMicros) {
         return LockReply.newBuilder().setConflict(held).build();

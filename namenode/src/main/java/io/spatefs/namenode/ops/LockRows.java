@@ -72,7 +72,7 @@ final class LockRows {
   }
 
   static void putLocks(Transaction transaction, EntryLocation location, LockRow.Builder row) {
-    if (row.getLocksCount() == 0 && !row.hasReservation()) {
+    if (row.getLocksCount() == 0 && row.getReservationsCount() == 0) {
       removeRow(transaction, location);
     } else {
       putRow(transaction, location, EntryRow.newBuilder().setLockRow(row));
