@@ -4,10 +4,12 @@ import concurrent.futures
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
+import resource
 import struct
 
-from mount_fixture import run_tests
+from mount_fixture import require_tracing, run_in_child, run_tests
 from mount_page_cache import PageCacheTest, libc, repeat_in_background
 
 IO_SETUP, IO_GETEVENTS, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 208, 209, 1
@@ -65,6 +67,16 @@ class AppendTest(PageCacheTest):
             list(threads.map(append_records, appenders, (b"a", b"b")))
         self.assertRegex(self.file.read_bytes()[MEBIBYTE // 2 :: MEBIBYTE], b"^(aaa|bbb){6}$")
 
+    def test_synchronous_append_does_not_block_holder_of_kernel_lock(self):
+        def seek_during_appends():
+            with repeat_in_background(*[lambda: os.lseek(seeker, 0, os.SEEK_END)] * 2):
+                for _ in range(20):
+                    os.write(appender, b"!")
+
+        require_tracing()
+        appender, seeker = self.open_appender(os.O_SYNC), self.open_file(self.file, os.O_RDWR)
+        run_in_child(seek_during_appends)
+
     def test_asynchronous_append_keeps_its_order(self):
         expected = b"".join(bytes([index]) * MEBIBYTE for index in range(24))
         write_asynchronously(self.open_appender(os.O_TRUNC), expected)
@@ -99,10 +111,39 @@ class AppendTest(PageCacheTest):
         self.assert_published(b"new bytes12")
 
     def test_noappend_write_is_not_appended(self):
+        require_tracing()
         appender = self.open_appender()
+        os.pwritev(appender, [b"new"], 0, RWF_NOAPPEND)
         os.write(appender, b"!")
-        self.assert_errno(errno.EOPNOTSUPP, os.pwritev, appender, [b"X"], 0, RWF_NOAPPEND)
-        self.assertEqual(self.file.read_bytes(), b"old bytes!")
+        os.pwritev(appender, [b"-"], 3, RWF_NOAPPEND)
+        os.fsync(appender)
+        self.assert_published(b"new-bytes!")
+
+    def test_rwf_append_keeps_other_append(self):
+        require_tracing()
+        for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY) + self.open_on_both_mounts():
+            os.pwritev(descriptor, [b"!"], 0, os.RWF_APPEND | os.RWF_DSYNC)
+        self.assert_published(b"old bytes!!!!")
+
+    def test_direct_synchronous_append_is_published_once(self):
+        require_tracing()
+        appender = self.open_appender()
+        for buffers in [b"a" * 4 * MEBIBYTE], [b"a"] * 1024, [b"a" * 5000] * 600:
+            os.ftruncate(appender, 0)
+            sizes = {0}
+            with repeat_in_background(lambda: sizes.add((self.second / "f").stat().st_size)):
+                byte_count = os.pwritev(appender, buffers, 0, os.RWF_DSYNC)
+                self.assertEqual((self.second / "f").stat().st_size, sum(map(len, buffers)))
+            self.assertLessEqual(sizes, {0, byte_count})
+
+    def test_synchronous_append_that_ends_at_size_limit_is_published(self):
+        def append_bytes():
+            resource.setrlimit(resource.RLIMIT_FSIZE, (MEBIBYTE, MEBIBYTE))
+            record = mmap.mmap(-1, 2 * MEBIBYTE)
+            self.assertEqual(os.pwritev(self.open_appender(os.O_TRUNC), [record], 0, os.RWF_DSYNC), MEBIBYTE)
+            self.assertEqual((self.second / "f").stat().st_size, MEBIBYTE)
+
+        run_in_child(append_bytes)
 
     def test_appends_succeed_during_truncating_opens(self):
         appender = self.open_appender()

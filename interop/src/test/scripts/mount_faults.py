@@ -59,15 +59,16 @@ os.close(descriptor)
 print(byte_count)
 """
 
-# After its input, it reads a file that its lock protects, and the locked file.
+# After its input, it reads two files that its lock protects, and the locked file.
 READER = """
 import errno, fcntl, os, sys
 os.chdir(sys.argv[1])
 lock = os.open("lock-1", os.O_RDONLY | os.O_CREAT)
+writable = os.open("table", os.O_RDWR | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_SH)
 print(flush=True)
 input()
-for read_file in lambda: os.read(os.open("f", os.O_RDONLY), 9), lambda: os.read(lock, 9):
+for read_file in lambda: os.read(os.open("f", os.O_RDONLY), 9), lambda: os.read(writable, 9), lambda: os.read(lock, 9):
     try:
         print(read_file())
     except OSError as error:
@@ -151,7 +152,7 @@ class FaultTest(MountTest):
             with pause_processes(sys.argv[3]):
                 for name in "lock-0", "lock-1":
                     subprocess.run(["flock", self.second / name, "true"], check=True)
-                for name in "f", "lock-1", "ledger":
+                for name in "f", "lock-1", "ledger", "table":
                     (self.second / name).write_bytes(b"new bytes")
             child_of_holder.communicate(b"\n")
             parent_of_holder.communicate(b"\n")
@@ -161,9 +162,27 @@ class FaultTest(MountTest):
                 (self.first / "lock-1").read_bytes()
             self.assertEqual(
                 [*((self.second / name).read_bytes() for name in ("f", "ledger")), reader.communicate(b"\n")[0]],
-                [b"new bytes", b"new bytes", b"EIO\nEIO\n"],
+                [b"new bytes", b"new bytes", b"EIO\n" * 3],
             )
             self.assertEqual(byte_count, b"%d" % (self.second / "output").stat().st_size)
+
+    def test_nonblocking_lock_waits_for_slow_release(self):
+        holder = os.open(self.file, os.O_RDONLY)
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        # The release must publish these stores first, so the mount is paused before its unlock.
+        output = self.enterContext(open(self.first / "output", "w+b"))
+        output.truncate(1 << 22)
+        self.enterContext(mmap.mmap(output.fileno(), 0)).write(b"!" * (1 << 22))
+        # It starts first, since a child would close the inherited descriptors on the paused mount.
+        command = ["sh", "-c", 'echo; read line; flock --nonblock "$0" true', self.second / "f"]
+        contender = self.enterContext(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        contender.stdout.readline()
+        os.close(holder)
+        with pause_processes(sys.argv[3]):
+            contender.stdin.close()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                contender.wait(2)
+        self.assertEqual(contender.wait(), 0)
 
     def test_killed_process_ends_during_outage(self):
         command = [sys.executable, "-c", WRITER, self.file]

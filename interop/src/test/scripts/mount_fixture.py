@@ -28,6 +28,11 @@ def is_mount_shared():
     return any(fields[1] == mount_point and "allow_other" in fields[3] for fields in mounts)
 
 
+def require_tracing():
+    if os.getresuid()[2] != ROOT:
+        raise unittest.SkipTest("Yama may hide the arguments of system calls from a mount that is not root's")
+
+
 def set_identity(uid, gid, groups):
     """The saved uid stays 0, so that the process can switch again. An executed program cannot."""
     os.seteuid(ROOT)

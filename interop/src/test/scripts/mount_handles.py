@@ -7,7 +7,8 @@ import mmap
 import os
 import pathlib
 
-from mount_fixture import MountTest, run_as_mount_owner, run_tests
+from mount_fixture import MountTest, require_tracing, run_as_mount_owner, run_tests
+from mount_page_cache import repeat_in_background
 
 
 class HandleTest(MountTest):
@@ -74,6 +75,34 @@ class HandleTest(MountTest):
         (self.second / "work/task").rename(self.second / "done/task")
         (self.first / "done/task").rename(self.first / "archive/task")
         self.assertEqual(os.listdir(self.second / "archive"), ["task"])
+
+    def test_held_moved_directory_can_be_renamed(self):
+        require_tracing()
+        for name in "work/task", "done", "archive":
+            (self.first / name).mkdir(parents=True)
+        descriptor = self.open_descriptor(self.first / "work/task")
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task").rename(self.first / "archive/task")
+        os.rename(f"{self.first}/archive/task/", self.first / "work/next")
+        os.mkdir("d", dir_fd=descriptor)
+        self.assertEqual([os.listdir(mount / "work/next") for mount in (self.first, self.second)], [["d"], ["d"]])
+
+    def test_getcwd_succeeds_during_lookup_of_new_name(self):
+        self.enter_directory("0/a")
+        for index in range(5):
+            (self.second / f"{index + 1}").mkdir()
+            (self.second / f"{index}/a").rename(self.second / f"{index + 1}/a")
+            with repeat_in_background(os.getcwd):
+                (self.first / f"{index + 1}/a").stat()
+
+    def test_path_over_limit_gives_enametoolong(self):
+        name = "x" * 255
+        self.enter_directory("a")
+        with self.assertRaises(OSError) as raised:
+            for _ in range(65):
+                os.mkdir(name)
+                os.chdir(name)
+        self.assertEqual(raised.exception.errno, errno.ENAMETOOLONG)
 
     def test_first_listing_of_descriptor_is_current(self):
         descriptor = self.open_descriptor(self.first)

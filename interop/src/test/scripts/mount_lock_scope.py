@@ -1,5 +1,6 @@
 """The files, mappings and processes that a lock covers."""
 
+import concurrent.futures
 import ctypes
 import errno
 import fcntl
@@ -7,7 +8,7 @@ import mmap
 import os
 import time
 
-from mount_fixture import BOB, ROOT, run_as, run_in_child, run_tests
+from mount_fixture import BOB, ROOT, TIMEOUT_SECONDS, run_as, run_in_child, run_tests
 from mount_page_cache import PageCacheTest, libc, map_shared, repeat_in_background
 
 PR_SET_NAME = 15
@@ -96,6 +97,18 @@ class LockScopeTest(PageCacheTest):
             self.assert_errno(errno.ENOLCK, fcntl.lockf, remote, fcntl.LOCK_SH, 1)
             fcntl.lockf(local, fcntl.LOCK_UN)
             fcntl.lockf(remote, fcntl.LOCK_SH, 1)
+
+    def test_lmdb_environment_is_created_by_one_mount(self):
+        local, remote = self.open_on_both_mounts("data-lock", os.O_RDWR | os.O_CREAT)
+        fcntl.lockf(local, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
+        self.assert_errno(errno.EAGAIN, fcntl.lockf, remote, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            waiter = threads.submit(fcntl.lockf, remote, fcntl.LOCK_SH, 1)
+            os.ftruncate(local, 8192)
+            fcntl.lockf(local, fcntl.LOCK_SH, 1)
+            concurrent.futures.wait([waiter], TIMEOUT_SECONDS)
+            fcntl.lockf(local, fcntl.LOCK_UN)
+        self.assert_errno(errno.ENOLCK, waiter.result)
 
 
 if __name__ == "__main__":

@@ -108,6 +108,16 @@ class OpenFileTest(MountTest):
         with open(f"/proc/self/fd/{descriptor}", "rb") as reader:
             self.assertEqual(reader.read(), b"old bytes" + b"!" * 10)
 
+    def test_file_deleted_by_other_mount_keeps_writes_for_path_descriptor(self):
+        descriptor = os.open(self.file, os.O_PATH)
+        self.addCleanup(os.close, descriptor)
+        (self.second / "f").unlink()
+        for _ in range(10):
+            with open(f"/proc/self/fd/{descriptor}", "ab") as writer:
+                writer.write(b"!")
+        with open(f"/proc/self/fd/{descriptor}", "rb") as reader:
+            self.assertEqual(reader.read(), b"old bytes" + b"!" * 10)
+
     def test_holes(self):
         mebibyte, keep_size_and_punch_hole = 1 << 20, 3
         with open(self.file, "wb", buffering=0) as file:

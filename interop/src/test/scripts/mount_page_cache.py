@@ -9,7 +9,7 @@ import os
 import tempfile
 import threading
 
-from mount_fixture import MountTest, run_tests
+from mount_fixture import MountTest, require_tracing, run_tests
 
 PAGE_BYTES = 4096
 
@@ -28,6 +28,11 @@ def map_shared(descriptor, length):
         yield memoryview((ctypes.c_char * length).from_address(address)).cast("B")
     finally:
         libc.munmap(address, length)
+
+
+def disable_readahead(mapping):
+    """A direct read then pins the first pages long before it sends its request."""
+    assert libc.madvise(ctypes.byref(ctypes.c_char.from_buffer(mapping)), len(mapping), mmap.MADV_RANDOM) == 0
 
 
 @contextlib.contextmanager
@@ -147,6 +152,35 @@ class MappingTest(PageCacheTest):
         with map_shared(self.open_file(self.file, os.O_RDWR), 3) as mapping:
             mapping[:] = b"old"
         self.assertGreater(self.file.stat().st_mtime, 1)
+
+    def test_direct_read_into_mapping_survives_invalidation(self):
+        require_tracing()
+        row = os.urandom(300 * PAGE_BYTES)
+        (self.first / "input").write_bytes(b"-" + row)
+        output = self.open_file(self.file, os.O_RDWR)
+        for flags in os.O_RDONLY | os.O_DIRECT, os.O_RDWR | os.O_APPEND:
+            source = self.open_file(self.first / "input", flags)
+            os.ftruncate(output, 0)
+            os.ftruncate(output, 2 * len(row))
+            with map_shared(output, 2 * len(row)) as mapping:
+                disable_readahead(mapping)
+                mapping[:3] = b"old"
+                with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
+                    os.preadv(source, [mapping[: len(row)]], 1)
+                    os.readv(source, [bytearray(1), mapping[len(row) : -10], mapping[-10:]])
+                self.assertTrue(mapping == row * 2)
+            os.fsync(output)
+            self.assertEqual((self.second / "f").read_bytes().count(row), 2)
+
+    def test_store_after_open_or_sync_replaces_other_write(self):
+        descriptor, other = self.open_on_both_mounts()
+        with map_shared(descriptor, 3) as mapping:
+            for _ in range(3):
+                os.pwrite(other, b"new", 0)
+                os.fsync(other)
+                mapping[:] = b"old"
+                os.fsync(descriptor)
+                self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
 
     def test_appending_descriptor_can_be_mapped(self):
         with open(self.file, "a+b", buffering=0) as file, map_shared(file.fileno(), 3) as mapping:

@@ -14,7 +14,7 @@ import sys
 import tempfile
 import time
 
-from mount_appends import MEBIBYTE, UNMAPPED_ADDRESS, submit_write
+from mount_appends import MEBIBYTE, RWF_NOAPPEND, UNMAPPED_ADDRESS, submit_write
 from mount_fixture import ADA, ROOT, run_as, run_tests
 from mount_page_cache import PageCacheTest, repeat_in_background
 
@@ -33,6 +33,11 @@ class ThirdMountTest(PageCacheTest):
         self.assertRegex(self.mount.stdout.readline(), b"^mounted at ")
         self.addCleanup(subprocess.run, ["umount", "--lazy", mount_point], check=True)
         return pathlib.Path(mount_point, self.first.name)
+
+    def start_mount_in_pid_namespace(self):
+        # The file of performance data is named by the pid, which other namespaces have too.
+        prefix = ["unshare", "--pid", "--fork", "--kill-child"]
+        return self.start_mount(prefix=prefix, java_options="-XX:-UsePerfData")
 
     def issue_mount_token(self, *options):
         """Returns the option of a mount that selects the new token."""
@@ -67,14 +72,13 @@ class SpecialMountTest(ThirdMountTest):
             self.wait_until(lambda: not (home / "work").exists())
 
     def test_serves_appender_outside_pid_namespace(self):
-        # The file of performance data is named by the pid, which other namespaces have too.
-        prefix = ["unshare", "--pid", "--fork", "--kill-child"]
-        directory = self.start_mount(prefix=prefix, java_options="-XX:-UsePerfData")
+        directory = self.start_mount_in_pid_namespace()
         appender = self.open_file(directory / "f", os.O_WRONLY | os.O_APPEND | os.O_TRUNC)
         with repeat_in_background(lambda: os.writev(appender, [b"a"] * 1001)):
             for _ in range(20):
                 os.fstat(appender)
                 self.assertEqual(self.file.stat().st_size % 1001, 0)
+        self.assert_errno(errno.EOPNOTSUPP, os.pwritev, appender, [b"X"], 0, RWF_NOAPPEND)
         for _ in range(2):
             os.ftruncate(appender, 0)
             self.file.write_bytes(b"other")

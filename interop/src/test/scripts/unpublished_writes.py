@@ -86,16 +86,24 @@ class UnpublishedWritesTest(MountTest):
         self.addCleanup(os.close, directory)
         self.addCleanup(os.close, reader)
         self.assertEqual(os.pread(reader, 3, 0), b"old")
+        # The opener exits, and its child reads after the end of its input.
+        (self.first / "inherited").write_bytes(b"old")
+        script = 'exec 3< "$0" 4<&0; (cat <&4; dd bs=3 count=1 status=none <&3) &'
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        daemon = self.enterContext(subprocess.Popen(["sh", "-c", script, self.first / "inherited"], **pipes))
+        daemon.wait()
         with open(self.file, "r+b", buffering=0) as file, open(other, "r+b", buffering=0) as truncated:
+            self.assertEqual(os.pread(truncated.fileno(), 3, 0), b"old")
             self.wait_until(lambda: not try_call(os.fstat, file.fileno()))
             with self.subTest("directory attributes"):
                 self.assert_errno(errno.EACCES, os.fstat, directory)
             with self.subTest("cached pages"):
                 self.wait_until(lambda: not try_call(os.pread, reader, 3, 0))
-            # The first mutation can go to an idle connection, whose closing leaves its outcome unknown.
-            with self.assertRaises(OSError) as raised:
-                os.ftruncate(truncated.fileno(), 0)
-            self.assertIn(raised.exception.errno, (errno.EACCES, errno.EIO))
+            with self.subTest("cached pages of an O_RDWR descriptor"):
+                self.wait_until(lambda: not try_call(os.pread, truncated.fileno(), 3, 0))
+            with self.subTest("inherited descriptor"):
+                self.assertEqual(daemon.communicate()[0], b"")
+            self.assert_errno(errno.EACCES, os.ftruncate, truncated.fileno(), 0)
             file.write(b"new")
             self.assert_errno(errno.EACCES, os.fsync, file)
             with run_as(ROOT):
@@ -169,6 +177,15 @@ class UnpublishedWritesTest(MountTest):
                 os.pwrite(file.fileno(), b"+", 9)
             self.assertEqual(self.file.read_bytes(), b"old bytes+")
             os.truncate(self.file, 9)
+
+    def test_full_disk_fails_descriptor_of_partial_synchronous_append(self):
+        with open(self.file, "ab", buffering=0) as log:
+            with fill_disk():
+                # The count omits only the last request, whose publication fails.
+                self.assertEqual(os.pwritev(log.fileno(), [b"!"] * 300, 0, os.RWF_DSYNC), 256)
+            self.assert_errno(errno.ENOSPC, os.fsync, log)
+            self.assert_errno(errno.ENOSPC, log.close)
+        self.assertEqual(self.file.read_bytes(), b"old bytes")
 
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:

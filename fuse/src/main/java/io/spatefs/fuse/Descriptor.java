@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ final class Descriptor {
 
   volatile boolean executing;
 
-  /** It was opened with O_APPEND. */
+  /** It was opened with O_APPEND, or has appended. */
   volatile boolean appending;
 
   /** It appends or only writes, as the writer of a log does. */
@@ -73,8 +74,9 @@ final class Descriptor {
    * Returns whether a read must refresh the file first. Running programs and their libraries, which
    * are mapped and closed, are exempt, because a failed read would kill them with SIGBUS.
    */
-  boolean needsRefresh() {
-    return hasOldSnapshot() && !executing && !isClosed();
+  boolean needsRefresh(LongPredicate heldInodes) {
+    // A FLUSH alone does not tell, because a duplicate or a child's copy causes one too.
+    return hasOldSnapshot() && !executing && (!flushed || heldInodes.test(inode.getId()));
   }
 
   boolean hasOldSnapshot() {
@@ -84,11 +86,9 @@ final class Descriptor {
             > MAX_SNAPSHOT_AGE.toNanos();
   }
 
-  /** A FLUSH alone does not tell, because a duplicate or a child's copy causes one too. */
-  private boolean isClosed() {
-    return flushed
-        && Lineage.getRecent(opener.thread()).descriptors().get().stream()
-            .noneMatch(held -> held.entryId() == inode.getId());
+  /** A writable shared mapping needs O_RDWR. */
+  boolean isMappable() {
+    return readable && writable;
   }
 
   boolean hasSameUser(Descriptor other) {

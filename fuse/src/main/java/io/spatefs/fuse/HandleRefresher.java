@@ -46,6 +46,10 @@ record HandleRefresher(MountState mount, ProcessHandles processes) {
         });
     scheduleTask(
         timer,
+        WORKING_DIRECTORY_INTERVAL,
+        () -> mount.openFiles.deletedFiles.closeUnusedFiles(processes));
+    scheduleTask(
+        timer,
         // A cached name leads to a held directory until its move is found.
         mount.nameCaching ? WORKING_DIRECTORY_INTERVAL : DESCRIPTOR_INTERVAL,
         () -> {

@@ -19,9 +19,12 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,6 +53,11 @@ final class InodeTable {
   /** The name under which the kernel last received each directory. */
   private final BiMap<Long, Link> kernelLinks = HashBiMap.create();
 
+  /** Second node ids of directories. They are negative, unlike entry ids, and have one lookup. */
+  private final Map<Long, Inode> aliases = new HashMap<>();
+
+  private long lastAlias = Long.MIN_VALUE;
+
   /** The number of renames and removals that were recorded. */
   private long version;
 
@@ -59,7 +67,7 @@ final class InodeTable {
   }
 
   synchronized Inode getInode(long id) {
-    return requireNonNull(inodes.get(id));
+    return requireNonNull(id < 0 ? aliases.get(id) : inodes.get(id));
   }
 
   synchronized @Nullable Inode findInode(long id) {
@@ -88,6 +96,25 @@ final class InodeTable {
       inode.setUnlinked(false);
     }
     return inode;
+  }
+
+  /** Returns whether the kernel may have the directory {@code id} under another parent. */
+  synchronized boolean isKnownElsewhere(long id, Link link) {
+    Inode inode = inodes.get(id);
+    Link known = kernelLinks.get(id);
+    return inode != null
+        && inode.isDirectory()
+        && (known == null || known.parent().getId() != link.parent().getId());
+  }
+
+  /** Returns a new node id for {@code directory}, whose entry in the kernel stays where it is. */
+  synchronized OptionalLong addAlias(Inode directory) {
+    if (!retainIfKnown(directory)) {
+      return OptionalLong.empty();
+    }
+    aliases.put(++lastAlias, directory);
+    reportStaleName(directory);
+    return OptionalLong.of(lastAlias);
   }
 
   /** Counts a descriptor as a lookup, because a forget request can overtake its release. */
@@ -130,7 +157,7 @@ final class InodeTable {
 
   void forgetLookups(long id, long count) {
     Inode inode = getInode(id);
-    if (subtractLookups(inode, count) && inode.removedLocally) {
+    if (subtractLookups(id, inode, count) && inode.removedLocally) {
       try {
         inode.closeIfUnused();
       } catch (IOException e) {
@@ -140,7 +167,8 @@ final class InodeTable {
   }
 
   /** Returns whether that has removed {@code inode}. */
-  private synchronized boolean subtractLookups(Inode inode, long count) {
+  private synchronized boolean subtractLookups(long nodeId, Inode inode, long count) {
+    aliases.remove(nodeId);
     inode.lookupCount -= count;
     boolean forgotten = inode.lookupCount <= 0 && inode.link != null;
     if (forgotten) {
@@ -174,11 +202,16 @@ final class InodeTable {
     }
   }
 
-  synchronized void recordRename(FileSnapshot renamed, Link destination) {
+  synchronized void recordRename(FileSnapshot renamed, Link source, Link destination) {
     Inode inode = inodes.get(renamed.attributes().getId());
     if (inode != null) {
       inode.linkVersion = ++version;
-      recordKernelLink(inode, destination);
+      if (!inode.isDirectory() || source.equals(kernelLinks.get(inode.getId()))) {
+        recordKernelLink(inode, destination);
+      } else {
+        // The kernel has moved an alias.
+        kernelLinks.inverse().remove(destination);
+      }
       moveInode(inode, destination, renamed.handle().getNamePartition());
     }
   }

@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -49,6 +51,9 @@ final class LockCallbacks {
 
   /** SQLite maps this file and expects every process that locks it to see the same memory. */
   private static final String SHARED_MEMORY_SUFFIX = "-shm";
+
+  /** Of the lock file with MDB_NOSUBDIR. */
+  private static final String LMDB_SUFFIX = "-lock";
 
   /** The header of LMDB's shared memory. */
   private static final int MIN_LMDB_LOCK_BYTES = 192;
@@ -106,7 +111,7 @@ final class LockCallbacks {
   /** LMDB shares memory as SQLite does, and each of its processes locks the first byte. */
   private boolean isLmdbLockFile(Inode inode) {
     return mount.inodes.hasNameSuffix(inode, "lock.mdb")
-        || (mount.inodes.hasNameSuffix(inode, "-lock")
+        || (mount.inodes.hasNameSuffix(inode, LMDB_SUFFIX)
             && inode.getAttributes().getSize() >= MIN_LMDB_LOCK_BYTES);
   }
 
@@ -116,8 +121,9 @@ final class LockCallbacks {
     private final Caller caller;
     private final Inode inode;
     private final long handle;
-    private final boolean lmdbLock;
-    private final FileLock lock;
+    private final Map<FileLock, Long> closingMicrosByLock = new HashMap<>();
+    private boolean lmdbLock;
+    private FileLock lock;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
 
     private boolean reserving;
@@ -148,6 +154,25 @@ final class LockCallbacks {
                 () ->
                     mount.lockOwners.setLock(
                         request, caller, inode, handle, createRequest().build()));
+        // Another mount may have created the environment since this one opened the empty file.
+        boolean unmarked =
+            !lmdbLock
+                && lock.getMode() == Mode.SHARED
+                && lock.getEnd() == 0
+                && mount.inodes.hasNameSuffix(inode, LMDB_SUFFIX);
+        if (unmarked && reply.hasConflict()) {
+          mount.refreshSnapshot(caller, inode);
+        }
+        if (unmarked && isLmdbLockFile(inode)) {
+          if (!reply.hasConflict()) {
+            FileLock.Builder unlock = lock.toBuilder().setMode(Mode.UNLOCKED);
+            mount.lockOwners.setLock(
+                request, caller, inode, handle, LockRequest.newBuilder().setLock(unlock).build());
+          }
+          lmdbLock = true;
+          lock = lock.toBuilder().setSingleHost(true).build();
+          continue;
+        }
         if (!reply.hasConflict()) {
           request.replySuccess();
           return;
@@ -194,9 +219,7 @@ final class LockCallbacks {
         while (reply.hasConflict()) {
           if (reply.getOverdueSessionIdsCount() > 0) {
             expireSessions(reply, blocking);
-          } else if (blocking
-              || (reply.getReleasing()
-                  && stopwatch.elapsed().compareTo(FileLocks.RELEASE_TIMEOUT) < 0)) {
+          } else if (blocking || isReleasePending(reply)) {
             sleep(
                 initial.getReservationDue()
                     ? RESERVED_POLL_INTERVAL
@@ -214,6 +237,20 @@ final class LockCallbacks {
       } finally {
         waiterPermits.release();
       }
+    }
+
+    /**
+     * A holder that announces a release again was still open during this call. A reservation looks
+     * like such a holder, and is taken or has expired within the timeout.
+     */
+    private boolean isReleasePending(LockReply reply) {
+      FileLock conflict = reply.getConflict();
+      long firstMicros =
+          closingMicrosByLock.computeIfAbsent(
+              conflict.toBuilder().clearClosingMicros().build(), _ -> conflict.getClosingMicros());
+      return reply.getReleasing()
+          && (firstMicros == conflict.getClosingMicros()
+              || stopwatch.elapsed().compareTo(FileLocks.RELEASE_TIMEOUT) < 0);
     }
 
     private void expireSessions(LockReply reply, boolean blocking) throws IOException {

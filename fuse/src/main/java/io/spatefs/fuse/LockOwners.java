@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LockOwners {
   private static final Logger LOGGER = LoggerFactory.getLogger(LockOwners.class);
+
+  private static final int RELEASE_POLL_COUNT = 20;
 
   private final MountState mount;
   private final LockCoherence coherence;
@@ -56,6 +59,7 @@ final class LockOwners {
 
     List<FileLock> locks = List.of();
     boolean removed;
+    final AtomicLong announcementCount = new AtomicLong();
 
     /** The unlocks that wait until the writes under the locks are published. */
     final Deque<Unlock> pendingUnlocks = new ArrayDeque<>();
@@ -123,10 +127,49 @@ final class LockOwners {
       if (owner.key.equals(new Key(descriptor.getLockOwner(), false))) {
         releaseOwner(owner, request.getThread().id());
       } else if (owner.handle == descriptor.getHandle()) {
-        LockSession session = owner.session;
-        if (session != null) {
-          sendRelease(session, owner, /* announceOnly= */ true);
+        announceRelease(owner, request);
+      }
+    }
+  }
+
+  private static void announceRelease(Owner owner, Request flush) throws IOException {
+    synchronized (owner) {
+      LockSession session = owner.session;
+      if (session != null) {
+        sendRelease(session, owner, /* announceOnly= */ true);
+        long number = owner.announcementCount.incrementAndGet();
+        Thread.ofPlatform().daemon().start(() -> withdrawAnnouncement(owner, number, flush));
+      }
+    }
+  }
+
+  /**
+   * Ends the contenders' wait if the close was not the last. A release that has begun keeps the
+   * owner's monitor, however long its publication takes.
+   */
+  private static void withdrawAnnouncement(Owner owner, long number, Request flush) {
+    flush.awaitCompletion();
+    // Counted in steps, so that a pause does not use it up. An exit releases after its last flush.
+    for (int count = 0; count < RELEASE_POLL_COUNT; count++) {
+      Uninterruptibles.sleepUninterruptibly(
+          FileLocks.RELEASE_TIMEOUT.dividedBy(RELEASE_POLL_COUNT));
+      if (owner.session == null || owner.announcementCount.get() != number) {
+        return;
+      }
+      count = flush.getThread().isExiting() ? 0 : count;
+    }
+    synchronized (owner) {
+      LockSession session = owner.session;
+      try {
+        if (session != null && owner.announcementCount.get() == number) {
+          for (FileLock lock : owner.locks) {
+            session.executeUntilKnown(
+                LockRequests.setLock(
+                    owner.inode.getHandle(), LockRequest.newBuilder().setLock(lock)));
+          }
         }
+      } catch (IOException e) {
+        LOGGER.debug("the release of inode {} is still announced", owner.inode.getId(), e);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.spatefs.fuse;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
+import io.spatefs.fuse.libfuse.CallArguments;
 import io.spatefs.fuse.libfuse.CallingThread;
 import io.spatefs.fuse.libfuse.Errno;
 import io.spatefs.fuse.libfuse.ErrnoException;
@@ -102,14 +103,24 @@ final class LockSessions {
       throws IOException {
     long inodeId = reader.inode.getId();
     for (LockSession session : sessions) {
+      if (session.lockedInodeIds.isEmpty()
+          || session.isConfirmedAfter(fetchNanos)
+          || !session.isUnderLock(thread, inodeId)) {
+        continue;
+      }
       boolean locked = session.lockedInodeIds.contains(inodeId);
-      // A store to a mapping of another file must fail at msync(2), and not with SIGBUS.
-      if ((locked || (!reader.writable && !session.lockedInodeIds.isEmpty()))
-          && !session.isConfirmedAfter(fetchNanos)
-          && session.isUnderLock(thread, inodeId)
-          && !session.tryConfirm()
-          && ((locked && cached) || session.covers(thread, inodeId))) {
-        throw new ErrnoException(Errno.EIO);
+      try {
+        if (!session.tryConfirm() && ((locked && cached) || session.covers(thread, inodeId))) {
+          throw new ErrnoException(Errno.EIO);
+        }
+      } catch (IOException e) {
+        // A store to a mapping of another file must fail at msync(2), and not with SIGBUS.
+        if (locked
+            || !reader.writable
+            || !cached
+            || CallArguments.read(thread).filter(CallArguments::isRead).isPresent()) {
+          throw e;
+        }
       }
     }
   }

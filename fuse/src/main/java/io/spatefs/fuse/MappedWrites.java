@@ -15,8 +15,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns the writeback of shared mappings into writes. A writeback request has whole pages and no
@@ -24,6 +28,7 @@ import java.util.function.Predicate;
  * O_RDWR, which a writable shared mapping requires. See journal/mount-page-cache.md.
  */
 final class MappedWrites {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MappedWrites.class);
   private static final long MAX_COPY_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long EVICTION_INTERVAL_MILLIS = 50;
 
@@ -34,6 +39,14 @@ final class MappedWrites {
   private static final class MappableFile {
     final Map<Long, Caller> openersByHandle = new ConcurrentHashMap<>();
     final PageCopies copies = new PageCopies();
+
+    /** It has had a writeback since its last sync. */
+    final AtomicBoolean stored = new AtomicBoolean();
+
+    /** Counts the opens and the syncs of stores, after which a READ needs the current version. */
+    final AtomicLong syncCount = new AtomicLong();
+
+    volatile long refreshedSyncCount;
   }
 
   MappedWrites(MountState mount) {
@@ -48,7 +61,9 @@ final class MappedWrites {
   }
 
   synchronized void addDescriptor(Inode inode, long handle, Caller opener) {
-    files.computeIfAbsent(inode, _ -> new MappableFile()).openersByHandle.put(handle, opener);
+    MappableFile file = files.computeIfAbsent(inode, _ -> new MappableFile());
+    file.openersByHandle.put(handle, opener);
+    file.syncCount.incrementAndGet();
   }
 
   synchronized void removeDescriptor(Inode inode, long handle) {
@@ -57,6 +72,37 @@ final class MappedWrites {
         && file.openersByHandle.remove(handle) != null
         && file.openersByHandle.isEmpty()) {
       files.remove(inode);
+    }
+  }
+
+  boolean hasMappableFiles() {
+    return !files.isEmpty();
+  }
+
+  /**
+   * Follows a sync. A store of a byte that equals a stale page cannot be seen, so the next stores
+   * must go to current pages. See journal/bug-mapped-store-of-cached-value-is-dropped.md.
+   */
+  void dropStoredPages(Inode inode) {
+    MappableFile file = files.get(inode);
+    if (file != null && file.stored.getAndSet(false)) {
+      mount.pageCache.invalidatePages(inode);
+      file.syncCount.incrementAndGet();
+    }
+  }
+
+  /** Precedes a READ into the page cache. */
+  void refreshAfterSync(Descriptor reader) {
+    MappableFile file = files.get(reader.inode);
+    long syncCount = file == null ? 0 : file.syncCount.get();
+    if (file != null && file.refreshedSyncCount < syncCount) {
+      try {
+        mount.refreshSnapshot(reader.opener, reader.inode);
+      } catch (IOException e) {
+        // A failed page fault would kill the program, which an outage does not do otherwise.
+        LOGGER.warn("inode {} was not refreshed: {}", reader.inode.getId(), e.toString());
+      }
+      file.refreshedSyncCount = syncCount;
     }
   }
 
@@ -125,6 +171,7 @@ final class MappedWrites {
             };
         mount.openFiles.writeBack(mapper, edit);
         file.copies.recordWriteback(pages, offset);
+        file.stored.set(true);
       }
     } catch (IOException e) {
       // The kernel keeps the refused bytes in clean pages.

@@ -93,6 +93,7 @@ final class NamespaceCallbacks {
     Caller caller = mount.beginChange(request);
     try {
       mount.replyEntry(
+          request,
           link,
           () -> executeLink(caller, inode, link),
           linked -> {
@@ -149,8 +150,10 @@ final class NamespaceCallbacks {
               ClientRequest.Builder rename =
                   Requests.rename(
                           paths.get(0).resolve(name), paths.get(1).resolve(newName), flags == 0)
-                      .setExpectedParentId(parentId);
-              rename.getRenameBuilder().setExpectedDestinationParentId(newParentId);
+                      .setExpectedParentId(source.parent().getId());
+              rename
+                  .getRenameBuilder()
+                  .setExpectedDestinationParentId(destination.parent().getId());
               rename.setWithHandle(true);
               mount.addHandle(caller, rename, source.parent());
               mount.addHandle(caller, rename, destination.parent());
@@ -158,7 +161,7 @@ final class NamespaceCallbacks {
             });
     // A replaced inode learns of its deletion when it is next used, as if another mount had done
     // it.
-    mount.inodes.recordRename(FileSnapshot.decode(reply), destination);
+    mount.inodes.recordRename(FileSnapshot.decode(reply), source, destination);
     request.replySuccess();
   }
 

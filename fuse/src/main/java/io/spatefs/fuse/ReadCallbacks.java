@@ -29,8 +29,10 @@ final class ReadCallbacks {
     mount.lockSessions.requireNoLostLock(request.getThread(), id);
     Inode inode = mount.inodes.getInode(id);
     Descriptor reader = mount.openFiles.getDescriptor(descriptor);
-    if (reader.needsRefresh()) {
+    if (reader.needsRefresh(_ -> Processes.hasDescriptor(request.getThread().id(), id))) {
       mount.refreshSnapshot(reader.opener, inode);
+    } else if (!descriptor.isDirectRequest()) {
+      mount.mappedWrites.refreshAfterSync(reader);
     }
     try (TrackedReply reply = new TrackedReply(request.getThread())) {
       Read read = new Read(request, reply, inode, size, offset, descriptor);
@@ -47,6 +49,9 @@ final class ReadCallbacks {
           reader,
           !descriptor.isDirectRequest(),
           openNanos + Math.max(0, inode.remoteChangeNanos - openNanos));
+      if (descriptor.isDirectRequest()) {
+        mount.mappedReads.storeReply(request.getThread(), offset, read.buffer.duplicate().flip());
+      }
       request.replyBuffer(read.buffer);
     }
   }

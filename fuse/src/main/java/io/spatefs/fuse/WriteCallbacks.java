@@ -3,6 +3,7 @@ package io.spatefs.fuse;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.spatefs.fuse.libfuse.CallArguments;
 import io.spatefs.fuse.libfuse.Callback;
 import io.spatefs.fuse.libfuse.Callback.Member;
 import io.spatefs.fuse.libfuse.CallingThread;
@@ -37,16 +38,25 @@ final class WriteCallbacks {
       return;
     }
     writer.inode.privilegeChecker = null;
+    boolean mayAppend;
     synchronized (writer.inode) {
-      if (descriptor.isAppending() && !writer.inode.kernelSize.mayAppendAt(offset)) {
-        // The request omits RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
-        throw new ErrnoException(Errno.EOPNOTSUPP);
-      }
+      mayAppend = writer.inode.kernelSize.mayAppendAt(offset);
+    }
+    // The request omits RWF_APPEND and RWF_NOAPPEND.
+    Optional<CallArguments> call =
+        mayAppend || descriptor.isAppending()
+            ? CallArguments.read(request.getThread()).filter(CallArguments::isWrite)
+            : Optional.empty();
+    if (call.isEmpty() && descriptor.isAppending() && !mayAppend) {
+      // It has RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
+      throw new ErrnoException(Errno.EOPNOTSUPP);
     }
     boolean counted = false;
     try {
-      if (descriptor.isAppending()) {
-        appendBytes(request.getThread(), writer, source, offset, descriptor);
+      if (call.map(known -> known.isAppend(descriptor.isAppending()))
+          .orElse(descriptor.isAppending())) {
+        writer.appending = true;
+        appendBytes(request.getThread(), writer, source, offset, descriptor, call);
       } else {
         writeBytes(request.getThread(), writer, source, offset, descriptor);
       }
@@ -90,24 +100,51 @@ final class WriteCallbacks {
     if (!missed.isEmpty()) {
       mount.pageCache.dropWrittenPages(
           inode, missed.span().lowerEndpoint(), missed.span().upperEndpoint());
+      if (descriptor.isDirectRequest()) {
+        // The reader of a padded page must sample the size before this write raises it.
+        Optional.ofNullable(inode.paddedPageReply).ifPresent(TrackedReply::awaitApplied);
+      }
     }
   }
 
   /** The {@code offset} of an append is the kernel's size. */
   private void appendBytes(
-      CallingThread thread, Descriptor writer, ByteBuffer source, long offset, FileInfo descriptor)
+      CallingThread thread,
+      Descriptor writer,
+      ByteBuffer source,
+      long offset,
+      FileInfo descriptor,
+      Optional<CallArguments> call)
       throws IOException {
     Inode inode = writer.inode;
     LockBarrier barrier = mount.pageCache.createBarrier(inode);
     barrier.detectSupport();
+    SynchronousAppend append =
+        call.filter(_ -> descriptor.isSynchronous())
+            .map(
+                arguments ->
+                    SynchronousAppend.identifyCall(arguments, offset, inode.synchronousAppend))
+            .orElse(null);
+    inode.synchronousAppend = append;
+
     AppendGate.Part part =
-        new AppendGate.Part(thread, offset, source.limit(), descriptor.isDirectRequest(), barrier);
+        new AppendGate.Part(
+            thread,
+            offset,
+            source.limit(),
+            descriptor.isDirectRequest(),
+            descriptor.isSynchronous(),
+            append != null && append.endsAt(offset + source.limit()),
+            barrier);
+    // Without the call's arguments, any request of a direct append may be its last.
+    boolean lastPart = append == null || !append.continuesAfter(part);
     Inode.FileEdit edit =
         file -> {
           file.append(source);
           inode.kernelSize.recordAppend(
               offset + part.length(), inode.findOpener(other -> other.resettingSize).isPresent());
         };
+
     inode.appendGate.runAppend(
         part,
         prepareInvalidator(inode, part),
@@ -115,7 +152,7 @@ final class WriteCallbacks {
           AppendGate.Action editor =
               () -> mount.openFiles.appendBytes(writer, thread, continuation, edit);
           if (descriptor.isSynchronous() && part.direct()) {
-            mount.openFiles.publishAlone(writer, thread, editor);
+            mount.openFiles.publishPart(writer, thread, continuation, lastPart, editor);
           } else if (descriptor.isSynchronous() && thread.id() != 0) {
             // The kernel sends an FSYNC from this thread after the last part.
             inode.runSynchronousEdit(thread, continuation, editor);

@@ -159,29 +159,26 @@ class MountIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"directory_flock", "rwf_append", "offset_after_append"})
+  @ValueSource(strings = {"directory_flock", "offset_after_append"})
   @ExpectedFailure("the kernel decides these calls by what it knows of one mount")
   void coordinatesCallAcrossMounts(String testName) throws IOException {
     runKnownBug(testName);
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "mapped_store_of_cached_value",
-        "direct_read_into_mapping",
-        "rwf_noappend_above_earlier_size",
-        "large_rwf_dsync_append",
-        "reader_of_fcntl_appends",
-        "rename_of_held_moved_directory"
-      })
+  @ValueSource(strings = {"mapped_store_of_cached_value", "reader_of_fcntl_appends"})
   @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
   void matchesLocalFileSystem(String testName) throws IOException {
     runKnownBug(testName);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stale_pages_without_service", "scope_of_lost_lock"})
+  @ValueSource(
+      strings = {
+        "calls_of_untraceable_process",
+        "stale_pages_without_service",
+        "scope_of_lost_lock"
+      })
   @ExpectedFailure(value = "the mount cannot tell who relies on a page or a write", racy = true)
   void failsExactlyTheAffectedCalls(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");

@@ -25,6 +25,13 @@ public final class SpatePath {
   /** The parent of the home directories, by the convention of Hadoop. */
   public static final SpatePath HOME_ROOT = parse("/user");
 
+  /** A path exceeds {@link #MAX_PATH_BYTES} or {@link #MAX_DEPTH}. */
+  public static final class TooLongException extends IllegalArgumentException {
+    TooLongException(String message) {
+      super(message);
+    }
+  }
+
   /** May extend past this path: ancestors share the arrays of their descendant. */
   private final byte[] bytes;
 
@@ -81,7 +88,7 @@ public final class SpatePath {
   /** Validates the names of {@code bytes} that follow those of its {@code ancestor}. */
   private static SpatePath split(byte[] bytes, SpatePath ancestor) {
     if (bytes.length > MAX_PATH_BYTES) {
-      throw new IllegalArgumentException(
+      throw new TooLongException(
           "path has " + bytes.length + " bytes; the limit is " + MAX_PATH_BYTES);
     }
     if (bytes.length == 0 || bytes[0] != '/') {
@@ -107,7 +114,7 @@ public final class SpatePath {
       }
     }
     if (depth > MAX_DEPTH) {
-      throw new IllegalArgumentException("path has " + depth + " names; the limit is " + MAX_DEPTH);
+      throw new TooLongException("path has " + depth + " names; the limit is " + MAX_DEPTH);
     }
     return new SpatePath(bytes, separators, depth);
   }

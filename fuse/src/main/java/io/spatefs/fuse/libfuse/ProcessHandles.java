@@ -13,7 +13,9 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,6 +28,10 @@ public record ProcessHandles(Path mountPoint) {
 
   private static final Pattern NAME_SEPARATOR = Pattern.compile("[ /\n]");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+  /** The addresses, offset, major and minor number, and inode. Only a line feed ends a line. */
+  private static final Pattern SHARED_MAPPING =
+      Pattern.compile("(?dm)^(\\w+)-(\\w+) .w.s (\\w+) (\\w+):(\\w+) (\\d+)");
 
   private static final int AT_FDCWD = -100;
 
@@ -48,6 +54,41 @@ public record ProcessHandles(Path mountPoint) {
 
   /** {@code kernelPath} is what /proc shows. It ends in " (deleted)" if the name was dropped. */
   public record WorkingDirectory(long id, String kernelPath) {}
+
+  /** A writable shared mapping of the file {@code id}. */
+  public record SharedMapping(long id, long startAddress, long endAddress, long fileOffset) {}
+
+  /** It waits for the lock of the process's memory, which a page fault may hold. */
+  public List<SharedMapping> listSharedMappings(CallingThread thread) {
+    return readSharedMappings(thread.getProcFile("maps"), findDevices()).toList();
+  }
+
+  /** Returns the files of which any process has a writable shared mapping. */
+  public Set<Long> findMappedInodes() {
+    Set<Long> devices = findDevices();
+    return listProcesses()
+        .flatMap(process -> readSharedMappings(process.toPath().resolve("maps"), devices))
+        .map(SharedMapping::id)
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<SharedMapping> readSharedMappings(Path maps, Set<Long> devices) {
+    return SHARED_MAPPING
+        .matcher(readProcFile(maps))
+        .results()
+        .filter(line -> devices.contains(parseHex(line, 4) | (parseHex(line, 5) << Integer.SIZE)))
+        .map(
+            line ->
+                new SharedMapping(
+                    InodeNumbers.toEntryId(Long.parseUnsignedLong(line.group(6))),
+                    parseHex(line, 1),
+                    parseHex(line, 2),
+                    parseHex(line, 3)));
+  }
+
+  private static long parseHex(MatchResult line, int group) {
+    return Long.parseUnsignedLong(line.group(group), 16);
+  }
 
   public Set<WorkingDirectory> findWorkingDirectories() {
     Set<Long> devices = findDevices();
@@ -81,7 +122,9 @@ public record ProcessHandles(Path mountPoint) {
     Set<String> namespaces = new HashSet<>();
     return listProcesses()
         .filter(process -> namespaces.add(readLink(new File(process, "ns/mnt"))))
-        .flatMap(process -> NAME_SEPARATOR.splitAsStream(readMountTable(process)))
+        .flatMap(
+            process ->
+                NAME_SEPARATOR.splitAsStream(readProcFile(process.toPath().resolve("mountinfo"))))
         .map(
             name ->
                 OCTAL_ESCAPE
@@ -92,9 +135,9 @@ public record ProcessHandles(Path mountPoint) {
         .collect(Collectors.toSet());
   }
 
-  private static String readMountTable(File process) {
+  private static String readProcFile(Path file) {
     try {
-      return Files.readString(process.toPath().resolve("mountinfo"), ISO_8859_1);
+      return Files.readString(file, ISO_8859_1);
     } catch (IOException e) {
       // The process has ended.
       return "";

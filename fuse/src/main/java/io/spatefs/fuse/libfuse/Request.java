@@ -47,6 +47,10 @@ public final class Request {
     return thread;
   }
 
+  public void awaitCompletion() {
+    completion.join();
+  }
+
   public boolean isAnswered() {
     return answered.get();
   }
@@ -105,7 +109,13 @@ public final class Request {
 
   /** Like {@link #replyEntry}, but the kernel must ask again before it uses the name. */
   public boolean replyUncachedEntry(Stat stat) {
+    return replyAlias(stat.inode(), stat);
+  }
+
+  /** Like {@link #replyUncachedEntry}, with a node id that is not the entry's id. */
+  public boolean replyAlias(long nodeId, Stat stat) {
     MemorySegment entry = encodeEntry(stat);
+    entry.set(JAVA_LONG, 0, nodeId);
     entry.set(JAVA_DOUBLE, ENTRY_NAME_TIMEOUT_OFFSET, 0);
     return sendReply(() -> library.fuseReplyEntry(pointer, entry));
   }

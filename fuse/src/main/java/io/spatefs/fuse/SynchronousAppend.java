@@ -1,0 +1,42 @@
+package io.spatefs.fuse;
+
+import io.spatefs.fuse.libfuse.CallArguments;
+import io.spatefs.fuse.libfuse.CallArguments.Buffer;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One system call, whose last request the kernel does not mark. If it is direct, that request must
+ * publish. Otherwise an FSYNC follows, for which the caller waits for the kernel's lock again.
+ *
+ * @param writeCount the thread's count of completed writes, which identifies the call
+ */
+record SynchronousAppend(CallArguments arguments, OptionalLong writeCount, long startOffset) {
+  /** Returns the call of the request at {@code offset}, which may be {@code previous}. */
+  static SynchronousAppend identifyCall(
+      CallArguments arguments, long offset, @Nullable SynchronousAppend previous) {
+    OptionalLong writeCount = arguments.thread().readWriteCount();
+    return previous != null
+            && writeCount.isPresent()
+            && previous.arguments.equals(arguments)
+            && previous.writeCount.equals(writeCount)
+        ? previous
+        : new SynchronousAppend(arguments, writeCount, offset);
+  }
+
+  /** Returns whether the call has no bytes from {@code endOffset} on that the kernel accepts. */
+  boolean endsAt(long endOffset) {
+    return arguments.sliceBuffers(endOffset - startOffset, 1).isEmpty()
+        || endOffset >= arguments.thread().readFileSizeLimit();
+  }
+
+  /** Returns whether the kernel has ended a direct request only because it holds no more pages. */
+  boolean continuesAfter(AppendGate.Part part) {
+    return writeCount.isPresent()
+        && !part.last()
+        && arguments.sliceBuffers(part.offset() - startOffset, part.length()).stream()
+                .mapToLong(Buffer::countPages)
+                .sum()
+            >= AppendGate.MAX_FRAGMENT_COUNT;
+  }
+}

@@ -1,0 +1,175 @@
+package io.spatefs.fuse.libfuse;
+
+import static io.spatefs.fuse.libfuse.FuseSession.PAGE_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import io.spatefs.protocol.FileNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * What a request omits about the system call that waits for it. The kernel shows it only to a
+ * process that may trace the caller. See journal/mount-call-arguments.md.
+ */
+public record CallArguments(CallingThread thread, int number, List<Long> values) {
+  private static final int READ = 0;
+  private static final int WRITE = 1;
+  private static final int PREAD = 17;
+  private static final int PWRITE = 18;
+  private static final int READV = 19;
+  private static final int WRITEV = 20;
+  private static final int RENAME = 82;
+  private static final int RENAMEAT = 264;
+  private static final int PREADV = 295;
+  private static final int PWRITEV = 296;
+  private static final int RENAMEAT2 = 316;
+  private static final int PREADV2 = 327;
+  private static final int PWRITEV2 = 328;
+  private static final Set<Integer> READS = Set.of(READ, PREAD, READV, PREADV, PREADV2);
+  private static final Set<Integer> WRITES = Set.of(WRITE, PWRITE, WRITEV, PWRITEV, PWRITEV2);
+  private static final Set<Integer> SCALAR_TRANSFERS = Set.of(READ, WRITE, PREAD, PWRITE);
+
+  private static final int RWF_APPEND = 0x10;
+  private static final int RWF_NOAPPEND = 0x20;
+  private static final int IOVEC_SIZE = 16;
+  private static final int PATH_MAX = 4096;
+
+  /** The kernel's MAX_RW_COUNT, to which it shortens a call. */
+  private static final long MAX_TRANSFER_BYTES = 0x7FFF_F000;
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+  private static final int MAX_POLL_COUNT = 100_000;
+
+  /** A range of the caller's memory. */
+  public record Buffer(long address, long length) {
+    public long countPages() {
+      return Math.ceilDiv(address + length, PAGE_BYTES) - address / PAGE_BYTES;
+    }
+  }
+
+  /**
+   * Waits until {@code thread} sleeps. The result is empty for a page fault, a worker of io_uring,
+   * and a thread that this process may not trace.
+   */
+  public static Optional<CallArguments> read(CallingThread thread) {
+    String line = thread.readSystemCallLine();
+    for (int count = 0; line.equals("running") && count < MAX_POLL_COUNT; count++) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      line = thread.readSystemCallLine();
+    }
+    // The number, six arguments, the stack pointer and the program counter, which a worker lacks.
+    List<String> fields = Splitter.on(' ').splitToList(line);
+    if (fields.size() != 9 || fields.getLast().equals("0x0")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new CallArguments(
+            thread,
+            Integer.parseInt(fields.getFirst()),
+            fields.subList(1, 7).stream()
+                .map(field -> Long.parseUnsignedLong(field.substring(2), 16))
+                .toList()));
+  }
+
+  public boolean isRead() {
+    return READS.contains(number);
+  }
+
+  public boolean isWrite() {
+    return WRITES.contains(number);
+  }
+
+  /** Returns whether a write appends, through a descriptor that has {@code O_APPEND} or not. */
+  public boolean isAppend(boolean appendFlag) {
+    long flags = number == PWRITEV2 ? values.get(5) : 0;
+    return (flags & RWF_APPEND) != 0 || (appendFlag && (flags & RWF_NOAPPEND) == 0);
+  }
+
+  /** Returns the offset at which a read has started. A descriptor's changes only afterwards. */
+  public OptionalLong findReadOffset() {
+    return number == READ || number == READV || values.get(3) < 0
+        ? thread.readField("fdinfo/" + values.getFirst().intValue(), "pos:").stream()
+            .mapToLong(Long::parseLong)
+            .findFirst()
+        : OptionalLong.of(values.get(3));
+  }
+
+  /**
+   * Returns the memory of {@code length} bytes of a read or write, from the byte {@code start} on.
+   * It is shorter if the call is, and empty if the vector cannot be read.
+   */
+  public List<Buffer> sliceBuffers(long start, long length) {
+    List<Buffer> slices = new ArrayList<>();
+    long end = Math.min(start + length, MAX_TRANSFER_BYTES);
+    long position = 0;
+    for (Buffer buffer : listBuffers()) {
+      long first = Math.max(start, position);
+      long last = Math.min(end, position + buffer.length());
+      if (first < last) {
+        slices.add(new Buffer(buffer.address() + first - position, last - first));
+      }
+      position += buffer.length();
+    }
+    return slices;
+  }
+
+  /** Returns whether this is a rename whose source or destination ends in {@code name}. */
+  public boolean isRenameOf(String name) {
+    List<Integer> indexes =
+        switch (number) {
+          case RENAME -> List.of(0, 1);
+          case RENAMEAT, RENAMEAT2 -> List.of(1, 3);
+          default -> List.of();
+        };
+    String suffix = "/" + new String(FileNames.unescape(name), ISO_8859_1) + "/";
+    return indexes.stream()
+        .map(index -> "/" + readPath(values.get(index)) + "/")
+        .anyMatch(path -> path.replaceAll("/+", "/").endsWith(suffix));
+  }
+
+  private List<Buffer> listBuffers() {
+    if (SCALAR_TRANSFERS.contains(number)) {
+      return List.of(new Buffer(values.get(1), values.get(2)));
+    }
+    List<Buffer> buffers = new ArrayList<>();
+    ByteBuffer vector = readMemory(values.get(1), values.get(2).intValue() * IOVEC_SIZE);
+    while (vector.remaining() >= IOVEC_SIZE) {
+      buffers.add(new Buffer(vector.getLong(), vector.getLong()));
+    }
+    return buffers;
+  }
+
+  /** Reads no page beyond the text, since a fault could wait for this mount. */
+  private String readPath(long address) {
+    String text = ISO_8859_1.decode(readMemory(address, getPageRemainder(address))).toString();
+    if (text.indexOf(0) < 0) {
+      text += ISO_8859_1.decode(readMemory(address + getPageRemainder(address), PATH_MAX));
+    }
+    return text.substring(0, Math.max(0, text.indexOf(0)));
+  }
+
+  private static int getPageRemainder(long address) {
+    return PAGE_BYTES - Math.floorMod(address, PAGE_BYTES);
+  }
+
+  private ByteBuffer readMemory(long address, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length).order(ByteOrder.nativeOrder());
+    try (FileChannel memory = FileChannel.open(thread.getProcFile("mem"))) {
+      memory.read(bytes, address);
+    } catch (IOException e) {
+      // The caller was killed.
+      bytes.clear();
+    }
+    return bytes.flip();
+  }
+}
