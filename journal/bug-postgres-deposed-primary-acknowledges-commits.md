@@ -13,7 +13,7 @@ address has flushed them, or it was last seen as a primary. A background probe r
 
 **Cost and limits.** One more round trip for each batch; not measured. A dead standby machine stops commits until it is unlisted;
 `store.postgres.failover.fenced` lifts that for those whose failover stops the old primary. A promoted standby that is unlisted, or whose connections
-are refused, gives the same observations as none, so no rule in Spate can find it. The first version forgot the exemption of the former primary, and
+are refused, needed [another fix](bug-postgres-unseen-promotion-loses-commits.md). The first version forgot the exemption of the former primary, and
 would have stopped after every loss of a primary's machine. It also made a second caller wait for two timeouts of a silent host, which only the script
 showed; `PostgresHostTest` has that now. Its first fix completed a queued future without clearing it, so that a silent host was never asked again;
 `PostgresFailoverTest` failed on that.

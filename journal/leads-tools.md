@@ -15,10 +15,10 @@
 - **Files of an unfinished bulk import are not reported.** Their blobs are synced before their rows, and fsck reports them from their publication on.
   Read, not run.
 - **`LiveRows` on a deposed primary.** Connections now go to the latest timeline, and a bulk import's writes are conditional claims. Read, not run.
-- **PostgreSQL.** The URL's `options` are now kept; that has no test. Not tried, because none suspects a loss or a wrong answer: a warning fails each
-  commit, a cut connection keeps its locks until the keepalive, and a commit that always times out is retried for ever.
+- **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
+  tested](bug-postgres-server-settings-stall-commits.md).
 - **fsck on many split directories** is slow but ends. That is speed work, and was left.
 - **Leads of the tester of these fixes.** Four were real, and each has a test that failed first. A standby that a node had never seen streaming was
-  exempt, so its control file now gives its timeline; that file can lag for a checkpoint interval after a failover. A standby with `hot_standby=off`
+  exempt, so its control file now gives its timeline; that file can lag after a failover, which [lost commits](bug-postgres-unseen-promotion-loses-commits.md). A standby with `hot_standby=off`
   counted as stopped. A copied data directory let a second cluster take the schemas. A listed owner became a number on a machine without that account,
   which is now an error. A cut needs no check of a standby's progress, because a server in a promotion has no commits of its own yet (read).

@@ -9,7 +9,6 @@ import static io.spatefs.store.TestPostgres.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,10 +20,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
 class PostgresFailoverTest {
   private static final String SESSIONS = " FROM pg_stat_activity WHERE application_name = 'spate'";
+
+  private static final String REMOVE_STANDBYS_SQL = "DELETE FROM spate_shard_0.standbys";
 
   @TempDir Path directory = Path.of("");
   private TestPostgres postgres;
@@ -143,16 +146,98 @@ class PostgresFailoverTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("nothing tells a node of the promotion of a standby that is not in its URL")
-  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted(boolean sameName)
+      throws IOException {
     postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    if (sameName) {
+      postgres.changeConnection(SECOND_STANDBY, "application_name=server" + STANDBY);
+      TestCluster.pollUntil(
+          "both standbys stream under one name",
+          () ->
+              postgres.executeSql(
+                  "SELECT FROM pg_stat_replication WHERE state = 'streaming' GROUP BY application_name HAVING count(*) = 2"));
+    }
     try (TestCluster cluster = startCluster(postgres.getUrl().replaceAll(",[^/]*", ""))) {
       cluster.getStore().claim(0, 0, 1);
+      cluster.stopNodes(0);
       postgres.promoteStandby();
-      PostgresFaultTest.assertRefused(
-          cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), "commits are refused");
+      cluster.startInProcess(1);
+      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
+      PostgresFaultTest.assertRefused(cluster, commit, "commits are refused");
+      postgres.executeSql(PRIMARY, REMOVE_STANDBYS_SQL);
+      assertThat(commit.join()).isEqualTo(DURABLE);
     }
+  }
+
+  @Test
+  void promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    postgres.changeSetting("synchronous_standby_names", "server" + SECOND_STANDBY);
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      cluster.stopNodes(0);
+      postgres.promoteStandby();
+      postgres.stopServer(STANDBY);
+      cluster.startInProcess(1);
+      PostgresFaultTest.assertRefused(
+          cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), REMOVE_STANDBYS_SQL);
+    }
+  }
+
+  @Test
+  void fencedFailoverNeedsOnlyOneStandby() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    try (TestCluster cluster =
+        startCluster(postgres.getUrl() + "\nstore.postgres.failover.fenced=true")) {
+      cluster.getStore().claim(0, 0, 1);
+      postgres.stopServer(STANDBY);
+      assertThat(cluster.getStore().commit(0, 1, 1)).isEqualTo(DURABLE);
+    }
+  }
+
+  @Test
+  void standbyWithAnOutdatedControlFileStopsCommitsInItsPromotion() throws IOException {
+    postgres.createStandby(SECOND_STANDBY, PRIMARY);
+    postgres.stopServer(PRIMARY);
+    postgres.promoteStandby();
+    postgres.changeSetting("wal_keep_size", "1GB");
+    postgres.changeConnection(SECOND_STANDBY, "port=" + postgres.getPort(STANDBY));
+    TestCluster.pollUntil(
+        "the second standby follows timeline 2",
+        () ->
+            postgres.executeSql(
+                SECOND_STANDBY,
+                "SELECT FROM pg_stat_wal_receiver WHERE status = 'streaming' AND received_tli = 2"));
+    // Only the replay advances the control file.
+    postgres.executeSql(SECOND_STANDBY, "SELECT pg_wal_replay_pause()");
+    postgres.deleteServer(PRIMARY);
+    postgres.createStandby(PRIMARY, STANDBY);
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      cluster.stopNodes(0);
+      // A paused standby does not start its receiver again.
+      assertThat(
+              postgres.executeSql(
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_replication WHERE application_name = 'server2'"))
+          .isTrue();
+      waitForEndOfReceiver(SECOND_STANDBY);
+      assertThat(
+              postgres.executeSql(
+                  SECOND_STANDBY,
+                  "SELECT FROM pg_control_recovery() WHERE min_recovery_end_timeline < 2"))
+          .isTrue();
+      cluster.startInProcess(0);
+      PostgresFaultTest.assertRefused(
+          cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), "has not received");
+    }
+  }
+
+  private void waitForEndOfReceiver(int server) {
+    TestCluster.pollUntil(
+        "the receiver has ended",
+        () -> !postgres.executeSql(server, "SELECT FROM pg_stat_wal_receiver"));
   }
 
   @Test
@@ -163,14 +248,14 @@ class PostgresFailoverTest {
       // A promotion ends the receiver first, and the recovery last.
       postgres.executeSql(STANDBY, "ALTER SYSTEM SET primary_conninfo = ''");
       postgres.executeSql(STANDBY, "SELECT pg_reload_conf()");
-      TestCluster.pollUntil(
-          "the receiver has ended",
-          () -> !postgres.executeSql(STANDBY, "SELECT FROM pg_stat_wal_receiver"));
+      waitForEndOfReceiver(STANDBY);
       cluster.stopNodes(0);
       cluster.startInProcess(0);
       var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
       PostgresFaultTest.assertRefused(cluster, commit, "has not received");
       postgres.stopServer(STANDBY);
+      PostgresFaultTest.assertRefused(cluster, commit, REMOVE_STANDBYS_SQL);
+      postgres.executeSql(REMOVE_STANDBYS_SQL);
       assertThat(commit.join()).isEqualTo(DURABLE);
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreOperation;
 import java.io.IOException;
@@ -175,5 +176,49 @@ class PostgresSetupTest {
         assertThat(cluster.getAdmin().executeOperation(renewal).hasError()).isFalse();
       }
     }
+  }
+
+  /** Claims a partition while {@code triggerBody} runs in each claim. */
+  private void assertClaimSucceeds(String url, String triggerBody) throws IOException {
+    try (TestCluster cluster = createCluster("cluster", url)) {
+      cluster.startInProcess(0);
+      TestPostgres.executeSql(
+          url,
+          """
+          CREATE FUNCTION run_check() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN NEW; END $$;
+          CREATE TRIGGER run_check BEFORE UPDATE ON spate_shard_0.partitions
+            FOR EACH ROW EXECUTE FUNCTION run_check()"""
+              .formatted(triggerBody));
+      BlockingStore store = cluster.getStore();
+      assertThat(
+              store.<PartitionState>submitCall(
+                  callback -> store.store().claim(0, 0, BlockingStore.createLeaseId(1), callback)))
+          .succeedsWithin(TestCluster.TIMEOUT);
+    }
+  }
+
+  @Test
+  void sessionsHaveTheOptionsOfTheUrl() throws IOException {
+    assertClaimSucceeds(
+        createDatabase("options") + "&options=-c%20work_mem=7MB",
+        "ASSERT current_setting('work_mem') = '7MB' AND current_setting('jit') = 'off'");
+  }
+
+  @Test
+  void serverEndsTheSessionOfASilentMachine() throws IOException {
+    assertClaimSucceeds(
+        createDatabase("keepalive"), "ASSERT current_setting('tcp_keepalives_idle')::int < 60");
+  }
+
+  @Test
+  void unrelatedWarningFailsNoCommit() throws IOException {
+    assertClaimSucceeds(createDatabase("warnings"), "RAISE WARNING 'database must be vacuumed'");
+  }
+
+  @Test
+  void statementTimeoutOfTheDatabaseCancelsNoCommit() throws IOException {
+    String url = createDatabase("timeouts");
+    postgres.executeSql("ALTER DATABASE timeouts SET statement_timeout = '1s'");
+    assertClaimSucceeds(url, "PERFORM pg_sleep(1.1)");
   }
 }

@@ -135,6 +135,24 @@ public final class TestPostgres implements AutoCloseable {
         () -> executeSql("SELECT WHERE current_setting('%s') = '%s'".formatted(name, value)));
   }
 
+  /** Overrides a part of the {@code primary_conninfo} of a standby. */
+  void changeConnection(int server, String parameter) {
+    executeSql(
+        server,
+        "ALTER SYSTEM SET primary_conninfo = 'host=127.0.0.1 user=spate port=%d application_name=server%d %s'"
+            .formatted(getPort(PRIMARY), server, parameter));
+    executeSql(server, "SELECT pg_reload_conf()");
+  }
+
+  int getPort(int server) {
+    return HostAndPort.fromString(addresses.get(server)).getPort();
+  }
+
+  void deleteServer(int server) throws IOException {
+    MoreFiles.deleteRecursively(
+        directory.resolve(String.valueOf(server)), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
   public void promoteStandby() throws IOException {
     runProgram("pg_ctl", STANDBY, "promote");
   }
@@ -171,7 +189,7 @@ public final class TestPostgres implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (int server : List.of(STANDBY, PRIMARY)) {
+    for (int server : List.of(SECOND_STANDBY, STANDBY, PRIMARY)) {
       if (Files.exists(directory.resolve(server + "/postmaster.pid"))) {
         stopServer(server);
       }
@@ -181,9 +199,6 @@ public final class TestPostgres implements AutoCloseable {
 
   /** Accepts connections at the address of a stopped server, and answers none. */
   ServerSocket listenSilently(int server) throws IOException {
-    return new ServerSocket(
-        HostAndPort.fromString(addresses.get(server)).getPort(),
-        50,
-        InetAddress.getLoopbackAddress());
+    return new ServerSocket(getPort(server), 50, InetAddress.getLoopbackAddress());
   }
 }

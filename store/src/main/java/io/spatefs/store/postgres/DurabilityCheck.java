@@ -30,7 +30,11 @@ import org.postgresql.replication.LogSequenceNumber;
  * @param failoverFenced the operator guarantees that no standby is promoted beside a running
  *     primary
  */
-record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolean failoverFenced) {
+record DurabilityCheck(
+    PrimarySelector selector,
+    StandbyRegistry registry,
+    boolean standbyRequired,
+    boolean failoverFenced) {
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofNanos(200_000);
 
@@ -86,8 +90,7 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
   /** Throws if a commit would be refused. Returns whether it would wait for a standby. */
   boolean probeServer(Connection connection, ShardSchema schema) throws SQLException {
     ServerState state = readValidState(connection, schema);
-    Survey survey = awaitListedStandbys(state);
-    awaitSilentHosts(connection, survey, state.flushedLsn);
+    Survey survey = excludePromotion(connection, state, state.hasStandby);
     boolean waiting = standbyRequired && !state.hasStandby;
     if (!waiting) {
       // Other nodes may acknowledge commits, and this one may serve their shards later.
@@ -106,10 +109,14 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
       throw new SQLException("the primary of PostgreSQL has changed");
     }
     Survey survey = requireCurrentPrimary(startTime);
-    if (!selector.listSilentStandbys(survey).isEmpty()) {
+    List<PostgresHost> silentHosts = selector.listSilentStandbys(survey);
+    if (!silentHosts.isEmpty()) {
       executeSql(connection, schema.qualifySql(LOG_WRITE_SQL));
       awaitSilentHosts(
-          connection, survey, queryText(connection, "SELECT pg_current_wal_flush_lsn()"));
+          connection,
+          survey,
+          silentHosts,
+          queryText(connection, "SELECT pg_current_wal_flush_lsn()"));
     }
   }
 
@@ -124,40 +131,62 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
     if (standbyRequired && !state.replicated) {
       awaitStandby(connection, state.flushedLsn);
     }
-    Survey survey = awaitListedStandbys(state);
-    awaitSilentHosts(connection, survey, state.flushedLsn);
-    selector.recordUse(survey);
+    selector.recordUse(excludePromotion(connection, state, /* needsStandbys= */ true));
     return state.loadTime.equals(loadTime);
   }
 
+  /** Throws if a standby that lacks the log up to {@code state} may have been promoted. */
+  private Survey excludePromotion(Connection connection, ServerState state, boolean needsStandbys)
+      throws SQLException {
+    Survey survey = requireCurrentPrimary(state.startTime);
+    if (failoverFenced || !standbyRequired || !needsStandbys) {
+      awaitSilentHosts(connection, survey, selector.listSilentStandbys(survey), state.flushedLsn);
+      return survey;
+    }
+    // A host that has never followed this timeline cannot have its commits, so it may not be
+    // promoted.
+    Set<PostgresHost> followers = registry.recordHosts(connection, survey);
+    survey = awaitListedStandbys(state, survey, followers);
+    // A firewall in front of a promoted host can refuse connections too.
+    List<PostgresHost> silentHosts =
+        Stream.concat(
+                selector.listSilentStandbys(survey).stream(),
+                survey.listHosts(Role.STOPPED).stream().filter(followers::contains))
+            .toList();
+    awaitSilentHosts(connection, survey, silentHosts, state.flushedLsn);
+    registry.awaitStandbys(connection, survey, state.flushedLsn);
+    return survey;
+  }
+
   /** A standby that is being promoted calls itself a standby, but receives no further commit. */
-  private Survey awaitListedStandbys(ServerState state) throws SQLException {
+  private Survey awaitListedStandbys(
+      ServerState state, Survey firstSurvey, Set<PostgresHost> followers) throws SQLException {
     long lsn = LogSequenceNumber.valueOf(state.flushedLsn).asLong();
     long startNanos = System.nanoTime();
-    while (true) {
-      boolean overdue = System.nanoTime() - startNanos >= STANDBY_TIMEOUT.toNanos();
-      Survey survey = requireCurrentPrimary(state.startTime);
-      // One that has never followed this timeline cannot have its commits, so it may not be
-      // promoted.
+    for (Survey survey = firstSurvey; ; survey = requireCurrentPrimary(state.startTime)) {
       List<PostgresHost> lagging =
           survey.listHosts(Role.STANDBY).stream()
-              .filter(
-                  host ->
-                      host.getProgress().timelineNumber()
-                              == survey.getPrimaryState().timeline().number()
-                          && host.getProgress().lsn() < lsn)
+              .filter(host -> followers.contains(host) && host.getProgress().lsn() < lsn)
               .toList();
-      if (failoverFenced || !standbyRequired || lagging.isEmpty()) {
+      if (lagging.isEmpty()) {
         return survey;
       }
-      if (overdue) {
+      if (!sleepBeforePoll(startNanos)) {
         throw new NotDurableException(
             "the PostgreSQL standby "
                 + lagging.getFirst()
-                + " has not received the last commit, and may be in a promotion; let it catch up, stop it, or see store.postgres.failover.fenced");
+                + " has not received the last commit, and may be in a promotion; let it catch up, or see store.postgres.failover.fenced");
       }
-      Uninterruptibles.sleepUninterruptibly(STANDBY_POLL_INTERVAL);
     }
+  }
+
+  /** Returns false instead if the wait for a standby since {@code startNanos} has timed out. */
+  static boolean sleepBeforePoll(long startNanos) {
+    if (System.nanoTime() - startNanos >= STANDBY_TIMEOUT.toNanos()) {
+      return false;
+    }
+    Uninterruptibles.sleepUninterruptibly(STANDBY_POLL_INTERVAL);
+    return true;
   }
 
   private Survey requireCurrentPrimary(String startTime) throws SQLException {
@@ -169,18 +198,17 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
   }
 
   /** A silent host may have been promoted, unless it still replicates the log up to {@code lsn}. */
-  private void awaitSilentHosts(Connection connection, Survey survey, String lsn)
+  private void awaitSilentHosts(
+      Connection connection, Survey survey, List<PostgresHost> silentHosts, String lsn)
       throws SQLException {
     if (failoverFenced) {
       return;
     }
-    for (PostgresHost host : selector.listSilentStandbys(survey)) {
+    for (PostgresHost host : silentHosts) {
       Set<InetAddress> addresses = host.resolveAddresses();
       // The primary knows only the address of a standby, which several hosts may share.
       long hostCount =
-          Stream.concat(
-                  selector.listSilentStandbys(survey).stream(),
-                  survey.listHosts(Role.STANDBY).stream())
+          Stream.concat(silentHosts.stream(), survey.listHosts(Role.STANDBY).stream())
               .filter(
                   other ->
                       other.equals(host)
@@ -198,7 +226,11 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
         throw new NotDurableException(
             "the PostgreSQL host "
                 + host
-                + " does not answer, and may have been promoted; bring it back, remove it from store.postgres.urls, or see store.postgres.failover.fenced: "
+                + " does not answer, and may have been promoted; bring it back, "
+                + (survey.listHosts(Role.STOPPED).contains(host)
+                    ? registry.describeRemoval()
+                    : "remove it from store.postgres.urls, or see store.postgres.failover.fenced")
+                + ": "
                 + Objects.requireNonNull(survey.states().get(host)).detail());
       }
     }
@@ -255,13 +287,12 @@ record DurabilityCheck(PrimarySelector selector, boolean standbyRequired, boolea
     try (PreparedStatement query = connection.prepareStatement(sql)) {
       query.setString(1, lsn);
       do {
-        Uninterruptibles.sleepUninterruptibly(STANDBY_POLL_INTERVAL);
         try (ResultSet row = query.executeQuery()) {
           if (row.next()) {
             return true;
           }
         }
-      } while (System.nanoTime() - startNanos < STANDBY_TIMEOUT.toNanos());
+      } while (sleepBeforePoll(startNanos));
     }
     return false;
   }

@@ -35,12 +35,15 @@ final class PostgresHost implements AutoCloseable {
 
   /**
    * Every statement is a set of index lookups. A plan that was made while a table was nearly empty
-   * would otherwise keep scanning it.
+   * would otherwise keep scanning it. A commit that a timeout cancels would be repeated for ever,
+   * and the session of a node that is cut off must release its locks.
    */
   private static final String SESSION_OPTIONS =
       "-c synchronous_commit=on -c client_min_messages=warning -c lock_timeout=5s -c jit=off"
           + " -c plan_cache_mode=force_generic_plan -c enable_seqscan=off -c enable_bitmapscan=off"
           + " -c enable_hashjoin=off -c enable_mergejoin=off -c enable_material=off"
+          + " -c statement_timeout=0 -c tcp_keepalives_idle=15 -c tcp_keepalives_interval=3"
+          + " -c tcp_keepalives_count=5 -c tcp_user_timeout=30s"
           + " -c default_transaction_isolation=read\\ committed";
 
   private static final String PRIMARY_SQL =

@@ -20,12 +20,13 @@ final class PostgresServer implements AutoCloseable {
   private final HikariDataSource pool;
   private final DurabilityCheck durabilityCheck;
 
-  PostgresServer(Settings settings, String url, int poolSize, Path timelineFile)
+  PostgresServer(Settings settings, String url, int poolSize, Path timelineFile, int firstShard)
       throws IOException {
     selector = new PrimarySelector(settings, url, timelineFile);
     durabilityCheck =
         new DurabilityCheck(
             selector,
+            new StandbyRegistry(ShardSchema.formatName(firstShard) + ".standbys"),
             settings.getBoolean(Setting.POSTGRES_STANDBY_REQUIRED),
             settings.getBoolean(Setting.POSTGRES_FAILOVER_FENCED));
     HikariConfig config = new HikariConfig();

@@ -102,7 +102,8 @@ public final class PostgresStoreNode {
               settings,
               url,
               poolSize,
-              dataDirectory.resolve(FILE_PREFIX + "timeline-" + servers.size()));
+              dataDirectory.resolve(FILE_PREFIX + "timeline-" + servers.size()),
+              servers.size());
       resources.register(server::close);
       servers.add(server);
     }

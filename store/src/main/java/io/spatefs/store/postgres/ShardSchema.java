@@ -22,7 +22,11 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
 
   /** Replaces {@code $shard} by the name of this schema. */
   String qualifySql(String sql) {
-    return sql.replace("$shard", "spate_shard_" + shard);
+    return sql.replace("$shard", formatName(shard));
+  }
+
+  static String formatName(int shard) {
+    return "spate_shard_" + shard;
   }
 
   /**
@@ -87,6 +91,8 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     UPDATE $shard.format SET description = '%s', store_id = coalesce(store_id, '%s')"""
                     .formatted(describeFormat(FORMAT_VERSION), proposedId)));
       }
+      // Shards are opened in order, so the first of each server creates it.
+      server.getDurabilityCheck().registry().createTable(connection);
       String storeId = queryText(connection, qualifySql("SELECT store_id FROM $shard.format"));
       connection.commit();
       return storeId;

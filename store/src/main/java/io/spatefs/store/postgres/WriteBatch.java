@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Claims and commits as one statement that is a compare-and-set on each partition's state. So no
@@ -79,10 +82,7 @@ final class WriteBatch {
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(WRITE_SQL))) {
       ArrayColumns.bindColumns(statement, batch.stateChanges, batch.puts, batch.deletions);
       try (ResultSet swapped = statement.executeQuery()) {
-        // A cancelled wait for the standby is reported as success, with only a warning.
-        if (statement.getWarnings() != null) {
-          throw statement.getWarnings();
-        }
+        requireUncancelledWait(statement.getWarnings());
         while (swapped.next()) {
           swappedCompletions.add(Objects.requireNonNull(completions.get(swapped.getInt(1))));
           loadTime = swapped.getString(2);
@@ -91,6 +91,17 @@ final class WriteBatch {
     }
     if (schema.server().getDurabilityCheck().confirmCommit(connection, schema, loadTime)) {
       swappedCompletions.forEach(Runnable::run);
+    }
+  }
+
+  /** A cancelled wait for the standby is reported as success, with only a warning. */
+  private static void requireUncancelledWait(@Nullable SQLWarning firstWarning) throws SQLWarning {
+    for (SQLWarning warning = firstWarning; warning != null; warning = warning.getNextWarning()) {
+      // Unlike the message, the routine's name is not translated.
+      if (warning instanceof PSQLWarning serverWarning
+          && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+        throw warning;
+      }
     }
   }
 

@@ -1,0 +1,25 @@
+# A promotion that no node saw lost commits
+
+**Found by** the fixer of [the deposed primary](bug-postgres-deposed-primary-acknowledges-commits.md), as that fix's limit. The lagging control file was a lead of its tester.
+
+**Symptom.** One of two standbys was promoted beside the running primary, which went on acknowledging commits with the other. That happened if the promoted one was not in the URL, or refused connections.
+It also happened during the promotion of a listed one whose control file still had the previous timeline, if the store node had just restarted.
+
+**Cause.** Only a host's own answer could stop commits, and nothing outlived a node's restart.
+
+**Why a wait is needed.** A standby that is stopped and one that is promoted out of sight give the same observations. The first commit without it is safe in one case and lost in the other. So it must wait in both, for the standby or for an operator.
+
+**Fix.** `StandbyRegistry` is a table in the database, so all nodes share it. For each timeline it has the listed hosts that have followed the primary, and the names of the synchronous standbys.
+Every commit needs all of them, until an operator empties the table. Standbys can share a name, so a row has their number. That rises only once all have flushed a new write, because the row of a broken connection can remain in `pg_stat_replication`.
+
+**Rejected on paper.** Requiring every name of `synchronous_standby_names` fails for `*`, and for lists that name all servers. Refusing while an unlisted standby streams ends with its promotion.
+A count without names takes a standby that returns for the one that left.
+
+**Cost.** Unless the failover is fenced, a stopped standby stops commits although another runs, and retiring one takes an SQL statement. Each batch has two more queries.
+
+**What no rule can cover.** A standby that no node could see: a cascaded one, an asynchronous one that is not in the URL or never answers, or one that came and went while no node ran. Its promotion looks like that of a clone for a test, or like nothing at all.
+The manual requires that such a standby is promoted only after the primary has stopped. A cut does not wait for a stopped standby, which would prevent backups when they matter most.
+It can be outdated only if the promoted host refuses the node that takes it, and accepts another.
+
+**Tests.** In `PostgresFailoverTest`, these failed before the fix with an acknowledged commit: `deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted`, `promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits` and `standbyWithAnOutdatedControlFileStopsCommitsInItsPromotion`.
+`standbyThatStopsReceivingStopsCommits` had expected commits to resume when the standby stopped, and now expects that only after its removal.
