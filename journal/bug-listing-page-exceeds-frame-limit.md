@@ -6,6 +6,6 @@
 
 **Cause.** Pages were limited by count only.
 
-**Fix.** Every page that a namenode builds ends at 4 MiB, also after inodes have replaced links. Store scans are unchanged, because a short one means that no row follows.
+**Fix.** Every page that a namenode builds ends at 4 MiB, also after inodes have replaced links. Store scans got [their own limit](bug-store-scan-has-no-byte-limit.md) later.
 
 **Test.** `ListingPageScenarioTest.endsAPageAtAByteLimit` failed before the fix. The scripts pass on a real cluster.

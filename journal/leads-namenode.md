@@ -8,5 +8,6 @@ A faster delete therefore fails the test as a slower rename does. Since requests
 
 **`NameCollector` counts each rewrite of a name.** By the code, that enlarges a filter or postpones a split. The filter stays a superset, so no answer changes.
 
-**Not tried.** A store scan of 1,000 rows has no byte limit, so listing many cold directories of 100 KB rows at once might exhaust a namenode's heap.
-With `namenode.pending.max=24`, some light clients' mutations once took 50 to 70 s.
+**A store scan had no byte limit.** [Fixed](bug-store-scan-has-no-byte-limit.md).
+
+**Not tried.** With `namenode.pending.max=24`, some light clients' mutations once took 50 to 70 s.

@@ -28,7 +28,7 @@ class ListingPageScenarioTest {
   private static final String TARGET = "/target".repeat(2_300);
 
   @ParameterizedTest
-  @ValueSource(strings = {"plain", "split", "hard links"})
+  @ValueSource(strings = {"plain", "split", "hard links", "cold"})
   void endsAPageAtAByteLimit(String layout) {
     Scenario scenario =
         new Scenario(
@@ -46,6 +46,10 @@ class ListingPageScenarioTest {
           layout.equals("hard links") ? Requests.link(original, path) : createSymlink(path));
     }
 
+    if (layout.equals("cold")) {
+      scenario.getOwner(directory).crash();
+    }
+
     List<String> names = new ArrayList<>();
     ListingPage page;
     do {
@@ -59,6 +63,7 @@ class ListingPageScenarioTest {
     } while (page.getHasMore());
 
     assertThat(names).isEqualTo(expectedNames);
+    assertThat(scenario.cluster.getStore().getMaxResultBytes()).isLessThan(5 << 20);
   }
 
   private static ClientRequest.Builder createSymlink(SpatePath path) {

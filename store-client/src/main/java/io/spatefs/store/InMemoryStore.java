@@ -113,12 +113,14 @@ public final class InMemoryStore {
       Optional.ofNullable(rows.get(read.getKey())).ifPresent(result::addValues);
     } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
       ScanFilter filter = new ScanFilter(read);
+      long byteCount = 0;
       for (var row : rows.subMap(read.getKey(), read.getEndKey()).entrySet()) {
         if (filter.skipRow(row.getValue().toByteArray())) {
           continue;
         }
         result.addKeys(row.getKey()).addValues(row.getValue());
-        if (result.getKeysCount() == read.getLimit()) {
+        byteCount += row.getKey().size() + row.getValue().size();
+        if (ScanPages.isFull(read, result.getKeysCount(), byteCount)) {
           break;
         }
       }

@@ -145,21 +145,18 @@ public final class StoreCut implements AutoCloseable {
       ByteString endKey,
       BiConsumer<ByteString, ByteString> visitor) {
     Read.Builder read =
-        Read.newBuilder()
+        ScanPages.limitScan(Read.newBuilder(), PAGE_ROWS)
             .setPartition(partition)
             .setTable(table)
             .setKey(startKey)
-            .setEndKey(endKey)
-            .setLimit(PAGE_ROWS);
+            .setEndKey(endKey);
     CompletableFuture<StoreResult> nextPage = submitRead(read.build());
     while (nextPage != null) {
       ReadResult page = admin.awaitSuccess(nextPage).getRows();
       nextPage =
-          page.getKeysCount() < PAGE_ROWS
-              ? null
-              : submitRead(
-                  read.setKey(page.getKeysList().getLast().concat(ByteString.fromHex("00")))
-                      .build());
+          ScanPages.hasMore(page, PAGE_ROWS)
+              ? submitRead(read.setKey(ScanPages.getNextKey(page)).build())
+              : null;
       for (int i = 0; i < page.getKeysCount(); i++) {
         visitor.accept(page.getKeys(i), page.getValues(i));
       }

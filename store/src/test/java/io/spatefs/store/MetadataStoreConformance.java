@@ -167,6 +167,17 @@ public abstract class MetadataStoreConformance {
   }
 
   @Test
+  void scanEndsWithTheRowThatReachesMaxBytes() {
+    claimPartition()
+        .commit(partition, 1, 1, createPut("a", "xx"), createPut("b", "xx"), createPut("c", "xx"));
+    Read.Builder scan = createScan(partition, 1, 1);
+    assertThat(scanKeys(scan.setMaxBytes(1))).containsExactly("a");
+    assertThat(scanKeys(scan.setMaxBytes(3))).containsExactly("a");
+    assertThat(scanKeys(scan.setMaxBytes(4))).containsExactly("a", "b");
+    assertThat(scanKeys(scan.setMaxBytes(100))).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void tablesAndPartitionsAreIndependent() {
     BlockingStore store = claimPartition();
     store.claim(partition + 1, 0, 1);

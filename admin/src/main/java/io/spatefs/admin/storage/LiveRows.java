@@ -5,13 +5,16 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreOperation;
+import io.spatefs.store.ScanPages;
 import io.spatefs.store.StoreAdmin;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
-/** Recently committed rows, for small ranges. Each call may see a different state. */
+/** Recently committed rows, for small ranges. Each page may be of a different state. */
 public final class LiveRows implements NamespaceRows {
+  private static final int PAGE_ROWS = 8192;
+
   private final StoreAdmin store;
 
   private final Map<Integer, Long> minEpochs = new ConcurrentHashMap<>();
@@ -38,11 +41,24 @@ public final class LiveRows implements NamespaceRows {
   @Override
   public void scanRows(int partition, KeyRange range, BiConsumer<ByteString, ByteString> visitor) {
     Read.Builder read =
-        Read.newBuilder()
+        ScanPages.limitScan(Read.newBuilder(), PAGE_ROWS)
             .setPartition(partition)
             .setKey(range.start())
-            .setEndKey(range.end())
-            .setLimit(Integer.MAX_VALUE);
+            .setEndKey(range.end());
+    while (true) {
+      ReadResult rows = readPage(read);
+      for (int index = 0; index < rows.getKeysCount(); index++) {
+        visitor.accept(rows.getKeys(index), rows.getValues(index));
+      }
+      if (!ScanPages.hasMore(rows, PAGE_ROWS)) {
+        return;
+      }
+      read.setKey(ScanPages.getNextKey(rows));
+    }
+  }
+
+  private ReadResult readPage(Read.Builder read) {
+    int partition = read.getPartition();
     ReadResult rows;
     do {
       PartitionState state = readState(partition);
@@ -52,9 +68,7 @@ public final class LiveRows implements NamespaceRows {
               .executeOperation(StoreOperation.newBuilder().setPartition(partition).setRead(read))
               .getRows();
     } while (rows.getFenced());
-    for (int index = 0; index < rows.getKeysCount(); index++) {
-      visitor.accept(rows.getKeys(index), rows.getValues(index));
-    }
+    return rows;
   }
 
   private PartitionState readState(int partition) {

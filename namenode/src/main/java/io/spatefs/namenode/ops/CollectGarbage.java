@@ -100,7 +100,8 @@ final class CollectGarbage extends ClientOperation {
                 Read.newBuilder()
                     .setKey(RecordKeys.encodeGarbageKey(startIndex))
                     .setEndKey(RecordKeys.encodeGarbageKey(startIndex + PAGE_SIZE))
-                    .setLimit(PAGE_SIZE))
+                    .setLimit(PAGE_SIZE)
+                    .setMaxBytes(PAGE_BYTES))
             .getValuesList()) {
       Garbage garbage = Messages.parse(Garbage.parser(), value);
       if (garbage.getTimestampMicros() > maxMicros || byteCount >= PAGE_BYTES) {

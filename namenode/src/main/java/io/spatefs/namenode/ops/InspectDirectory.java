@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.ScanPages;
 import java.util.List;
 
 /**
@@ -56,14 +57,14 @@ record InspectDirectory(PartitionRequest request) implements Operation<Partition
         transaction.scanEntries(
             request.getDirectory(),
             start,
-            Read.newBuilder()
-                .setLimit(request.getLimit())
+            ScanPages.limitScan(Read.newBuilder(), request.getLimit())
                 .setValuePattern(DIRECTORY_PATTERN)
                 // Under the sticky bit the owner of every file matters.
                 .setMaxSkippedCount(request.getRequiredOwner().isEmpty() ? MAX_SKIPPED_COUNT : 0));
     List<Name> names =
         Lists.transform(rows.getKeysList(), key -> new Name(RecordKeys.decodeName(key)));
-    Name end = names.size() < request.getLimit() ? Name.MAX : names.getLast().getSuccessor();
+    Name end =
+        ScanPages.hasMore(rows, request.getLimit()) ? names.getLast().getSuccessor() : Name.MAX;
     Page page =
         new Page(
             request.getDirectory().getId(),

@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.ScanPages;
 
 /** Lists a partition's pins and the entries that are due for maintenance. Deletes expired pins. */
 final class ListContentRecords extends ClientOperation {
@@ -46,10 +47,9 @@ final class ListContentRecords extends ClientOperation {
     ByteString startKey = request.getListContentRecords().getStartKey();
     ReadResult rows =
         transaction.readRows(
-            Read.newBuilder()
+            ScanPages.limitScan(Read.newBuilder(), PAGE_SIZE)
                 .setKey(startKey.isEmpty() ? START_KEY : startKey)
-                .setEndKey(END_KEY)
-                .setLimit(PAGE_SIZE));
+                .setEndKey(END_KEY));
     ListContentRecordsRequest limits = request.getListContentRecords();
     long expiredMicros =
         Math.min(
@@ -83,8 +83,8 @@ final class ListContentRecords extends ClientOperation {
             .setName(ByteString.copyFrom(RecordKeys.decodeName(key)));
       }
     }
-    if (rows.getKeysCount() == PAGE_SIZE) {
-      reply.setNextKey(rows.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1])));
+    if (ScanPages.hasMore(rows, PAGE_SIZE)) {
+      reply.setNextKey(ScanPages.getNextKey(rows));
     }
     return ClientReply.newBuilder().setStatus(Status.OK).setContent(reply);
   }

@@ -7,6 +7,7 @@ import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.PendingRecord;
 import io.spatefs.protocol.wire.Read;
+import io.spatefs.store.ScanPages;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,16 +35,15 @@ final class PendingRecordReader {
     environment
         .store()
         .read(
-            Read.newBuilder()
+            ScanPages.limitScan(Read.newBuilder(), limit)
                 .setPartition(partition)
                 .setEpoch(epoch)
                 .setKey(nextKey)
                 .setEndKey(RecordKeys.PENDING_END)
-                .setLimit(limit)
                 .setUrgent(urgent)
                 .build(),
             result -> {
-              boolean hasMore = result.getKeysCount() == limit;
+              boolean hasMore = ScanPages.hasMore(result, limit);
               if (hasMore) {
                 nextKey = Name.decode(result.getKeysList().getLast()).getSuccessor().encode();
               }

@@ -24,6 +24,7 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.store.ScanPages;
 import java.time.Duration;
 import java.util.Objects;
 
@@ -126,7 +127,7 @@ public final class CacheLoader {
                     ? RecordKeys.encodeChildChangeKey(cached.getId())
                     : RecordKeys.encodeEntryKey(cached.getId(), key.name().bytes()));
     if (key.limit() > 0) {
-      read.setLimit(key.limit())
+      ScanPages.limitScan(read, key.limit())
           .setEndKey(RecordKeys.encodeEntryKey(cached.getId(), Name.MAX.bytes()));
     }
     store.read(
@@ -155,7 +156,8 @@ public final class CacheLoader {
         last = new Name(RecordKeys.decodeName(rows.getKeys(index)));
         cached.fill(last, rows.getValues(index));
       }
-      cached.cover(key.name(), rows.getKeysCount() < key.limit() ? Name.MAX : last.getSuccessor());
+      cached.cover(
+          key.name(), ScanPages.hasMore(rows, key.limit()) ? last.getSuccessor() : Name.MAX);
     }
   }
 

@@ -17,6 +17,7 @@ import io.spatefs.protocol.wire.DirectorySplit;
 import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ReadResult;
+import io.spatefs.store.ScanPages;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,12 +83,13 @@ public final class DirectorySplitter {
     if (split.partition.isServing()) {
       store.read(
           split.partition,
-          split
-              .partition
-              .getLog()
-              .createRead(RecordKeys.encodeEntryKey(split.directoryId, start.bytes()))
-              .setEndKey(RecordKeys.encodeEntryKey(split.directoryId, Name.MAX.bytes()))
-              .setLimit(Page.MAX_ENTRY_COUNT),
+          ScanPages.limitScan(
+              split
+                  .partition
+                  .getLog()
+                  .createRead(RecordKeys.encodeEntryKey(split.directoryId, start.bytes()))
+                  .setEndKey(RecordKeys.encodeEntryKey(split.directoryId, Name.MAX.bytes())),
+              Page.MAX_ENTRY_COUNT),
           /* urgent= */ true,
           rows -> addRows(split, rows));
     }
@@ -109,7 +111,7 @@ public final class DirectorySplitter {
       long id = split.directoryId;
       environment.loop().schedule(OVERSIZED_RETRY_DELAY, () -> oversizedDirectoryIds.remove(id));
       endSplit(split);
-    } else if (names.size() == Page.MAX_ENTRY_COUNT) {
+    } else if (ScanPages.hasMore(rows, Page.MAX_ENTRY_COUNT)) {
       scanNames(split, names.getLast().getSuccessor());
     } else {
       split.names.markComplete();

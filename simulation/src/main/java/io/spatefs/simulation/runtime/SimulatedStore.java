@@ -36,6 +36,7 @@ public final class SimulatedStore {
   private long writeRefusalEndNanos;
   private long writeCount;
   private long readCount;
+  private int maxResultBytes;
   private LinkFaults faults;
   private Consumer<SimulatedProcess> writeListener = _ -> {};
 
@@ -54,6 +55,11 @@ public final class SimulatedStore {
 
   public long getReadCount() {
     return readCount;
+  }
+
+  /** Returns the size of the largest result of a read so far. */
+  public int getMaxResultBytes() {
+    return maxResultBytes;
   }
 
   public void setFaults(LinkFaults faults) {
@@ -113,7 +119,9 @@ public final class SimulatedStore {
               || (state.getEpoch() == read.getEpoch()
                   && state.getSequence() >= read.getMinSequence());
         });
-    return replica.readRows(read);
+    ReadResult result = replica.readRows(read);
+    maxResultBytes = Math.max(maxResultBytes, result.getSerializedSize());
+    return result;
   }
 
   private final class View implements MetadataStore {

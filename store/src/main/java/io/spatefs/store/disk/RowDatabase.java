@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.KeyFilter;
 import io.spatefs.store.PartitionRules;
 import io.spatefs.store.ScanFilter;
+import io.spatefs.store.ScanPages;
 import io.spatefs.store.ShardLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -173,6 +174,7 @@ public final class RowDatabase implements AutoCloseable {
         }
       } else if (!PartitionRules.isEmptyRange(read.getKey(), read.getEndKey())) {
         ScanFilter filter = new ScanFilter(read);
+        long byteCount = 0;
         boolean needsValues = !read.hasFilterKeyOffset() || read.getMaxSkippedCount() > 0;
         if (read.getMaxSkippedCount() > 0 || read.hasFilterKeyOffset()) {
           options.setFillCache(false);
@@ -184,10 +186,10 @@ public final class RowDatabase implements AutoCloseable {
             if (filter.skipRow(value)) {
               continue;
             }
-            result
-                .addKeys(RowKeys.decodeKey(rows.key()))
-                .addValues(UnsafeByteOperations.unsafeWrap(value));
-            if (result.getKeysCount() == read.getLimit()) {
+            ByteString rowKey = RowKeys.decodeKey(rows.key());
+            result.addKeys(rowKey).addValues(UnsafeByteOperations.unsafeWrap(value));
+            byteCount += rowKey.size() + value.length;
+            if (ScanPages.isFull(read, result.getKeysCount(), byteCount)) {
               break;
             }
           }

@@ -28,13 +28,19 @@ final class ReadBatch {
       SELECT q.number, q.state, r.key, r.value
       FROM (
         SELECT *, (SELECT state FROM $shard.partitions WHERE partition = u.partition)
-        FROM unnest(?, ?, ?, ?, ?, ?) WITH ORDINALITY
-          u(table_number, partition, key, end_key, row_limit, keys_only, number) OFFSET 0) q
+        FROM unnest(?, ?, ?, ?, ?, ?, ?) WITH ORDINALITY
+          u(table_number, partition, key, end_key, row_limit, keys_only, max_bytes, number)
+        OFFSET 0) q
       LEFT JOIN LATERAL (
-        SELECT key, CASE q.keys_only WHEN 1 THEN ''::bytea ELSE value END AS value FROM $shard.rows
-        WHERE table_number = q.table_number AND partition = q.partition
-          AND key >= q.key AND key < q.end_key
-        ORDER BY key LIMIT q.row_limit) r ON true
+        SELECT *, sum(length(key) + length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING)
+          - length(key) - length(value) AS preceding_bytes
+        FROM (
+          SELECT key, CASE q.keys_only WHEN 1 THEN ''::bytea ELSE value END AS value
+          FROM $shard.rows
+          WHERE table_number = q.table_number AND partition = q.partition
+            AND key >= q.key AND key < q.end_key
+          ORDER BY key LIMIT q.row_limit) limited) r
+        ON q.max_bytes = 0 OR r.preceding_bytes < q.max_bytes
       ORDER BY q.number, r.key
       """;
 
@@ -76,7 +82,7 @@ final class ReadBatch {
   /** Returns one snapshot per call. It has no rows unless the call is a read. */
   static List<Snapshot> readSnapshots(Connection connection, ShardSchema schema, List<Call> calls)
       throws SQLException {
-    var queries = new ArrayColumns(INTEGER, INTEGER, BYTES, BYTES, INTEGER, INTEGER);
+    var queries = new ArrayColumns(INTEGER, INTEGER, BYTES, BYTES, INTEGER, INTEGER, INTEGER);
     for (Call call : calls) {
       Read read = call.operation.getRead();
       boolean get = call.operation.hasRead() && read.getLimit() == 0;
@@ -86,7 +92,8 @@ final class ReadBatch {
           read.getKey(),
           get ? getSuccessor(read.getKey()) : read.getEndKey(),
           get ? 1 : read.getLimit(),
-          read.hasFilterKeyOffset() ? 1 : 0);
+          read.hasFilterKeyOffset() ? 1 : 0,
+          read.getMaxBytes());
     }
     List<Snapshot> snapshots = new ArrayList<>();
     try (PreparedStatement statement = connection.prepareStatement(schema.qualifySql(READ_SQL))) {
