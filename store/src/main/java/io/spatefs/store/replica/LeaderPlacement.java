@@ -6,7 +6,9 @@ import io.spatefs.store.raft.NodeLatencies;
 import io.spatefs.store.raft.RaftNode;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,6 +26,10 @@ final class LeaderPlacement {
   private final EventLoop loop;
   private final StoreMember self;
   private final NodeLatencies latencies;
+
+  /** When each voter was last slow as the leader, for those that were so recently. */
+  private final Map<StoreMember, Long> slowLeaderNanos = new HashMap<>();
+
   private long term = -1;
   private long termStartNanos;
   private long lastPreferredTerm = -1;
@@ -54,11 +60,24 @@ final class LeaderPlacement {
     if (!voters.isEmpty() && leadership.address().equals(voters.getFirst().getAddress())) {
       lastPreferredTerm = term;
     }
+    recordSlowLeader(leadership.address(), voters, nowNanos);
     return leadership.serving() && nowNanos - termStartNanos >= MIN_TENURE_NANOS
         ? voters.stream()
-            .filter(voter -> latencies.isMuchSlower(self, voter))
+            .filter(
+                voter -> latencies.isMuchSlower(self, voter) && !slowLeaderNanos.containsKey(voter))
             .min(Comparator.comparingInt(latencies::getLatencyMicros))
         : Optional.empty();
+  }
+
+  /** If the shard's load makes any leader slow, further handovers would only add elections. */
+  private void recordSlowLeader(String leaderAddress, List<StoreMember> voters, long nowNanos) {
+    slowLeaderNanos.values().removeIf(nanos -> nowNanos - nanos >= MIN_RETURN_DELAY_NANOS);
+    for (StoreMember leader : voters) {
+      if (leader.getAddress().equals(leaderAddress)
+          && voters.stream().anyMatch(voter -> latencies.isMuchSlower(leader, voter))) {
+        slowLeaderNanos.put(leader, nowNanos);
+      }
+    }
   }
 
   /** Some machines are slow only under a leader's load, so each slow term doubles the delay. */

@@ -66,4 +66,12 @@ class LeaderPlacementTest {
       assertThat(placement.mayReturnLeadership(VOTERS.getFirst())).isTrue();
     }
   }
+
+  @Test
+  void leaderDoesNotHandOverToAVoterThatWasASlowLeaderInTheLastMinute() {
+    observeShard(2, 1, 0, 50, 3, 3);
+    observeShard(2, 2, 2, 3, 3, 50);
+    assertThat(observeShard(55, 3, 1, 3, 50, 3)).isEmpty();
+    assertThat(observeShard(4, 3, 1, 3, 50, 3)).contains(VOTERS.getFirst());
+  }
 }
