@@ -12,4 +12,12 @@ In the other, A only restarts. A and C see the same in both. So either A and C w
 **Design that was not built.** After B's long silence, the leader commits a configuration in which every quorum needs C, and the gate then accepts C alone.
 That chooses the other wait: if C fails before B is back, A and B stop although neither has restarted, and an operator needs a new way to lift the rule. It would add three states to the change of voters, and remove no wait for simultaneous faults.
 
+**A second look.** The argument holds, but it does not show that every restart must wait, so three narrower rules were examined on paper.
+- *A clean stop that C confirms.* If that sufficed, B's confirmation would too. A then runs with B alone, returns as a copy of the earlier stop, and C confirms it.
+- *A clean stop that names C as its only witness,* because B was down then. Every later start must hear C, which closes that gap. But a correct `store vouch` lets A run with B while C is down, and the copy passes afterwards.
+  That is [the loss that a tester has shown](bug-store-old-disk-beside-failed-replica-rolls-back.md), with one faulty disk. Refusing that `vouch` leaves no way out if C is lost.
+- *Evidence outside the disk,* such as the boot id or a file in memory. A restored virtual machine has the same.
+
+Each exchanges a stall that an operator can end for a possible loss, so none was built. The same wait for [a full disk](bug-store-full-disk-blocks-restart-of-other-nodes.md) is fixed.
+
 **Test.** `UnhealthyNodeTest.shardResumesWhenANodeRestartsAfterAnotherWasLost` is expected to fail.

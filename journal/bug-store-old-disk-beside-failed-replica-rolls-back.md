@@ -10,4 +10,4 @@
 
 **Test.** `RecoveryGateTest.failedReplicaIsSkippedOnlyIfItsNodeKnowsNoLaterStart` fails without the fix.
 
-**Open.** A node with no free byte cannot record a start, so restarted nodes wait for it as for [a lost one](bug-store-lost-node-and-crash-stop-shard.md). That tester showed it with `store-full-disk-blocks-restart-of-other-nodes`.
+That tester also found that [a full disk blocked restarts](bug-store-full-disk-blocks-restart-of-other-nodes.md).

@@ -6,8 +6,8 @@
 | No start on a full or `noexec` disk | [Fixed](bug-store-does-not-start-on-full-disk.md) |
 | A backup fails if a replica that is newer than its cut becomes the leader | Read: the read is refused with "start again", so nothing is wrong or lost |
 | An invoker passes on outdated `store.addresses` | Not tried. The manual requires the update |
-| Equally overloaded nodes hand over often | Not tried |
-| A salvage from a snapshot whose rows are newer than its log | Not tried |
-| A second salvage, from a disk that missed the first, may reuse its term and ids | Not tried |
-| A salvage against the status's warning, while the shard's current nodes are down, moves their replicas aside | Seen once. Refusing it while a known node is silent was not tried |
-| A start with under 32 MiB free voids the proof of a clean stop | Not tried |
+| Equally overloaded nodes hand over often | [Fixed](bug-store-overloaded-nodes-hand-over-often.md) |
+| A salvage from a snapshot whose rows are newer than its log | [Fixed](bug-store-salvage-keeps-part-of-a-commit.md) |
+| A second salvage, from a disk that missed the first, may reuse its term and ids | [Fixed](bug-store-second-salvage-reuses-ids.md) |
+| A salvage against the status's warning, while the shard's current nodes are down, moves their replicas aside | [Fixed](bug-store-salvage-displaces-moved-shard.md) |
+| A start with under 32 MiB free voids the proof of a clean stop | [Fixed](bug-store-full-disk-blocks-restart-of-other-nodes.md) |

@@ -17,8 +17,11 @@ public final class PartitionRules {
 
   public static final ReadResult FENCED_READ = ReadResult.newBuilder().setFenced(true).build();
 
-  /** Far less than a restore skips, so a restore of an earlier backup reuses no id either. */
+  /** Even with its offset, this is less than a restore of an earlier backup skips. */
   private static final long SALVAGE_SKIPPED_ID_COUNT = 1L << 30;
+
+  /** Spreads the offsets of nearby salvage numbers evenly over 2^32. */
+  private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
 
   /** What a store does with a commit. */
   public enum CommitAction {
@@ -67,14 +70,18 @@ public final class PartitionRules {
         .build();
   }
 
-  /** Skips the ids that lost commits may have used. Rows in other shards may still have them. */
-  public static PartitionState applySalvage(PartitionState state) {
+  /**
+   * Skips the ids that lost commits may have used. Rows in other shards may still have them. The
+   * offset separates two salvages from the same state.
+   */
+  public static PartitionState applySalvage(PartitionState state, long salvageNumber) {
+    long offset = Integer.toUnsignedLong((int) (salvageNumber - 1) * GOLDEN_RATIO_MULTIPLIER);
     try {
       PartitionHeader header = PartitionHeader.parseFrom(state.getHeader());
       return state.toBuilder()
           .setHeader(
               header.toBuilder()
-                  .setIdCount(header.getIdCount() + SALVAGE_SKIPPED_ID_COUNT)
+                  .setIdCount(header.getIdCount() + SALVAGE_SKIPPED_ID_COUNT + offset)
                   .build()
                   .toByteString())
           .build();

@@ -4,6 +4,7 @@ import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,6 +84,17 @@ public record ShardView(
         .anyMatch(
             replica ->
                 replica.getShard() == shard && replica.getRole() == ReplicaStatus.Role.FAILED);
+  }
+
+  /** Returns this view with the failed replicas whose nodes can still read their logs. */
+  public ShardView includeFailedReplicas() {
+    Map<StoreMember, ReplicaStatus> readable = new LinkedHashMap<>(replicas);
+    for (StoreNodeStatus node : nodes.values()) {
+      node.getReplicasList().stream()
+          .filter(replica -> replica.getShard() == shard && !isEmptyReplica(replica))
+          .forEach(replica -> readable.put(node.getIdentity().getMember(), replica));
+    }
+    return new ShardView(shard, readable, nodes);
   }
 
   public long getMaxTerm() {

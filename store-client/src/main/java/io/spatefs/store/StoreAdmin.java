@@ -7,6 +7,7 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.StoreAdminRequest;
+import io.spatefs.protocol.wire.StoreIdentity;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreNodeStatus;
 import io.spatefs.protocol.wire.StoreOperation;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The operator's blocking, thread-safe store client. It authenticates by the cluster secret. */
 public final class StoreAdmin implements AutoCloseable {
@@ -85,12 +87,12 @@ public final class StoreAdmin implements AutoCloseable {
    * Commits that only the two lost disks had are lost.
    */
   public List<Integer> salvageShards(String address) {
-    StoreMember member =
-        sendRequiredRequest(address, StoreAdminRequest.getDefaultInstance())
-            .getIdentity()
-            .getMember();
+    StoreIdentity identity =
+        sendRequiredRequest(address, StoreAdminRequest.getDefaultInstance()).getIdentity();
+    StoreMember member = identity.getMember();
+    StoreStatus status = pollWithLaterVoters(identity);
     List<Integer> shards =
-        getStatus().shards().stream()
+        status.shards().stream()
             .filter(shard -> shard.isLastCopy(member))
             .map(ShardView::shard)
             .toList();
@@ -100,6 +102,11 @@ public final class StoreAdmin implements AutoCloseable {
               + address
               + " has the last copy of no shard; first start an empty node at the address of each lost disk");
     }
+    if (!status.unreachableAddresses().isEmpty()) {
+      throw new StoreException(
+          "store nodes %s do not answer, and the shards may have moved to them; start each of them, with an empty directory if its disk is lost"
+              .formatted(status.unreachableAddresses()));
+    }
     sendRequiredRequest(address, StoreAdminRequest.newBuilder().setSalvage(true).build());
     waitForShards(
         shards,
@@ -107,6 +114,17 @@ public final class StoreAdmin implements AutoCloseable {
         OPERATION_TIMEOUT);
     waitForShards(shards, ShardView::isConfigurationStable, SALVAGE_TIMEOUT);
     return shards;
+  }
+
+  /** Also polls the voters that only other nodes know, as they do if {@code survivor} is old. */
+  private StoreStatus pollWithLaterVoters(StoreIdentity survivor) {
+    Stream<String> laterVoters =
+        getStatus().nodes().values().stream()
+            .flatMap(node -> node.getIdentity().getVoterAddressesList().stream())
+            .filter(voter -> !survivor.getVoterAddressesList().contains(voter));
+    return poller.pollNodes(
+        Stream.concat(addresses.stream(), laterVoters).toList(),
+        StoreAdminRequest.getDefaultInstance());
   }
 
   private void waitForShards(

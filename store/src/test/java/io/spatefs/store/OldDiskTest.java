@@ -8,10 +8,15 @@ import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.raft.SalvageTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +98,8 @@ class OldDiskTest {
     assertThatThrownBy(
             () -> cluster.getAdmin().waitUntil(StoreStatus::isAvailable, Duration.ofSeconds(3)))
         .hasMessageContaining("waiting to hear");
+    assertThatThrownBy(() -> cluster.getAdmin().salvageShards(cluster.getAddress(0)))
+        .hasMessageContainingAll(cluster.getAddress(3), "do not answer");
     cluster.startInProcess(3, 4);
     load.startCommits();
     load.verifyReplicas();
@@ -133,6 +140,29 @@ class OldDiskTest {
     TestCluster.pollUntil(
         "every replica has replayed the salvage once",
         () -> IntStream.range(0, 3).mapToObj(this::readState).allMatch(state::equals));
+  }
+
+  @Test
+  void secondSalvageFromADiskThatMissedTheFirstReusesNeitherTermsNorIds() throws IOException {
+    cluster.stopNodes(0);
+    saveDisk(0);
+    List<Long> idCounts = new ArrayList<>();
+    List<Long> terms = new ArrayList<>();
+    for (int salvage = 0; salvage < 2; salvage++) {
+      wipeNodes(1, 2);
+      cluster.startInProcess(0, 1, 2);
+      salvageNode0();
+      long salvageSecond = Instant.now().getEpochSecond();
+      terms.add(cluster.waitUntilHealthy().shards().getFirst().getMaxTerm());
+      idCounts.add(PartitionHeader.parseFrom(readState(0).getHeader()).getIdCount());
+      if (salvage == 0) {
+        restoreDisk(0);
+        TestCluster.pollUntil(
+            "the clock has advanced", () -> Instant.now().getEpochSecond() > salvageSecond);
+      }
+    }
+    assertThat(Math.abs(idCounts.get(1) - idCounts.get(0))).isGreaterThan(1 << 24);
+    assertThat(SalvageTerms.hasMissedSalvage(terms.get(0), 1, terms.get(1))).isTrue();
   }
 
   @Test
@@ -187,6 +217,82 @@ class OldDiskTest {
     startAndStopWithoutNode0();
     cluster.startInProcess(0, 1, 2);
     cluster.assertElectionsFail(2);
+  }
+
+  @Test
+  void cleanStopStaysProvenThroughAStartThatOpensNoReplica() throws IOException {
+    CommitLoad load = new CommitLoad(cluster);
+    cluster.stopNodes(1);
+    // As on a full disk, the start fails before it reads the marker of the clean stop.
+    Path shardDirectory = cluster.getDataDirectory(1).resolve("shard-0");
+    Files.move(shardDirectory, directory.resolve("shard"));
+    Files.createFile(shardDirectory);
+    cluster.startInProcess(1);
+    cluster.waitUntil(
+        status ->
+            Objects.requireNonNull(status.nodes().get(cluster.getAddress(1)))
+                    .getPeerAddressesCount()
+                == 3);
+    cluster.stopNodes(0, 1, 2);
+    Files.delete(shardDirectory);
+    Files.move(directory.resolve("shard"), shardDirectory);
+    wipeNodes(0);
+    cluster.startInProcess(0, 1, 2);
+    load.awaitCommits(1);
+  }
+
+  /** Makes the node fail to replace its identity file and to open its log for writing. */
+  private List<Path> blockWrites(int node) throws IOException {
+    Path root = cluster.getDataDirectory(node);
+    List<Path> obstacles = List.of(root.resolve("identity.tmp"), root.resolve("shard-0/log/file"));
+    for (Path obstacle : obstacles) {
+      Files.createDirectories(obstacle.resolve("child"));
+    }
+    return obstacles;
+  }
+
+  @Test
+  void oldCopyHearsOfTheCommitsOfAFailedReplica() throws IOException {
+    cluster.stopNodes(1);
+    saveDisk(1);
+    cluster.startInProcess(1);
+    cluster.waitUntilHealthy();
+    cluster.stopNodes(2);
+    commitIdCount(100);
+    cluster.stopNodes(0);
+    restoreDisk(1);
+    blockWrites(0);
+    cluster.startInProcess(0, 1, 2);
+    waitUntilReported(cluster.getAddress(1) + " is RECOVERING: catching up");
+    assertThatThrownBy(
+            () -> cluster.getAdmin().waitUntil(StoreStatus::isAvailable, Duration.ofSeconds(2)))
+        .hasMessageContaining("has no leader");
+  }
+
+  @Test
+  void oldCopyIsNotProvenByAPeerThatCouldNotSaveALaterStart() throws IOException {
+    cluster.stopNodes(1, 2);
+    saveDisk(1);
+    List<Path> obstacles = blockWrites(2);
+    cluster.startInProcess(2, 1);
+    commitIdCount(100);
+    wipeNodes(0);
+    restoreDisk(1);
+    cluster.stopNodes(2);
+    for (Path obstacle : obstacles) {
+      DurableFiles.deleteDirectory(obstacle);
+    }
+    cluster.startInProcess(0, 2, 1);
+    String advice = "spate store vouch " + cluster.getAddress(1);
+    waitUntilReported(advice);
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .getAdmin()
+                    .waitUntil(
+                        status -> !status.describeProblems().toString().contains(advice),
+                        Duration.ofSeconds(2)))
+        .hasMessageContaining(advice);
   }
 
   @Test

@@ -168,6 +168,20 @@ class StoreFaultTest {
     load.verifyReplicas();
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void killedNodeRecoversBesideANodeThatCannotWrite() throws IOException {
+    setFileSizeLimit(0, "0");
+    cluster.waitUntil(
+        status -> status.shards().stream().allMatch(shard -> shard.replicas().size() == 2));
+    load.awaitCommits(5);
+    cluster.stopNodes(1);
+    cluster.startProcesses(1);
+    load.awaitCommits(5);
+    setFileSizeLimit(0, "unlimited");
+    load.verifyReplicas();
+  }
+
   private void setFileSizeLimit(int node, String limit) throws IOException {
     TestCluster.runCommand("prlimit", "--pid=" + cluster.getPid(node), "--fsize=" + limit + ":");
   }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,10 +40,13 @@ public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final FileChannel lockChannel;
   private final long startId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final UnsavedStartsFlag unsavedStarts;
+  private volatile boolean startActive;
   private volatile StoreIdentity identity = StoreIdentity.getDefaultInstance();
 
   private DataDirectory(Path root) throws IOException {
     this.root = root;
+    this.unsavedStarts = new UnsavedStartsFlag(root);
     this.lockChannel =
         FileChannel.open(root.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
@@ -111,10 +115,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private void loadIdentity(ShardLayout layout, String address, boolean hasChecksum)
       throws IOException {
+    boolean hasShards =
+        IntStream.range(0, layout.shardCount())
+            .mapToObj(this::getShardDirectory)
+            .anyMatch(Files::exists);
+    startActive = !hasShards;
     if (!Files.exists(getIdentityFile().file())) {
-      if (IntStream.range(0, layout.shardCount())
-          .mapToObj(this::getShardDirectory)
-          .anyMatch(Files::exists)) {
+      if (hasShards) {
         throw new StoreException("data directory " + root + " has shards but no identity file");
       }
       int diskId = new SecureRandom().nextInt(1, Integer.MAX_VALUE);
@@ -130,6 +137,10 @@ public final class DataDirectory implements AutoCloseable {
         Setting.PARTITION_COUNT.getKey(), identity.getPartitionCount(), layout.partitionCount());
     checkUnchanged(Setting.SHARD_COUNT.getKey(), identity.getShardCount(), layout.shardCount());
     checkUnchanged("address", identity.getMember().getAddress(), address);
+    if (unsavedStarts.loadFlag()) {
+      // With a gap, the record would take an old copy of a peer's disk for the current one.
+      identity = identity.toBuilder().clearPeerStarts().build();
+    }
   }
 
   private void checkUnchanged(String name, Object stored, Object configured) {
@@ -143,6 +154,7 @@ public final class DataDirectory implements AutoCloseable {
   private void saveIdentity(StoreIdentity newIdentity) throws IOException {
     getIdentityFile().writeIdentity(newIdentity);
     identity = newIdentity;
+    unsavedStarts.clearFlag();
   }
 
   private IdentityFile getIdentityFile() {
@@ -153,12 +165,24 @@ public final class DataDirectory implements AutoCloseable {
     return identity;
   }
 
-  /** Identifies this use of the directory. */
-  public NodeStart getStart() {
-    return NodeStart.newBuilder().setMember(identity.getMember()).setStartId(startId).build();
+  /** Returns the id of this use of the directory. Must precede the opening of each replica. */
+  public long activateStart() {
+    startActive = true;
+    return startId;
   }
 
-  /** Durably records {@code start} as the latest one at its address. */
+  /** Peers must not record a start that opens none of its replicas: that voids their clean stop. */
+  public Optional<NodeStart> findActiveStart() {
+    return startActive
+        ? Optional.of(
+            NodeStart.newBuilder().setMember(identity.getMember()).setStartId(startId).build())
+        : Optional.empty();
+  }
+
+  /**
+   * Records {@code start} as the latest one at its address. If the disk is full, the record of all
+   * starts lasts only until this node restarts, or a later call can save it.
+   */
   public synchronized void recordPeerStart(NodeStart start) throws IOException {
     StoreIdentity.Builder updated = identity.toBuilder().clearPeerStarts();
     NodeStart.Builder latest = start.toBuilder().clearPreviousStartId().clearEarlierStartIds();
@@ -166,7 +190,10 @@ public final class DataDirectory implements AutoCloseable {
       if (!recorded.getMember().getAddress().equals(start.getMember().getAddress())) {
         updated.addPeerStarts(recorded);
       } else if (recorded.getStartId() == start.getStartId()) {
-        return;
+        if (!unsavedStarts.isRaised()) {
+          return;
+        }
+        latest = recorded.toBuilder();
       } else if (recorded.getMember().equals(start.getMember())) {
         latest
             .setPreviousStartId(recorded.getStartId())
@@ -174,7 +201,13 @@ public final class DataDirectory implements AutoCloseable {
                 streamEarlierStartIds(recorded).limit(MAX_EARLIER_START_COUNT).toList());
       }
     }
-    saveIdentity(updated.addPeerStarts(latest).build());
+    StoreIdentity newIdentity = updated.addPeerStarts(latest).build();
+    try {
+      saveIdentity(newIdentity);
+    } catch (IOException _) {
+      unsavedStarts.raiseFlag();
+      identity = newIdentity;
+    }
   }
 
   /** Returns the ids of the starts that a peer has recorded before {@code start}, latest first. */

@@ -23,6 +23,14 @@ record Configuration(long index, List<StoreMember> voters, List<StoreMember> old
     return parse(position.getIndex(), position.getVotersList(), position.getOldVotersList());
   }
 
+  /** {@code initialVoters} apply if there is no snapshot. */
+  static Configuration fromSnapshot(
+      SnapshotManifest.Position position, List<StoreMember> initialVoters) {
+    return position.getIndex() == 0
+        ? new Configuration(0, initialVoters, List.of())
+        : fromPosition(position);
+  }
+
   private static List<StoreMember> parseMembers(List<String> names) {
     return names.stream().map(Configuration::parseMember).toList();
   }

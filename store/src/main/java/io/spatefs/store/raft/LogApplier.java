@@ -25,6 +25,7 @@ final class LogApplier {
 
   private volatile long commitIndex;
   private volatile long appliedIndex;
+  private volatile long applyingIndex;
   private long snapshotIndex;
   private boolean applying;
 
@@ -61,6 +62,11 @@ final class LogApplier {
   /** Thread-safe. */
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns the last index that the state machine has begun to apply. Thread-safe. */
+  long getApplyingIndex() {
+    return applyingIndex;
   }
 
   void addProposal(long index, Proposal proposal) {
@@ -132,10 +138,12 @@ final class LogApplier {
         Workers.Kind.APPLY,
         () -> {
           List<RaftEntry> entries = reader.call();
-          long salvageCount = SalvageTerms.getSalvageCount(appliedTerm);
+          long salvageNumber = SalvageTerms.getSalvageNumber(appliedTerm);
           for (RaftEntry entry : entries) {
-            for (; salvageCount < SalvageTerms.getSalvageCount(entry.getTerm()); salvageCount++) {
-              stateMachine.applySalvage();
+            applyingIndex = entry.getIndex();
+            if (salvageNumber < SalvageTerms.getSalvageNumber(entry.getTerm())) {
+              salvageNumber = SalvageTerms.getSalvageNumber(entry.getTerm());
+              stateMachine.applySalvage(salvageNumber);
             }
             if (entry.getType() == RaftEntry.Type.DATA) {
               stateMachine.applyEntry(

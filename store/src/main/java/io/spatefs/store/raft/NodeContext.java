@@ -36,7 +36,9 @@ public record NodeContext(
   }
 
   public StoreAdminRequest.Builder createPollRequest() {
-    return StoreAdminRequest.newBuilder().setSenderStart(directory.getStart());
+    StoreAdminRequest.Builder request = StoreAdminRequest.newBuilder();
+    directory.findActiveStart().ifPresent(request::setSenderStart);
+    return request;
   }
 
   public long getClusterId() {

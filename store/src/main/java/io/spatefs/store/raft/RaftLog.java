@@ -3,6 +3,7 @@ package io.spatefs.store.raft;
 import com.google.common.base.Preconditions;
 import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftVote;
+import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.StoreMember;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -131,6 +132,18 @@ final class RaftLog {
   /** {@code index} must not precede the latest snapshot. */
   Configuration getConfiguration(long index) {
     return configurations.floorEntry(index).getValue();
+  }
+
+  /** Returns the term, the last entry and the newest configuration. */
+  ReplicaStatus.Builder getStatus() {
+    Configuration configuration = getConfiguration();
+    return ReplicaStatus.newBuilder()
+        .setTerm(vote.getTerm())
+        .setLastLogTerm(getTerm(lastIndex))
+        .setLastLogIndex(lastIndex)
+        .setConfigurationIndex(configuration.index())
+        .addAllVoters(configuration.voters())
+        .addAllOldVoters(configuration.oldVoters());
   }
 
   /** Replaces the newest configuration, in memory only. */

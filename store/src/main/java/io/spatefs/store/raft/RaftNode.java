@@ -1,5 +1,6 @@
 package io.spatefs.store.raft;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.RaftEntry;
@@ -8,8 +9,10 @@ import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -91,9 +94,7 @@ public final class RaftNode {
             storage.vote,
             workers,
             LogId.fromPosition(position),
-            position.getIndex() == 0
-                ? new Configuration(0, storage.initialVoters, List.of())
-                : Configuration.fromPosition(position));
+            Configuration.fromSnapshot(position, storage.initialVoters));
     applier = new LogApplier(log, stateMachine, storage.snapshots, workers);
     context =
         new ReplicaContext(
@@ -370,11 +371,29 @@ public final class RaftNode {
     }
   }
 
+  /** Thread-safe. */
+  long getApplyingIndex() {
+    return applier.getApplyingIndex();
+  }
+
+  /** See {@link RaftLog#prepareRead}. */
+  Callable<List<RaftEntry>> prepareRead(long firstIndex, long maxIndex) {
+    return log.prepareRead(firstIndex, maxIndex);
+  }
+
+  /** Adds committed {@code entries}, which follow {@code previous}, to the log. */
+  void restoreEntries(LogId previous, List<RaftEntry> entries) {
+    if (log.contains(previous)) {
+      var _ = mergeEntries(entries);
+    }
+  }
+
   /** Makes this replica's log the shard's, with {@code voters}. Commits that it lacks are lost. */
-  public void forceVoters(List<StoreMember> voters, long maxPeerTerm) {
+  void forceVoters(List<StoreMember> voters, long maxPeerTerm, Instant time) {
     gate.forceRecovery();
     salvaging = true;
-    election.observeTerm(SalvageTerms.computeSalvageTerm(Math.max(context.getTerm(), maxPeerTerm)));
+    long maxTerm = Longs.max(context.getTerm(), log.getLastId().term(), maxPeerTerm);
+    election.observeTerm(SalvageTerms.computeSalvageTerm(maxTerm, time));
     log.overrideVoters(voters);
   }
 
@@ -385,17 +404,9 @@ public final class RaftNode {
 
   /** The log includes entries that are not synced, because followers may have acknowledged them. */
   ReplicaStatus.Builder getStatus() {
-    LogId lastId = log.getLastId();
-    Configuration configuration = log.getConfiguration();
     ReplicaStatus.Builder status =
-        ReplicaStatus.newBuilder()
-            .setTerm(context.getTerm())
-            .setLastLogTerm(lastId.term())
-            .setLastLogIndex(lastId.index())
+        log.getStatus()
             .setAppliedIndex(applier.getAppliedIndex())
-            .setConfigurationIndex(configuration.index())
-            .addAllVoters(configuration.voters())
-            .addAllOldVoters(configuration.oldVoters())
             .setSalvaging(salvaging)
             .addAllStalledVoters(leader == null ? List.of() : leader.listStalledVoters())
             .setRefusedPreVoteCount(election.getRefusedPreVoteCount());

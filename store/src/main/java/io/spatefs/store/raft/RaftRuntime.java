@@ -1,8 +1,10 @@
 package io.spatefs.store.raft;
 
+import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.ReplicaStatus;
 import io.spatefs.protocol.wire.ReplicaStop;
+import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
@@ -10,7 +12,9 @@ import io.spatefs.store.disk.TableFileReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +31,10 @@ import java.util.stream.Stream;
 
 /** Runs a {@link RaftNode} on a store node: its files, threads and connections. Thread-safe. */
 public final class RaftRuntime implements AutoCloseable {
+  static final String VOTE_DIRECTORY = "vote";
+  static final String LOG_DIRECTORY = "log";
+  static final String SNAPSHOT_DIRECTORY = "snapshot";
+
   private static final int SEGMENT_BYTES = 16 << 20;
   private static final Duration SNAPSHOT_READ_TIMEOUT = Duration.ofSeconds(5);
 
@@ -59,21 +67,22 @@ public final class RaftRuntime implements AutoCloseable {
     gate = new RecoveryGate(context.getMember());
     lostVoterTracker = new LostVoterTracker(context.getMember());
     stopMarker = new StopMarker(directory);
+    long startId = context.directory().activateStart();
     Optional<ReplicaStop> lastStop = stopMarker.consumeMarker();
     Stream.of(Workers.Kind.values()).forEach(kind -> executors.put(kind, createExecutor(kind)));
-    VoteFile vote = new VoteFile(directory.resolve("vote"));
+    VoteFile vote = new VoteFile(directory.resolve(VOTE_DIRECTORY));
     DurableFiles.createDirectory(vote.directory());
     snapshots =
         new SnapshotDirectory(
-            directory.resolve("snapshot"),
+            directory.resolve(SNAPSHOT_DIRECTORY),
             new SnapshotVerifier(TableFileReader::verifyFile),
-            this::readPeerSnapshot);
-    logStorage = new SegmentLogStorage(directory.resolve("log"), SEGMENT_BYTES);
+            this::readPeerSnapshot,
+            this::writeAppliedEntries);
+    logStorage = new SegmentLogStorage(directory.resolve(LOG_DIRECTORY), SEGMENT_BYTES);
     // Damage to the last append looks like a torn write, and shortens the log.
     long lastLogIndex = logStorage.getLastLogIndex();
     gate.expectStart(
-        context.directory().getStart().getStartId(),
-        lastStop.filter(stop -> stop.getLastLogIndex() <= lastLogIndex).orElse(null));
+        startId, lastStop.filter(stop -> stop.getLastLogIndex() <= lastLogIndex).orElse(null));
     try {
       node =
           new RaftNode(
@@ -135,6 +144,20 @@ public final class RaftRuntime implements AutoCloseable {
     public void onFailure(Throwable cause) {
       failureListener.accept(cause);
     }
+  }
+
+  private void writeAppliedEntries(Path directory, long snapshotIndex) throws IOException {
+    AppliedEntriesFile.writeEntries(
+        directory,
+        snapshotIndex,
+        node.getApplyingIndex(),
+        (firstIndex, lastIndex) -> {
+          try {
+            return context.loop().callAndWait(() -> node.prepareRead(firstIndex, lastIndex)).call();
+          } catch (Exception e) {
+            throw new IOException(e.getMessage(), e);
+          }
+        });
   }
 
   private RaftMessage.Builder addressRequest(RaftMessage.Builder request) {
@@ -204,6 +227,19 @@ public final class RaftRuntime implements AutoCloseable {
 
   public void forceRecovery() {
     gate.forceRecovery();
+  }
+
+  /** See {@link RaftNode#forceVoters}. Blocks. */
+  public void forceVoters(List<StoreMember> voters, long maxPeerTerm) throws IOException {
+    SnapshotManifest.Position snapshot = snapshots.getPosition();
+    List<RaftEntry> appliedEntries = snapshots.readAppliedEntries(snapshot.getIndex());
+    context
+        .loop()
+        .runAndWait(
+            () -> {
+              node.restoreEntries(LogId.fromPosition(snapshot), appliedEntries);
+              node.forceVoters(voters, maxPeerTerm, Instant.now());
+            });
   }
 
   /** Waits for the loop. */

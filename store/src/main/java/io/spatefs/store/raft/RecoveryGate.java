@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * LostVoterTracker}), or if this disk is proven current: it stopped cleanly in the last start that
  * a peer has recorded, not counting starts in which it had no floor.
  *
- * <p>An empty replica may have lost any promise, so it counts as a disk that is gone. A current
- * disk does not wait for a failed replica either.
+ * <p>An empty replica may have lost any promise, so it counts as a disk that is gone. A failed
+ * replica is heard if its node can read its log. A current disk does not wait for one in any case.
  */
 public final class RecoveryGate {
   private static final LogId EMPTY_LOG = new LogId(0, 0);
@@ -64,6 +64,12 @@ public final class RecoveryGate {
 
   /** Learns from statuses that were requested after this replica started. */
   public synchronized void observeShard(ShardView shard) {
+    observeReplicas(shard);
+    // A failed replica may have the only copy of an entry, so a floor without it can be lower.
+    observeReplicas(shard.includeFailedReplicas());
+  }
+
+  private void observeReplicas(ShardView shard) {
     ReplicaStatus newest = shard.getNewestReplica();
     if (recovered || newest.getVotersCount() == 0) {
       return;

@@ -11,13 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +37,7 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   private final Path directory;
   private final int segmentBytes;
+  private final boolean readOnly;
 
   /** By first index. Entries are appended to the last one. */
   private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
@@ -48,24 +46,58 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
   private final List<RaftEntry> boundaryEntries = new ArrayList<>();
 
   SegmentLogStorage(Path directory, int segmentBytes) throws IOException {
+    this(directory, segmentBytes, /* readOnly= */ false);
+  }
+
+  private SegmentLogStorage(Path directory, int segmentBytes, boolean readOnly) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
+    this.readOnly = readOnly;
     try {
-      loadSegments();
+      if (readOnly) {
+        loadSegments();
+      } else {
+        openForWrites();
+      }
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  private void loadSegments() throws IOException {
+  /** The result must not be changed. */
+  static SegmentLogStorage openReadOnly(Path directory) throws IOException {
+    return new SegmentLogStorage(directory, 0, /* readOnly= */ true);
+  }
+
+  private void openForWrites() throws IOException {
     DurableFiles.createDirectory(directory);
-    rewriteLastSegment();
-    for (Path file : new TreeSet<>(MoreFiles.listFiles(directory))) {
+    for (Path file : MoreFiles.listFiles(directory)) {
       if (!file.toString().endsWith(LogSegment.SUFFIX)) {
         Files.delete(file);
-        continue;
       }
+    }
+    if (listSegmentFiles().isEmpty()) {
+      addSegment(1);
+    } else {
+      // After a failed sync Linux keeps the unwritten pages cached, and later syncs skip them.
+      Path lastFile = listSegmentFiles().getLast();
+      DurableFiles.replaceFile(lastFile, MoreFiles.asByteSource(lastFile));
+      loadSegments();
+    }
+    // Removes a torn append.
+    getLastSegment().truncateAt(Long.MAX_VALUE);
+  }
+
+  private List<Path> listSegmentFiles() throws IOException {
+    return MoreFiles.listFiles(directory).stream()
+        .filter(file -> file.toString().endsWith(LogSegment.SUFFIX))
+        .sorted()
+        .toList();
+  }
+
+  private void loadSegments() throws IOException {
+    for (Path file : listSegmentFiles()) {
       LogSegment segment = LogSegment.load(file, this::loadBoundaryEntry);
       long expectedIndex = segments.isEmpty() ? segment.getFirstIndex() : getLastLogIndex() + 1;
       segments.put(segment.getFirstIndex(), segment);
@@ -75,25 +107,12 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
       }
     }
     if (segments.isEmpty()) {
-      addSegment(1);
+      throw new IOException(directory + " has no log segment");
     }
     LogSegment last = getLastSegment();
     if (last.hasRecordAfterEnd(FIRST_ENTRY_HEADER.asReadOnlyByteBuffer())) {
       throw new IOException(
           "log entry " + last.getEndIndex() + " in " + last.getFile() + " is corrupt");
-    }
-    // Removes a torn append.
-    last.truncateAt(Long.MAX_VALUE);
-  }
-
-  /** After a failed sync Linux keeps the unwritten pages cached, and later syncs skip them. */
-  private void rewriteLastSegment() throws IOException {
-    Optional<Path> file =
-        MoreFiles.listFiles(directory).stream()
-            .filter(path -> path.toString().endsWith(LogSegment.SUFFIX))
-            .max(Comparator.naturalOrder());
-    if (file.isPresent()) {
-      DurableFiles.replaceFile(file.get(), MoreFiles.asByteSource(file.get()));
     }
   }
 
@@ -182,6 +201,9 @@ final class SegmentLogStorage implements LogStorage, AutoCloseable {
 
   @Override
   public void reset(long nextLogIndex) throws IOException {
+    if (readOnly) {
+      throw new IOException(directory + " lacks the last entry of the snapshot");
+    }
     for (LogSegment segment : segments.descendingMap().values()) {
       removeSegment(segment);
       DurableFiles.syncPath(directory);

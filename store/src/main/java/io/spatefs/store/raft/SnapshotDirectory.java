@@ -2,6 +2,7 @@ package io.spatefs.store.raft;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.UnsafeByteOperations;
+import io.spatefs.protocol.wire.RaftEntry;
 import io.spatefs.protocol.wire.RaftMessage;
 import io.spatefs.protocol.wire.SnapshotManifest;
 import io.spatefs.protocol.wire.StoreMember;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -22,29 +24,39 @@ final class SnapshotDirectory implements SnapshotStorage {
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final Path root;
+  private final AppliedEntriesFile.Writer entryWriter;
   private final SnapshotDownloader downloader;
   private final SnapshotVerifier verifier;
-  private volatile SnapshotManifest manifest = SnapshotManifest.getDefaultInstance();
+  private volatile SnapshotManifest manifest;
 
-  SnapshotDirectory(Path root, SnapshotVerifier verifier, SnapshotDownloader.Source source)
+  SnapshotDirectory(
+      Path root,
+      SnapshotVerifier verifier,
+      SnapshotDownloader.Source source,
+      AppliedEntriesFile.Writer entryWriter)
       throws IOException {
     this.root = root;
+    this.entryWriter = entryWriter;
     this.verifier = verifier;
     downloader = new SnapshotDownloader(root.resolve(DOWNLOAD_DIRECTORY), verifier, source);
     DurableFiles.createDirectory(root);
+    manifest = readLatestManifest(root);
+    deleteObsoleteDirectories();
+  }
+
+  /** Returns an empty manifest if {@code root} has no snapshot. */
+  static SnapshotManifest readLatestManifest(Path root) throws IOException {
     OptionalLong latestIndex =
         MoreFiles.listFiles(root).stream()
             .map(directory -> directory.getFileName().toString())
             .filter(name -> name.matches(PREFIX + "\\d+"))
             .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
             .max();
-    if (latestIndex.isPresent()) {
-      manifest =
-          MessageFile.readMessage(
-              getDirectory(latestIndex.getAsLong()).resolve(MANIFEST_FILE),
-              SnapshotManifest.parser());
-    }
-    deleteObsoleteDirectories();
+    return latestIndex.isEmpty()
+        ? SnapshotManifest.getDefaultInstance()
+        : MessageFile.readMessage(
+            root.resolve(PREFIX + latestIndex.getAsLong(), MANIFEST_FILE),
+            SnapshotManifest.parser());
   }
 
   private Path getDirectory(long index) {
@@ -71,6 +83,7 @@ final class SnapshotDirectory implements SnapshotStorage {
     DurableFiles.deleteDirectory(root.resolve(DOWNLOAD_DIRECTORY));
     Path staging = Files.createDirectory(root.resolve("saving"));
     String databaseId = writer.writeFiles(staging);
+    entryWriter.writeEntries(staging, position.getIndex());
     SnapshotManifest.Builder saved = SnapshotManifest.newBuilder().setPosition(position);
     for (Path file : MoreFiles.listFiles(staging)) {
       var entry = saved.addFilesBuilder().setName(file.getFileName().toString());
@@ -110,12 +123,32 @@ final class SnapshotDirectory implements SnapshotStorage {
     }
     stateMachine.loadSnapshot(
         index,
-        manifest.getFilesList().stream().map(file -> directory.resolve(file.getName())).toList());
+        manifest.getFilesList().stream()
+            .map(SnapshotManifest.File::getName)
+            .filter(name -> !name.equals(AppliedEntriesFile.NAME))
+            .map(directory::resolve)
+            .toList());
     SnapshotManifest upgraded = SnapshotVerifier.addChecksums(directory, manifest);
     if (!upgraded.equals(manifest)) {
       MessageFile.writeMessage(directory.resolve(MANIFEST_FILE), upgraded);
       manifest = upgraded;
     }
+  }
+
+  /**
+   * Returns the {@link AppliedEntriesFile} of the snapshot at {@code index}, if it is the latest.
+   */
+  List<RaftEntry> readAppliedEntries(long index) throws IOException {
+    SnapshotManifest latest = manifest;
+    for (SnapshotManifest.File entry : latest.getFilesList()) {
+      if (entry.getName().equals(AppliedEntriesFile.NAME)
+          && latest.getPosition().getIndex() == index) {
+        Path file = getDirectory(index).resolve(entry.getName());
+        verifier.verifyFile(file, entry);
+        return AppliedEntriesFile.readEntries(file);
+      }
+    }
+    return List.of();
   }
 
   /** Answers a peer's download. The response has no body if that snapshot is gone. Thread-safe. */

@@ -12,7 +12,7 @@ public interface StateMachine {
   void applyEntry(long index, ByteString data, @Nullable Proposal proposal) throws IOException;
 
   /** The shard was salvaged after the last applied entry, so later commits may have been lost. */
-  default void applySalvage() {}
+  default void applySalvage(long salvageNumber) {}
 
   /** Fixes the state after the last applied entry. The result runs while later ones are applied. */
   SnapshotWriter prepareSnapshot(long index);

@@ -134,7 +134,9 @@ public final class NodeSupervisor implements AutoCloseable {
         boolean salvage = salvageRequested.getAndSet(false);
         StoreStatus status = pollCluster();
         if (salvage) {
-          status.shards().forEach(this::salvageShard);
+          for (ShardView view : status.shards()) {
+            salvageShard(view);
+          }
         }
         settled = reconcileNode(status);
       } catch (IOException | RuntimeException e) {
@@ -246,7 +248,7 @@ public final class NodeSupervisor implements AutoCloseable {
     }
   }
 
-  private void salvageShard(ShardView view) {
+  private void salvageShard(ShardView view) throws IOException {
     ShardReplica replica = replicas.findReplica(view.shard());
     if (replica != null && view.isLastCopy(context.getMember())) {
       replica.forceVoters(

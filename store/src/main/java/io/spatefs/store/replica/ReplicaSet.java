@@ -6,12 +6,14 @@ import io.spatefs.store.ShardView;
 import io.spatefs.store.disk.DurableFiles;
 import io.spatefs.store.raft.NodeContext;
 import io.spatefs.store.raft.SalvageTerms;
+import io.spatefs.store.raft.StoredReplica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +32,9 @@ public final class ReplicaSet implements AutoCloseable {
   /** Opening a replica copies its last log segment. */
   private static final long MIN_FREE_BYTES = 32 << 20;
 
-  private record Failure(String reason, long timeNanos, boolean corrupt) {
+  /** {@code stored} is what the closed replica has promised, or empty if that is unreadable. */
+  private record Failure(
+      String reason, long timeNanos, boolean corrupt, Optional<ReplicaStatus> stored) {
     /** A corrupt replica would open, and appear healthy until the same block is read again. */
     boolean isReopenDue() {
       return !corrupt && System.nanoTime() - timeNanos > REOPEN_DELAY_NANOS;
@@ -60,7 +64,11 @@ public final class ReplicaSet implements AutoCloseable {
     Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
     failures.forEach(
         (shard, failure) ->
-            statuses.put(shard, ShardReplica.createFailedStatus(shard, failure.reason)));
+            statuses.put(
+                shard,
+                ShardReplica.createFailedStatus(shard, failure.reason).toBuilder()
+                    .mergeFrom(failure.stored.orElse(ReplicaStatus.getDefaultInstance()))
+                    .build()));
     replicas.forEach((shard, replica) -> statuses.put(shard, replica.getStatus()));
     return List.copyOf(statuses.values());
   }
@@ -104,9 +112,12 @@ public final class ReplicaSet implements AutoCloseable {
     ReplicaStatus status = replica.getStatus();
     String failureReason = replica.getFailure();
     if (failureReason != null) {
-      failures.put(shard, new Failure(failureReason, System.nanoTime(), replica.isCorrupt()));
+      failures.put(
+          shard,
+          new Failure(failureReason, System.nanoTime(), replica.isCorrupt(), Optional.empty()));
       replicas.remove(shard);
       replica.close();
+      recordFailure(shard, failureReason, replica.isCorrupt());
       vouchedShards.replace(shard, replica.getRaft().getClosedLogIndex());
     } else if (SalvageTerms.hasMissedSalvage(
         status.getTerm(), status.getLastLogIndex(), view.getMaxTerm())) {
@@ -139,7 +150,9 @@ public final class ReplicaSet implements AutoCloseable {
   private void openReplica(int shard) {
     if (context.directory().getFreeBytes() < MIN_FREE_BYTES) {
       recordFailure(
-          shard, "the disk is full: less than " + (MIN_FREE_BYTES >> 20) + " MiB is free");
+          shard,
+          "the disk is full: less than " + (MIN_FREE_BYTES >> 20) + " MiB is free",
+          /* corrupt= */ false);
       return;
     }
     try {
@@ -154,7 +167,7 @@ public final class ReplicaSet implements AutoCloseable {
       replicas.put(shard, replica);
       failures.remove(shard);
     } catch (IOException | RuntimeException e) {
-      recordFailure(shard, "cannot open the replica: " + e);
+      recordFailure(shard, "cannot open the replica: " + e, /* corrupt= */ false);
     }
   }
 
@@ -168,8 +181,22 @@ public final class ReplicaSet implements AutoCloseable {
     }
   }
 
-  private void recordFailure(int shard, String reason) {
-    failures.put(shard, new Failure(reason, System.nanoTime(), false));
+  /** The replica must be closed. It promises nothing further until it is opened again. */
+  private void recordFailure(int shard, String reason, boolean corrupt) {
+    Optional<ReplicaStatus> stored =
+        Optional.ofNullable(failures.get(shard))
+            .flatMap(Failure::stored)
+            .or(() -> readStoredStatus(shard));
+    failures.put(shard, new Failure(reason, System.nanoTime(), corrupt, stored));
+  }
+
+  private Optional<ReplicaStatus> readStoredStatus(int shard) {
+    try {
+      return Optional.of(StoredReplica.readStatus(context, shard));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Shard {}: cannot read the log of the failed replica", shard, e);
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -292,8 +292,10 @@ public final class ShardReplica implements AutoCloseable {
         view.getMembers().stream()
             .map(view::getReplica)
             .anyMatch(member -> member.getLastLogIndex() < stateMachine.getSnapshotIndex());
-    return stateMachine.getBytesSinceSnapshot()
-        >= context.tuning().snapshotLogBytes() * (logNeeded ? MAX_POSTPONED_SNAPSHOTS : 1);
+    // Until it is readable, the log may lack entries that the next snapshot would have to include.
+    return stateMachine.getState().isReadable()
+        && stateMachine.getBytesSinceSnapshot()
+            >= context.tuning().snapshotLogBytes() * (logNeeded ? MAX_POSTPONED_SNAPSHOTS : 1);
   }
 
   private boolean isUpToDate(StoreMember member, ShardView view) {
@@ -328,13 +330,13 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
-  /** See {@link RaftNode#forceVoters}. */
-  void forceVoters(List<StoreMember> voters, long maxPeerTerm) {
+  /** See {@link RaftRuntime#forceVoters}. */
+  void forceVoters(List<StoreMember> voters, long maxPeerTerm) throws IOException {
     LOG.warn(
         "Shard {}: forcing the voters to {}",
         shard,
         voters.stream().map(StoreMember::getAddress).toList());
-    context.loop().runAndWait(() -> node.forceVoters(voters, maxPeerTerm));
+    raft.forceVoters(voters, maxPeerTerm);
   }
 
   /** Returns the storage error that stopped this replica, if any. */

@@ -46,7 +46,7 @@ final class ShardState implements AutoCloseable {
   /** Readers hold it shared, so that native objects are not freed under them. */
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
 
-  private final long readableIndex;
+  private volatile long readableIndex;
   private volatile long applyingIndex;
   private volatile boolean readable;
   private long writeCount;
@@ -87,10 +87,18 @@ final class ShardState implements AutoCloseable {
     return results;
   }
 
-  void applySalvage() {
+  void applySalvage(long salvageNumber) {
     for (int index = 0; index < states.length(); index++) {
-      states.updateAndGet(index, PartitionRules::applySalvage);
+      states.updateAndGet(index, state -> PartitionRules.applySalvage(state, salvageNumber));
     }
+    // A snapshot of an earlier version may wait for entries that are now lost.
+    readableIndex = 0;
+    readable = true;
+  }
+
+  /** Returns whether the log has been replayed as far as the rows of the loaded snapshot. */
+  boolean isReadable() {
+    return readable;
   }
 
   private CommitAction applyCommit(Commit commit) throws RocksDBException {

@@ -104,8 +104,8 @@ final class ShardStateMachine implements StateMachine, AutoCloseable {
   }
 
   @Override
-  public void applySalvage() {
-    getState().applySalvage();
+  public void applySalvage(long salvageNumber) {
+    getState().applySalvage(salvageNumber);
   }
 
   @Override

@@ -31,7 +31,10 @@ class SnapshotDirectoryTest {
   void openSource() throws IOException {
     source =
         new SnapshotDirectory(
-            directory.resolve("source"), VERIFIER, (_, _) -> RaftMessage.getDefaultInstance());
+            directory.resolve("source"),
+            VERIFIER,
+            (_, _) -> RaftMessage.getDefaultInstance(),
+            (_, _) -> {});
   }
 
   /** Each file has two chunks. */
@@ -69,7 +72,8 @@ class SnapshotDirectoryTest {
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
-            })
+            },
+            (_, _) -> {})
         .downloadSnapshot(PEER, 1);
   }
 
