@@ -34,4 +34,4 @@ The fixes were not timed separately. The coordinators' time points to the renewa
 | Its worst-window write p99, ms | 15, 14, 15 | 23, 25, 22 |
 | Its coordinators' CPU per operation, µs | 168, 157, 158 | 570, 552, 588 |
 
-No operation was wrong or unfinished. The three coordinators used about 5 cores together. The cause of the one lapse in each run is not known; a resumed spare counts as one.
+No operation was wrong or unfinished. The three coordinators used about 5 cores together. The cause of the one lapse in each run is not known.
