@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.AttributesOrBuilder;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryRowOrBuilder;
+import io.spatefs.protocol.wire.EntryType;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -34,6 +35,11 @@ public final class HardLinks {
 
   public static boolean isLink(ByteString encoded) {
     return encoded.size() <= MAX_LINK_BYTES && isLink(Messages.parse(EntryRow.parser(), encoded));
+  }
+
+  /** Returns whether {@code entry} is a directory of a version that recorded no links below it. */
+  public static boolean hasUnknownLinks(EntryRowOrBuilder entry) {
+    return entry.getType() == EntryType.DIRECTORY && !entry.hasMayHaveLinks();
   }
 
   public static EntryRow getInodeDirectory(int partition) {

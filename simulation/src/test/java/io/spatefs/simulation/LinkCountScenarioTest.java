@@ -5,12 +5,23 @@ import static io.spatefs.simulation.Scenario.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.Commit;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.simulation.runtime.SimulatedStore;
 import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +32,21 @@ class LinkCountScenarioTest {
   private static final SpatePath FILE = SpatePath.parse("/file");
   private static final SpatePath TREE = SpatePath.parse("/tree");
 
-  private final Scenario scenario = new Scenario(ClusterOptions.createDefault(3, 8));
+  private final Scenario scenario = new Scenario(createOptions());
+
+  /** A new owner reads its reclamation records two at a time. */
+  private static ClusterOptions createOptions() {
+    ClusterOptions defaults = ClusterOptions.createDefault(3, 8);
+    return new ClusterOptions(
+        defaults.settings(),
+        defaults.cacheBytes(),
+        /* nameScanSize= */ 2,
+        defaults.latencyNanos(),
+        defaults.storeLatencyNanos(),
+        defaults.iterationNanos(),
+        0,
+        0);
+  }
 
   @BeforeEach
   void createFileAndTree() {
@@ -71,6 +96,70 @@ class LinkCountScenarioTest {
   }
 
   @Test
+  void retryWaitsUntilTheNextOwnerHasReadItsRecords() {
+    blockReclamation();
+    deleteLinkFreeDirectories(400);
+    SpatePath tree = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    createLinks(tree);
+    var outcome = scenario.startOperation(Requests.delete(tree, true));
+    scenario.waitUntil(() -> scenario.getStatStatus(tree) == Status.NOT_FOUND);
+
+    scenario.getOwner(SpatePath.ROOT).crash();
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+
+    assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
+    assertThat(readLinkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void linksDoNotWaitBehindOtherReclamations() {
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) ->
+                envelope.getPeer().getRequest().hasReclaimDirectory()
+                    && !envelope.getPeer().getRequest().getDirectory().getMayHaveLinks());
+    deleteLinkFreeDirectories(400);
+    createLinks(TREE);
+
+    runSuccessfully(scenario.first, Requests.delete(TREE, true));
+
+    assertThat(readLinkCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteAwaitsLinksOfAnEarlierVersion(boolean moved) {
+    createLinks(TREE);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    scenario.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+    IntStream.range(0, scenario.cluster.getPartitionCount()).forEach(this::removeLinkFlags);
+    SpatePath top = TREE;
+    if (moved) {
+      top = scenario.makeDirectory(SpatePath.parse("/new"));
+      SpatePath parent = scenario.makeDirectory(top.resolve("parent"));
+      runSuccessfully(scenario.first, Requests.rename(TREE, parent.resolve("tree"), false));
+    }
+
+    runSuccessfully(scenario.first, Requests.delete(top, true));
+
+    assertThat(readLinkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deleteOfLinkFreeTreeDoesNotWait() {
+    SpatePath top = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+    runSuccessfully(scenario.first, createFile(top.resolve("file")));
+    blockReclamation();
+
+    assertThat(
+            scenario.measureDuration(
+                () -> runSuccessfully(scenario.first, Requests.delete(top, true))))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
   void deleteDoesNotWaitForASlowReclamationUntilTheClientDeadline() {
     createLinks(TREE);
     blockReclamation();
@@ -90,6 +179,43 @@ class LinkCountScenarioTest {
     runSuccessfully(scenario.first, Requests.delete(TREE, true));
 
     assertThat(readLinkCount()).isEqualTo(1);
+  }
+
+  /** Leaves records in the root's partition, which another instance has to reclaim. */
+  private void deleteLinkFreeDirectories(int directoryCount) {
+    for (int index = 0; index < directoryCount; index++) {
+      SpatePath directory = scenario.makeDirectoryOnOtherInstance(SpatePath.ROOT);
+      runSuccessfully(scenario.first, Requests.delete(directory, true));
+    }
+  }
+
+  /** Makes the directories of {@code partition} those of storage format 3. */
+  private void removeLinkFlags(int partition) {
+    SimulatedStore store = scenario.cluster.getStore();
+    long epoch = store.getContents().getState(partition).getEpoch();
+    LeaseId claimant = LeaseId.newBuilder().setInstanceId(1).setGeneration(1).build();
+    PartitionState state =
+        store.applyWrite(replica -> replica.applyClaim(partition, epoch, claimant));
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setPartition(partition)
+            .setEpoch(state.getEpoch())
+            .setSequence(1)
+            .setHeader(state.getHeader());
+    store
+        .getContents()
+        .copyRows(partition, Table.NAMESPACE)
+        .forEach(
+            (key, value) -> {
+              if (key.byteAt(0) == RecordKeys.ENTRY_TAG) {
+                EntryRow.Builder row = Messages.parse(EntryRow.parser(), value).toBuilder();
+                commit
+                    .addMutationsBuilder()
+                    .setKey(key)
+                    .setValue(row.clearMayHaveLinks().build().toByteString());
+              }
+            });
+    store.applyWrite(replica -> replica.applyCommit(commit.build()));
   }
 
   private void blockReclamation() {

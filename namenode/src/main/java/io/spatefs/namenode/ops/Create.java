@@ -230,6 +230,7 @@ final class Create extends UnlinkingOperation {
       case DIRECTORY ->
           entry
               .setCreationTimeMicros(nowMicros)
+              .setMayHaveLinks(false)
               .setOwnerRemovable(RemovableSubtrees.isEligible(entry));
       case SYMLINK ->
           entry

@@ -4,6 +4,7 @@ import io.spatefs.namenode.commit.WriteSet;
 import io.spatefs.namenode.content.ContentChange;
 import io.spatefs.namenode.txn.Transaction;
 import io.spatefs.protocol.Fragments;
+import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -33,6 +34,7 @@ final class Disposal {
     if (unlinked.hasContent()) {
       Contents.addGarbage(writes, ContentChange.collectAll(unlinked));
     } else if (unlinked.getType() == EntryType.DIRECTORY) {
+      boolean mayHaveLinks = unlinked.getMayHaveLinks() || HardLinks.hasUnknownLinks(unlinked);
       for (int partition : listPartitions(unlinked)) {
         writes.addPendingRecord(
             PendingRecord.newBuilder()
@@ -40,7 +42,7 @@ final class Disposal {
                     Reclamation.newBuilder()
                         .setDirectoryId(unlinked.getId())
                         .setChildPartition(partition)
-                        .setOriginId(unlinked.getMayHaveLinks() ? originId : 0)
+                        .setOriginId(mayHaveLinks ? originId : 0)
                         .setFragment(Fragments.isSplit(unlinked))
                         .setCreationTimeMicros(unlinked.getCreationTimeMicros()))
                 .build());

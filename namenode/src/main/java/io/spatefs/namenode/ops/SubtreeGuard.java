@@ -63,7 +63,9 @@ final class SubtreeGuard {
         parent.getOwnerRemovable()
             && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), entry);
     boolean needsLinkFlag =
-        (HardLinks.isLink(entry) || entry.getMayHaveLinks())
+        (HardLinks.isLink(entry)
+                || entry.getMayHaveLinks()
+                || (HardLinks.hasUnknownLinks(entry) && !HardLinks.hasUnknownLinks(parent)))
             && path.getDepth() > 1
             && !parent.getMayHaveLinks();
     if (path.isRoot()

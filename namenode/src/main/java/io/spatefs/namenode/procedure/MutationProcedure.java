@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A client's operation that takes effect exactly once, because its outcome is stored with its
  * writes.
  */
-final class MutationProcedure extends ClientProcedure {
+class MutationProcedure extends ClientProcedure {
   private final DeduplicationTable outcomes;
   private final MutationAudit audit;
   private final boolean poll;
@@ -89,6 +89,11 @@ final class MutationProcedure extends ClientProcedure {
   @Override
   public void respond(ClientReply.Builder reply) {
     audit.logOutcome();
+    sendReply(reply);
+  }
+
+  /** Sends {@code reply}, which is in the audit log. */
+  void sendReply(ClientReply.Builder reply) {
     super.respond(reply);
   }
 

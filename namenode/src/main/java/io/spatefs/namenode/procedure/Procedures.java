@@ -16,9 +16,7 @@ import io.spatefs.namenode.txn.OwnerTransaction;
 import io.spatefs.namenode.txn.Procedure;
 import io.spatefs.namenode.txn.TransactionServices;
 import io.spatefs.protocol.ClientRequests;
-import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.runtime.Principal;
-import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
@@ -88,15 +86,14 @@ public final class Procedures {
     operation = restoreFence.guardOperation(operation, request);
     Consumer<ClientReply.Builder> sender =
         reply -> responder.accept(restoreFence.addRestoreId(reply));
-    return ClientRequests.isMutation(request)
-        ? new MutationProcedure(
-            operation,
-            request,
-            principal,
-            awaitLinkCounts(request, sender),
-            outcomes,
-            createAudit(request, principal))
-        : new ClientProcedure(operation, request, principal, sender);
+    if (!ClientRequests.isMutation(request)) {
+      return new ClientProcedure(operation, request, principal, sender);
+    }
+    MutationAudit audit = createAudit(request, principal);
+    return request.getDelete().getRecursive()
+        ? new RecursiveDeleteProcedure(
+            operation, request, principal, sender, outcomes, audit, reclaimer.getLinkReclamations())
+        : new MutationProcedure(operation, request, principal, sender, outcomes, audit);
   }
 
   /** Logs {@code request} if it is a mutation, which has been refused before it could run. */
@@ -185,8 +182,8 @@ public final class Procedures {
     // A time repair does not adjust a record inside an intent, so its time cannot prove emptiness.
     EntryRow reclaimed = directory.toBuilder().clearCreationTimeMicros().build();
     PartitionReply.Builder reply =
-        new ReclaimDirectory(reclaimed, reclaimer.getPageLimit()).run(transaction);
-    transaction.runAfterCommit(() -> reclaimer.recordRemovals(reply.getEntryCount()));
+        new ReclaimDirectory(reclaimed, reclaimer.getPageLimit(directory)).run(transaction);
+    transaction.runAfterCommit(() -> reclaimer.recordRemovals(directory, reply.getEntryCount()));
     return reply;
   }
 
@@ -194,26 +191,5 @@ public final class Procedures {
     boolean found =
         reclaimer.getLinkReclamations().hasDescendants(transaction.getPartition(), originId);
     return PartitionReply.newBuilder().setStatus(found ? Status.OK : Status.NOT_FOUND);
-  }
-
-  /** Delays the success of a recursive delete, a stored one too, until its links are gone (H5). */
-  private Consumer<ClientReply.Builder> awaitLinkCounts(
-      ClientRequest request, Consumer<ClientReply.Builder> sender) {
-    if (!request.getDelete().getRecursive()) {
-      return sender;
-    }
-    return reply ->
-        reclaimer
-            .getLinkReclamations()
-            .awaitDelete(
-                request.getPartition(),
-                Messages.parse(Attributes.parser(), reply.getAttributes()).getId(),
-                ownerChanged ->
-                    sender.accept(
-                        ownerChanged
-                            ? ClientReply.newBuilder()
-                                .setStatus(Status.UNAVAILABLE)
-                                .setMessage("the partition changed owner")
-                            : reply));
   }
 }

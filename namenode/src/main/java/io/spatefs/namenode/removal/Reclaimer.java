@@ -42,19 +42,34 @@ public final class Reclaimer {
 
   private final PeerClient peers;
   private final EventLoop loop;
-  private final TokenBucket entryBudget;
   private final LinkReclamations linkReclamations;
-  private final Deque<Item> backlog = new ArrayDeque<>();
-  private int callCount;
+  private final WorkQueue linkFreeQueue;
 
-  /**
-   * A congestion window: refused calls cost the owners CPU time and remove nothing. It shrinks only
-   * while most calls are refused, so one owner without budget does not slow the others.
-   */
-  private int callLimit = MIN_CALL_LIMIT;
+  /** A delete waits for the directories that may have links (H5), so no others delay them. */
+  private final WorkQueue linkQueue;
+
+  private static final class WorkQueue {
+    final TokenBucket entryBudget;
+    final Deque<Item> backlog = new ArrayDeque<>();
+    int callCount;
+
+    /**
+     * A congestion window: refused calls cost the owners CPU time and remove nothing. It shrinks
+     * only while most calls are refused, so one owner without budget does not slow the others.
+     */
+    int callLimit = MIN_CALL_LIMIT;
+
+    WorkQueue(EventLoop loop) {
+      entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
+    }
+  }
 
   /** {@code linkLimit} is how many links one round removes. */
   private record Item(OwnedPartition partition, PendingRecord record, int linkLimit) {
+    boolean mayHaveLinks() {
+      return record.getReclamation().getOriginId() != 0;
+    }
+
     Item halveLinkLimit() {
       return new Item(partition, record, Math.ceilDiv(linkLimit, 2));
     }
@@ -63,7 +78,8 @@ public final class Reclaimer {
   public Reclaimer(PeerClient peers, EventLoop loop) {
     this.peers = peers;
     this.loop = loop;
-    this.entryBudget = new TokenBucket(loop, () -> ENTRIES_PER_SECOND);
+    this.linkFreeQueue = new WorkQueue(loop);
+    this.linkQueue = new WorkQueue(loop);
     this.linkReclamations = new LinkReclamations(peers, loop);
   }
 
@@ -80,29 +96,37 @@ public final class Reclaimer {
             sequence,
             durable -> {
               if (durable) {
-                backlog.add(new Item(partition, record, PAGE_LIMIT));
-                sendCalls();
+                Item item = new Item(partition, record, PAGE_LIMIT);
+                WorkQueue queue = getQueue(item.mayHaveLinks());
+                queue.backlog.add(item);
+                sendCalls(queue);
               } else {
                 linkReclamations.removeRecord(partition, record.getReclamation());
               }
             });
   }
 
-  /** Returns how many entries this instance may remove now, or throws a retryable error. */
-  public int getPageLimit() {
-    if (!entryBudget.hasTokens()) {
+  /** Returns how many entries of {@code directory} may be removed now, or throws retryably. */
+  public int getPageLimit(EntryRow directory) {
+    if (!getQueue(directory.getMayHaveLinks()).entryBudget.hasTokens()) {
       throw new OperationException(Status.OVERLOADED);
     }
-    return backlog.size() < MAX_BACKLOG ? PAGE_LIMIT : 1;
+    // Link-free directories alone stay near MAX_BACKLOG, and so do not shrink the others' pages.
+    int backlogLimit = directory.getMayHaveLinks() ? 2 * MAX_BACKLOG : MAX_BACKLOG;
+    return linkFreeQueue.backlog.size() + linkQueue.backlog.size() < backlogLimit ? PAGE_LIMIT : 1;
   }
 
-  public void recordRemovals(int entryCount) {
-    entryBudget.consume(Math.max(1, entryCount));
+  public void recordRemovals(EntryRow directory, int entryCount) {
+    getQueue(directory.getMayHaveLinks()).entryBudget.consume(Math.max(1, entryCount));
   }
 
-  private void sendCalls() {
-    while (callCount < callLimit && !backlog.isEmpty()) {
-      Item item = backlog.removeFirst();
+  private WorkQueue getQueue(boolean mayHaveLinks) {
+    return mayHaveLinks ? linkQueue : linkFreeQueue;
+  }
+
+  private void sendCalls(WorkQueue queue) {
+    while (queue.callCount < queue.callLimit && !queue.backlog.isEmpty()) {
+      Item item = queue.backlog.removeFirst();
       if (item.partition.isServing()) {
         Reclamation reclamation = item.record.getReclamation();
         EntryRow directory =
@@ -112,10 +136,10 @@ public final class Reclaimer {
                 .setFragment(reclamation.getFragment())
                 .setCreationTimeMicros(reclamation.getCreationTimeMicros())
                 .build();
-        callCount++;
+        queue.callCount++;
         PartitionRequest.Builder request =
             PeerClient.createRequest(directory, Name.MIN).setReclaimDirectory(true);
-        request.getDirectoryBuilder().setMayHaveLinks(reclamation.getOriginId() != 0);
+        request.getDirectoryBuilder().setMayHaveLinks(item.mayHaveLinks());
         peers.call(request, reply -> onReply(item, directory, reply));
       } else {
         endItem(item);
@@ -124,10 +148,11 @@ public final class Reclaimer {
   }
 
   private void onReply(Item item, EntryRow directory, PartitionReply.Builder reply) {
+    WorkQueue queue = getQueue(item.mayHaveLinks());
     if (reply.getStatus() == Status.OVERLOADED) {
-      callLimit = Math.max(MIN_CALL_LIMIT, callLimit - 1);
-    } else if (reply.getStatus() == Status.OK && !backlog.isEmpty()) {
-      callLimit = Math.min(MAX_CALL_LIMIT, callLimit + 1);
+      queue.callLimit = Math.max(MIN_CALL_LIMIT, queue.callLimit - 1);
+    } else if (reply.getStatus() == Status.OK && !queue.backlog.isEmpty()) {
+      queue.callLimit = Math.min(MAX_CALL_LIMIT, queue.callLimit + 1);
     }
     if (reply.getStatus() != Status.OK) {
       loop.schedule(RETRY_DELAY, () -> endCall(item, false));
@@ -168,14 +193,15 @@ public final class Reclaimer {
   }
 
   private void endCall(Item item, boolean reclaimed) {
+    WorkQueue queue = getQueue(item.mayHaveLinks());
     if (!reclaimed) {
-      backlog.add(item);
+      queue.backlog.add(item);
     } else {
       linkReclamations.awaitDescendants(
           item.partition, item.record.getReclamation(), () -> endItem(item));
     }
-    callCount--;
-    sendCalls();
+    queue.callCount--;
+    sendCalls(queue);
   }
 
   private void endItem(Item item) {
