@@ -6,8 +6,10 @@
 
 **Cause.** A link has no owner field.
 
-**Fix.** Inspections and proofs read the inode. A chown of an inode is not announced, so the deciding run reads these inodes again. It needs copies of all at once, so over 20,000 still deny the delete, with a message; an expected failure shows that.
+**Fix.** Inspections and proofs read the inode. A chown of an inode is not announced, so the deciding run reads these inodes again. That needs copies of all at once. Past 20,000, the delete instead gives the root a watch id, visits again, and decides only if the id is unchanged. A chown of any inode first removes it.
 
-**Alternatives and mistakes.** The first version skipped the second read past 4,096 links, and the tester got a chown past it.
+**Alternatives and mistakes.** The first version skipped the second read past 4,096 links, and the tester got a chown past it. The second denied the delete past 20,000. Using the root for every such delete would be one rule less, but any steady chown of linked files could then starve a small delete too. A counter in each partition would need a new kind of row.
 
-**Test.** Three tests of `RecursiveDeleteScenarioTest` failed before the fix. The scripts pass on a real cluster.
+**Cost.** A delete past the limit visits twice, and invalidates the root once, as does the next chown of a linked file. It cannot finish while a superuser keeps changing the owners of linked files.
+
+**Test.** Four tests of `RecursiveDeleteScenarioTest` failed before the fix. `deletesAnyNumberOfOwnLinksUnderAStickyBitAndNoticesAnOwnerChange` also fails if the chown leaves the id. The scripts pass on a real cluster.

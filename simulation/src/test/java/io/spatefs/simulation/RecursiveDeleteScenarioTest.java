@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.client.core.ClientMode;
+import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientRequest;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
-import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,13 +303,54 @@ class RecursiveDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("a delete is refused if sticky bits make it depend on over 20,000 linked files")
-  void deletesAnyNumberOfOwnLinksUnderAStickyBit() {
+  void deletesAnyNumberOfOwnLinksUnderAStickyBitAndNoticesAnOwnerChange() {
     runSuccessfully(alice, Requests.mkdir(TOP, 0777));
-    linkIntoStickyDirectory();
+    SpatePath file = linkIntoStickyDirectory();
     addOwnedLinks(20_000);
+    // That load moves partitions, which would restart the check.
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+    List<Long> stalledIds =
+        scenario.makeDirectories(TOP, "d", 16).stream()
+            .map(directory -> runSuccessfully(superuser, Requests.stat(directory)).getId())
+            .toList();
+    // The second visit, which follows the root's watch id, stalls after it has read the links.
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) ->
+                stalledIds.contains(envelope.getPeer().getRequest().getDirectory().getId())
+                    && hasRootWatchId());
+    List<Status> statuses = new ArrayList<>();
+    alice.startOperation(Requests.delete(TOP, true), reply -> statuses.add(reply.getStatus()));
+    scenario.waitUntil(this::hasRootWatchId);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    assertThat(scenario.getStatStatus(TOP)).isEqualTo(Status.OK);
 
+    changeOwner(file, "bob");
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+
+    scenario.waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
+    changeOwner(file, "alice");
     assertThat(deleteTree()).isEqualTo(Status.OK);
+  }
+
+  private boolean hasRootWatchId() {
+    Read read =
+        Read.newBuilder()
+            .setPartition(Partitioning.ROOT_PARTITION)
+            .setKey(RecordKeys.encodeEntryKey(RecordKeys.ROOT_PARENT_ID, new byte[0]))
+            .setEpoch(
+                scenario
+                    .cluster
+                    .getStore()
+                    .getContents()
+                    .getState(Partitioning.ROOT_PARTITION)
+                    .getEpoch())
+            .build();
+    return scenario.cluster.getStore().getContents().readRows(read).getValuesList().stream()
+        .anyMatch(root -> Messages.parse(EntryRow.parser(), root).getWatchId() != 0);
   }
 
   @Test

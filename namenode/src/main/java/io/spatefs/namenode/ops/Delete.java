@@ -35,7 +35,12 @@ final class Delete extends UnlinkingOperation {
     if (entry.getType() == EntryType.DIRECTORY && !request.getDelete().getRecursive()) {
       DirectoryChecks.requireEmpty(transaction, location, entry);
     } else if (!new RemovalRules(principal).isProvenRemovable(entry)) {
-      transaction.requireRemovableSubtree(principal, path, location.directory(), entry);
+      transaction.requireRemovableSubtree(
+          principal,
+          path,
+          location.directory(),
+          entry,
+          () -> OwnerWatch.requireWatchId(transaction));
     }
 
     location.removeEntry(transaction.getWrites());

@@ -93,6 +93,8 @@ public final class Operations {
       case CLEAR_REMOVABLE_FLAG ->
           new ClearRemovableFlag(SpatePath.decode(request.getClearRemovableFlag()));
       case SET_LINK_FLAGS -> new SetLinkFlags(SpatePath.decode(request.getSetLinkFlags()));
+      case WATCH_INODE_OWNERS ->
+          transaction -> OwnerWatch.updateWatchId(transaction, request.getWatchInodeOwners());
       case READ_ROW -> transaction -> ExtentPages.readRow(transaction, request.getReadRow());
       case QUERY_DEPARTURE ->
           transaction ->

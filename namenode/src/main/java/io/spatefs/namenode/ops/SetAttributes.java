@@ -64,9 +64,12 @@ final class SetAttributes extends ClientOperation {
     if (changes.hasXattrChange()) {
       Xattrs.applyChange(current, changes.getXattrChange(), principal, updated);
     }
-    // A recursive delete reads the owners of inodes when it decides.
-    if (current.getLinkCount() == 0
-        && (changes.hasMode() || changes.hasOwner() || changes.hasGroup())) {
+    if (current.getLinkCount() > 0) {
+      // An inode does not know its names, so it cannot announce this to a recursive delete.
+      if (!updated.getOwner().equals(current.getOwner())) {
+        OwnerWatch.prepareOwnerChange(transaction);
+      }
+    } else if (changes.hasMode() || changes.hasOwner() || changes.hasGroup()) {
       updateRemovableFlag(transaction, location, current, updated);
     }
     if (changes.hasAdopted()) {

@@ -1,13 +1,11 @@
 package io.spatefs.namenode.removal;
 
 import com.google.protobuf.ByteString;
-import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ObstacleProof;
 import io.spatefs.protocol.wire.PartitionRequest;
-import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.SubtreeChange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +43,7 @@ public final class RemovalCheck {
   private SubtreeVisit visit;
   private boolean awaitsFirstRound = true;
   private boolean movesForgotten;
+  private long visitedRootWatchId;
   long lastUseNanos;
 
   /** Proofs whose replies no delete has consumed. An abandoned one ends with the idle check. */
@@ -67,21 +66,23 @@ public final class RemovalCheck {
     return visit.findObstacle();
   }
 
-  /**
-   * Returns the links whose inodes must still be the user's. A chown of those is not announced.
-   * Denies the delete if they are too many to verify.
-   */
+  /** Returns the links whose inodes must still be the user's. A chown of those is not announced. */
   public List<EntryRow> listOwnedLinks() {
-    List<EntryRow> links = visit.listOwnedLinks();
-    if (links.size() > SubtreeVisit.MAX_OWNED_LINK_COUNT) {
-      // The next delete counts the links again.
+    return visit.listOwnedLinks();
+  }
+
+  /** Returns whether the links are too many for {@link #listOwnedLinks} to have them all. */
+  public boolean hasUnlistedLinks() {
+    return visit.hasUnlistedLinks();
+  }
+
+  /** Starts the visit again unless it began after the root got {@code rootWatchId} (D4). */
+  public void requireVisitUnder(long rootWatchId) {
+    if (visitedRootWatchId != rootWatchId) {
+      visitedRootWatchId = rootWatchId;
       restart();
-      throw new OperationException(
-          Status.PERMISSION_DENIED,
-          "the tree has over %d hard-linked files in other users' sticky directories; delete some of them first"
-              .formatted(SubtreeVisit.MAX_OWNED_LINK_COUNT));
+      onProgress.run();
     }
-    return links;
   }
 
   /** Continues after the inode of {@code link} has turned out to be another user's. */

@@ -34,8 +34,8 @@ final class SubtreeVisit {
   /** A range after a directory's first page is a long scan in the store. */
   private static final int SCAN_WEIGHT = 32;
 
-  /** The deciding run needs copies of the inodes of all these links at once. */
-  static final int MAX_OWNED_LINK_COUNT = 20_000;
+  /** Up to this count, the deciding run takes copies of the inodes of all these links at once. */
+  private static final int MAX_OWNED_LINK_COUNT = 20_000;
 
   private final EventLoop loop;
   private final PeerClient peers;
@@ -96,6 +96,10 @@ final class SubtreeVisit {
     return List.copyOf(ownedLinks.keySet());
   }
 
+  boolean hasUnlistedLinks() {
+    return ownedLinks.size() > MAX_OWNED_LINK_COUNT;
+  }
+
   /** Visits the directories in which {@code link} was found again. */
   void revisitLink(EntryRow link) {
     addAll(Objects.requireNonNull(ownedLinks.remove(link)));
@@ -146,7 +150,7 @@ final class SubtreeVisit {
       obstacles.add(new Obstacle(range.node, range.fragment, range.start));
     } else {
       for (EntryRow link : summary.getOwnedLinksList()) {
-        if (ownedLinks.size() <= MAX_OWNED_LINK_COUNT) {
+        if (!hasUnlistedLinks()) {
           ownedLinks.computeIfAbsent(link, _ -> new LinkedHashSet<>()).add(range.node);
         }
       }

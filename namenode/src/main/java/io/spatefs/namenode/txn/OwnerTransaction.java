@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -649,11 +650,15 @@ public final class OwnerTransaction implements Transaction, Reader {
 
   @Override
   public void requireRemovableSubtree(
-      Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
+      Principal remover,
+      SpatePath path,
+      EntryRow parent,
+      EntryRow entry,
+      LongSupplier rootWatchId) {
     if (subtreePermission == null) {
       subtreePermission = new SubtreePermission(services.watches(), this);
     }
-    subtreePermission.requireRemovable(remover, path, parent, entry);
+    subtreePermission.requireRemovable(remover, path, parent, entry, rootWatchId);
   }
 
   @Override

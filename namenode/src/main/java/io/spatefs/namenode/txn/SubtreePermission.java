@@ -15,6 +15,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One recursive delete's use of the {@link RemovalCheck} that it shares with others. */
@@ -40,7 +41,12 @@ final class SubtreePermission {
     this.transaction = transaction;
   }
 
-  void requireRemovable(Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
+  void requireRemovable(
+      Principal remover,
+      SpatePath path,
+      EntryRow parent,
+      EntryRow entry,
+      LongSupplier rootWatchId) {
     while (true) {
       if (proof != null && proof.isAbout(parent, entry)) {
         requireRefuted(proof, new RemovalRules(remover));
@@ -48,7 +54,7 @@ final class SubtreePermission {
       WatchedSubtree subtree =
           watches.open(transaction.getPartition(), parent, Name.ofEntry(path), entry);
       RemovalCheck check = subtree.joinCheck(remover);
-      if (check.hasPassed() && verifyLinkOwners(check, remover)) {
+      if (check.hasPassed() && verifyLinkOwners(check, remover, rootWatchId)) {
         return;
       }
       // The next round has to write the entry.
@@ -67,8 +73,15 @@ final class SubtreePermission {
     }
   }
 
-  /** Returns false, and resumes {@code check}, if a linked file is no longer {@code remover}'s. */
-  private boolean verifyLinkOwners(RemovalCheck check, Principal remover) {
+  /**
+   * Returns false, and resumes {@code check}, if a linked file may no longer be {@code remover}'s.
+   */
+  private boolean verifyLinkOwners(
+      RemovalCheck check, Principal remover, LongSupplier rootWatchId) {
+    if (check.hasUnlistedLinks()) {
+      check.requireVisitUnder(rootWatchId.getAsLong());
+      return check.hasPassed();
+    }
     transaction.forEachInParallel(
         check.listOwnedLinks(),
         link -> {

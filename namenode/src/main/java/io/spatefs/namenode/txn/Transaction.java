@@ -20,6 +20,7 @@ import io.spatefs.protocol.wire.Step;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -210,9 +211,10 @@ public interface Transaction {
 
   /**
    * Returns if {@code remover} may remove all that is below {@code entry}, which is at {@code
-   * path}.
+   * path}. {@code rootWatchId} is called only if the check needs that id (D4).
    */
-  void requireRemovableSubtree(Principal remover, SpatePath path, EntryRow parent, EntryRow entry);
+  void requireRemovableSubtree(
+      Principal remover, SpatePath path, EntryRow parent, EntryRow entry, LongSupplier rootWatchId);
 
   /** Delays the reply until the store has confirmed that this owner has not been replaced (L7). */
   void requireLatestEpoch();

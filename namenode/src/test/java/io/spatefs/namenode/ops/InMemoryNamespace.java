@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** One partition in a sorted map, on which operations run one at a time and never wait. */
@@ -283,7 +284,11 @@ final class InMemoryNamespace {
 
     @Override
     public void requireRemovableSubtree(
-        Principal remover, SpatePath path, EntryRow parent, EntryRow entry) {
+        Principal remover,
+        SpatePath path,
+        EntryRow parent,
+        EntryRow entry,
+        LongSupplier rootWatchId) {
       throw new OperationException(Status.UNAVAILABLE, "the subtree needs a visit");
     }
 
