@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,6 +257,50 @@ class FsCommandIT {
   }
 
   @Test
+  void trailingSlashAfterFileFailsEveryCommand(@TempDir Path directory) throws IOException {
+    readOutput("touch ~/f");
+    readOutput("ln -s f ~/link");
+    String expected = runFs("stat ~/f").requireOutput();
+    for (String command :
+        List.of(
+            "ls %s",
+            "stat %s",
+            "du %s",
+            "cat %s",
+            "touch %s",
+            "touch -c %s",
+            "chmod 600 %s",
+            "chown bob %s",
+            "readlink %s",
+            "rewrite %s",
+            "rm %s",
+            "ln %s ~/g",
+            "get %s " + directory)) {
+      for (String operand : List.of("~/f/", "~/link/")) {
+        runFs(command.formatted(operand)).assertError("not a directory");
+      }
+    }
+    readOutput("rm -f ~/f/ ~/link/");
+    assertThat(readOutput("ls ~")).containsExactly("f", "link");
+    assertThat(runFs("stat ~/f").requireOutput()).isEqualTo(expected);
+  }
+
+  @Test
+  void lsPrintsNamesThatAreNotUtf8InByteOrder() throws IOException {
+    // In ISO 8859-1, each character is one byte of the name.
+    List<String> names =
+        Stream.of("caf", "cafe", "caf\303", "caf\303\251", "caf\351", "caf\351s", "z", "\351")
+            .map(name -> FileNames.escape(name.getBytes(StandardCharsets.ISO_8859_1)))
+            .toList();
+    try (SpateClient client = SharedCluster.connect()) {
+      for (String name : names) {
+        client.create(root + "/" + name);
+      }
+    }
+    assertThat(readOutput("ls ~")).isEqualTo(names);
+  }
+
+  @Test
   void forcedRmIgnoresPathBelowFile() throws IOException {
     readOutput("touch ~/f");
     assertThat(readOutput("rm -f ~/f/x")).isEmpty();
@@ -263,6 +310,7 @@ class FsCommandIT {
   void duCountsNestedOperandOnce() throws IOException {
     readOutput("mkdir -p ~/a/b");
     assertThat(readOutput("du -s --inodes ~/a ~/a/b")).containsExactly("2\t~/a");
+    assertThat(readOutput("du -s --inodes ~/a/b ~/a ~/a/b")).containsExactly("1\t~/a/b", "1\t~/a");
   }
 
   @Test

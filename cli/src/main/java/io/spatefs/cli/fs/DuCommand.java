@@ -1,6 +1,8 @@
 package io.spatefs.cli.fs;
 
+import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
@@ -52,6 +54,11 @@ final class DuCommand extends OperandCommand {
   /** An entry with several names, or below several operands, counts only the first time. */
   private final Set<Long> countedIds = new HashSet<>();
 
+  /** Two operands overlap only below one of them, so other entries need not be remembered. */
+  private final Set<Long> operandIds = new HashSet<>();
+
+  private boolean operandIdsFetched;
+
   @Override
   List<String> getOperands() {
     if (maxDepth < 0) {
@@ -62,12 +69,26 @@ final class DuCommand extends OperandCommand {
 
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
+    if (paths.size() > 1 && !operandIdsFetched) {
+      fetchOperandIds(client.withoutDirectoryTimes());
+    }
     sumTree(client, path, Entries.statOperand(client, path), 0);
+  }
+
+  private void fetchOperandIds(SpateClient client) throws SpateException {
+    for (String path : paths) {
+      try {
+        operandIds.add(Entries.statOperand(client, path).getId());
+      } catch (OperationFailedException e) {
+        // It is reported when the operand has its turn.
+      }
+    }
+    operandIdsFetched = true;
   }
 
   private void sumTree(SpateClient client, String path, Attributes attributes, int depth)
       throws IOException {
-    if ((paths.size() > 1 || HardLinks.getLinkCount(attributes) > 1)
+    if ((operandIds.contains(attributes.getId()) || HardLinks.getLinkCount(attributes) > 1)
         && !countedIds.add(attributes.getId())) {
       return;
     }

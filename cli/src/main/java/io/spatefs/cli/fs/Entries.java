@@ -42,6 +42,16 @@ final class Entries {
     }
   }
 
+  /** Fails if {@code path} has a trailing slash and leads to an entry other than a directory. */
+  static void checkTrailingSlash(SpateClient client, String path) throws SpateException {
+    if (path.endsWith("/")
+        && findEntry(client.withoutDirectoryTimes(), path)
+            .filter(entry -> !isDirectory(entry))
+            .isPresent()) {
+      throw new OperationFailedException(Status.NOT_DIRECTORY, path + " is not a directory");
+    }
+  }
+
   /** Rethrows {@code failure} unless its status is {@code ignored}. */
   static void ignoreStatus(SpateException failure, Status ignored) throws SpateException {
     if (failure.getStatus() != ignored) {

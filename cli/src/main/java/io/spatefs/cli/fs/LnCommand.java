@@ -32,6 +32,7 @@ final class LnCommand extends OperandCommand {
     if (symbolic) {
       client.createSymlink(destination, target);
     } else {
+      Entries.checkTrailingSlash(client, target);
       client.link(target, destination);
     }
   }

@@ -67,7 +67,9 @@ final class LsCommand extends OperandCommand {
       firstSection = false;
     }
     List<String> subdirectories = new ArrayList<>();
-    for (DirectoryEntry child : client.list(path)) {
+    for (var children = new ByteOrderedListing(client.list(path).iterator());
+        children.hasNext(); ) {
+      DirectoryEntry child = children.next();
       if (all || !child.name().startsWith(".")) {
         printEntry(child.name(), longFormat ? child.requireAttributes(path) : child.attributes());
         if (recursive && Entries.isDirectory(child.attributes())) {

@@ -52,6 +52,11 @@ abstract class OperandCommand implements Callable<Integer> {
 
   abstract void processOperand(SpateClient client, String operand) throws IOException;
 
+  /** Checks what a parsed path no longer shows. */
+  void checkOperand(SpateClient client, String operand) throws IOException {
+    Entries.checkTrailingSlash(client, operand);
+  }
+
   @Override
   public final Integer call() throws IOException {
     FutureTask<Integer> task = new FutureTask<>(this::processOperands);
@@ -74,7 +79,11 @@ abstract class OperandCommand implements Callable<Integer> {
     }
     try (SpateClient client = SpateClient.connect(settings).withSymlinksFollowed()) {
       for (String operand : operands) {
-        runStep(() -> processOperand(client, operand));
+        runStep(
+            () -> {
+              checkOperand(client, operand);
+              processOperand(client, operand);
+            });
       }
     }
     return exitStatus;

@@ -24,6 +24,14 @@ import picocli.CommandLine.Command;
     name = "put",
     description = "Copies local files, or the standard input for '-', into the namespace.")
 final class PutCommand extends TransferCommand {
+  /** The operand is a local path. */
+  @Override
+  void checkOperand(SpateClient client, String source) {
+    if (!Files.isDirectory(FileNames.toLocalPath(source))) {
+      Entries.rejectTrailingSlash(source);
+    }
+  }
+
   @Override
   String copyFile(FileContents contents, String source) throws IOException {
     SpateClient client = contents.getClient();

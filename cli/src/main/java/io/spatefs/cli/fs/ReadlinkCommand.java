@@ -8,6 +8,9 @@ import picocli.CommandLine.Command;
 final class ReadlinkCommand extends PathsCommand {
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
+    if (path.endsWith("/")) {
+      throw new IllegalArgumentException(path + " is not a symbolic link");
+    }
     printLine(client.readSymlink(path));
   }
 }

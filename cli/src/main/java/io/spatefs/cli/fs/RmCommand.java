@@ -24,9 +24,14 @@ final class RmCommand extends PathsCommand {
       description = "Ignores a missing entry.")
   boolean force;
 
+  /** The check is in {@link #processOperand}, where {@code -f} ignores its failure. */
+  @Override
+  void checkOperand(SpateClient client, String path) {}
+
   @Override
   void processOperand(SpateClient client, String path) throws IOException {
     try {
+      Entries.checkTrailingSlash(client, path);
       boolean directory = Entries.isDirectory(client.statLink(path));
       if (directory && !recursive && !emptyDirectory) {
         throw new IllegalArgumentException(path + " is a directory; pass -r or -d");
