@@ -6,11 +6,15 @@ second way.
 **Cause.** A target with `..` or a trailing slash was resolved by a read, which can differ between attempts. The id at the target also
 depended on which attempt was resumed.
 
-**Fix.** The gateway now refuses the change. For `resume` in the Java client, the directory is resolved by a mutation that always fails,
-whose outcome is stored, and each id follows from the last stored outcome.
+**Fix.** Under a fixed id, the directory is resolved by a mutation that always fails, whose outcome is stored, and each id follows from the
+last stored outcome. The gateway's `APPEND` follows links in that way if it has a key.
 
-**Cost.** The audit log shows that probe as a failed change of `.spate-probe`.
+**Alternatives and mistakes.** At first the gateway refused this append with all other changes through links, so the script found no record
+instead of one. Letting every append follow links is unsafe: `distcp -update -append` over `webhdfs://` would extend a file behind a link in its
+target (read, not run). DistCp sends no key, and an append removes nothing.
 
-**Test.** `SymlinkIT.resumesMutationOnceAfterLinkInTargetHasChanged`, `resumesMutationThroughLinkOnceFromAnyAttempt` failed before the fix
-and passed after it. The script failed against the fix, because it required the append to succeed. It now also accepts no record if every
-attempt is refused, and passed 3 of 3 runs.
+**Cost.** The audit log shows the probe as a failed change of `.spate-probe`.
+
+**Test.** `SymlinkIT.resumesMutationOnceAfterLinkInTargetHasChanged`, `resumesMutationThroughLinkOnceFromAnyAttempt`,
+`appendsOnceUnderKeyAfterLinkInTargetHasChanged` and `repeatsFirstOutcomeAfterLinkHasChanged` failed before the fix. The unchanged script
+passed 3 of 3 runs.

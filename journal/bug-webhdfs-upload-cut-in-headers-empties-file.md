@@ -1,13 +1,17 @@
-# An upload that was cut off in its headers emptied the file
+# A request that was cut off in its headers still ran
 
-Found by the clients' tester. The connection ended before `Content-Length`.
+Found by the clients' tester: an upload whose connection ended before `Content-Length` emptied the file. A later tester of the clients cut a
+`DELETE` before its `Idempotency-Key`, and the retry deleted a second file (`webhdfs-request-cut-before-key-runs-twice`).
 
 **Cause.** The JDK's server takes the end of the stream for the end of the headers.
 
-**Fix.** Requiring a length would break `curl -L -X PUT`. A second step without one is redirected once more, which only a live client
-follows.
+**Fix.** Its stream records whether it has hit the end, which after complete headers it cannot have. `ServerStreams` reads that by
+reflection, and the request gets 400.
 
-**Cost.** One more round trip for such a request.
+**Alternatives and mistakes.** Requiring a length would break `curl -L -X PUT`. The first fix redirected an upload without one once more,
+which covered no other operation.
 
-**Test.** `GatewayIT.keepsOldFileWhenHeadersAreCutOff` failed before the fix and passed after it. On the real system,
-`webhdfs-upload-cut-in-headers-empties-file` passed 3 of 3 runs.
+**Cost.** The gateway needs `--add-opens` for `sun.net.httpserver`, which the launcher passes.
+
+**Test.** `GatewayIT.keepsOldFileWhenHeadersAreCutOff` and `runsNoRequestWhoseHeadersAreCutOff`. On the real system, the second script passed
+3 of 3 runs, and `webhdfs-upload-cut-in-headers-empties-file` its one.

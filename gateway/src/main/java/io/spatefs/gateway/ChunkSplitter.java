@@ -3,20 +3,20 @@ package io.spatefs.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Longs;
-import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayInputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Field;
+import java.net.ProtocolException;
 
 /**
  * Splits the large chunks of an encoded request body. The JDK's decoder keeps only 32 bits of a
- * chunk's size, and can then take a part of the body for all of it.
+ * chunk's size, and can then take a part of the body for all of it. Also drops trailer fields,
+ * which that decoder rejects.
  */
 final class ChunkSplitter extends InputStream {
   private static final long MAX_CHUNK_BYTES = 1 << 30;
-  private static final int MAX_HEADER_BYTES = 2048;
+  private static final int MAX_LINE_BYTES = 8192;
+  private static final int MAX_TRAILER_FIELD_COUNT = 200;
   private static final String LINE_END = "\r\n";
 
   private final InputStream encoded;
@@ -33,20 +33,6 @@ final class ChunkSplitter extends InputStream {
     this.encoded = encoded;
   }
 
-  /** Inserts a splitter below the decoder. Needs {@code --add-opens=java.base/java.io}. */
-  static void attachTo(HttpExchange exchange) {
-    if (exchange.getRequestHeaders().containsKey("Transfer-Encoding")) {
-      try {
-        Field source = FilterInputStream.class.getDeclaredField("in");
-        source.setAccessible(true);
-        InputStream decoder = exchange.getRequestBody();
-        source.set(decoder, new ChunkSplitter((InputStream) source.get(decoder)));
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("FilterInputStream.in is not accessible", e);
-      }
-    }
-  }
-
   @Override
   public int read() throws IOException {
     return read(singleByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(singleByte[0]);
@@ -54,7 +40,7 @@ final class ChunkSplitter extends InputStream {
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
-    if (copyByteCount == 0) {
+    if (copyByteCount == 0 && header.available() == 0) {
       startChunk();
     }
     if (header.available() > 0) {
@@ -74,6 +60,11 @@ final class ChunkSplitter extends InputStream {
     boolean continued = remainingByteCount > 0;
     if (!continued) {
       remainingByteCount = readChunkSize();
+      if (remainingByteCount == 0) {
+        skipTrailer();
+        header = new ByteArrayInputStream(("0" + LINE_END + LINE_END).getBytes(US_ASCII));
+        return;
+      }
     }
     long size = Math.min(remainingByteCount, MAX_CHUNK_BYTES);
     remainingByteCount -= size;
@@ -82,16 +73,29 @@ final class ChunkSplitter extends InputStream {
     header = new ByteArrayInputStream(text.getBytes(US_ASCII));
   }
 
-  private long readChunkSize() throws IOException {
-    StringBuilder line = new StringBuilder();
-    for (int next; (next = encoded.read()) != '\n'; line.append((char) next)) {
-      if (next < 0 || line.length() == MAX_HEADER_BYTES) {
-        throw new IOException("the request's body has an incomplete chunk header");
+  private void skipTrailer() throws IOException {
+    for (int fieldCount = 0; !readLine().isBlank(); fieldCount++) {
+      if (fieldCount == MAX_TRAILER_FIELD_COUNT) {
+        throw new ProtocolException(
+            "the request has over " + MAX_TRAILER_FIELD_COUNT + " trailer fields");
       }
     }
-    Long size = Longs.tryParse(line.toString().split(";", 2)[0].strip(), 16);
+  }
+
+  private String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next; (next = encoded.read()) != '\n'; line.append((char) next)) {
+      if (next < 0 || line.length() == MAX_LINE_BYTES) {
+        throw new ProtocolException("the request's body has an incomplete chunk header or trailer");
+      }
+    }
+    return line.toString();
+  }
+
+  private long readChunkSize() throws IOException {
+    Long size = Longs.tryParse(readLine().split(";", 2)[0].strip(), 16);
     if (size == null || size < 0) {
-      throw new IOException("the request's body has an invalid chunk size");
+      throw new ProtocolException("the request's body has an invalid chunk size");
     }
     return size;
   }

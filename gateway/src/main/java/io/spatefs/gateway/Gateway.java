@@ -79,10 +79,10 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
-    ChunkSplitter.attachTo(exchange);
-    idleTimeout.guardBodies(exchange);
     WebHdfsResponse response = new WebHdfsResponse(exchange);
     try {
+      ServerStreams.checkFraming(exchange);
+      idleTimeout.guardBodies(exchange);
       WebHdfsRequest request = new WebHdfsRequest(exchange, clientScheme);
       String token = request.getToken();
       try (UserClients.UserClient client = clients.borrowClient(token)) {
@@ -106,6 +106,11 @@ public final class Gateway implements AutoCloseable {
     FileContents contents = client.getContents();
     if (key != null) {
       key.requireNotInFuture(contents.getClient());
+      // An append removes nothing. DistCp's would extend a file outside its operand, but has no
+      // key.
+      if (request.getOperation().equals("POST APPEND")) {
+        contents = contents.withSymlinksFollowed();
+      }
     }
     try {
       new WebHdfsCall(

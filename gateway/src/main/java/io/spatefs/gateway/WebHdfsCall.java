@@ -219,10 +219,6 @@ final class WebHdfsCall {
       sendDataUrl();
       return;
     }
-    if (request.mayBeTruncated()) {
-      response.sendRedirect(request.getDataUrl());
-      return;
-    }
     if (create) {
       startUpload().complete(request.getBody());
     } else {

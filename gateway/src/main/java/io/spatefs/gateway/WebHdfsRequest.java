@@ -80,7 +80,7 @@ final class WebHdfsRequest {
   /** Returns the operation, path and parameters, which are equal in both steps of an upload. */
   String getCanonicalForm() {
     Map<String, String> arguments = new TreeMap<>(parameters);
-    arguments.keySet().removeAll(Set.of("op", "data", "empty", "noredirect", "delegation"));
+    arguments.keySet().removeAll(Set.of("op", "data", "noredirect", "delegation"));
     return getOperation() + "\0" + path + "\0" + arguments;
   }
 
@@ -139,17 +139,6 @@ final class WebHdfsRequest {
         || (length != null && !length.equals("0"));
   }
 
-  /**
-   * Returns whether the headers may have been cut off before the body's length, which the JDK's
-   * server does not report. A client that has no body proves that by following another redirect.
-   */
-  boolean mayBeTruncated() {
-    return getBoolean("data")
-        && !getBoolean("empty")
-        && findHeader("Transfer-Encoding") == null
-        && findHeader("Content-Length") == null;
-  }
-
   /** Returns the URL of the second step. It keeps the escapes of this one unchanged. */
   String getDataUrl() {
     String host = findHeader("Host");
@@ -164,7 +153,7 @@ final class WebHdfsRequest {
         + uri.getRawPath()
         + "?"
         + uri.getRawQuery()
-        + (mayBeTruncated() ? "&empty=true" : "&data=true");
+        + "&data=true";
   }
 
   String getMatching(String name, String defaultValue, String pattern, String expected) {

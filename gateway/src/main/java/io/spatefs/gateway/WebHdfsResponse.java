@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.ProtocolException;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,12 +89,17 @@ final class WebHdfsResponse {
       case HttpURLConnection.HTTP_INTERNAL_ERROR -> LOGGER.warn("a request failed", error);
       default -> {}
     }
+    if (error instanceof ProtocolException) {
+      exchange.getResponseHeaders().set("Connection", "close");
+    }
     String simpleName = type.className.substring(type.className.lastIndexOf('.') + 1);
     sendJson(
         type.statusCode,
         Map.of(
             "RemoteException",
             Map.of("exception", simpleName, "javaClassName", type.className, "message", message)));
+    // Closing the exchange discards this if the rest of the request cannot be read.
+    exchange.getResponseBody().flush();
   }
 
   private OutputStream startBody(int statusCode, String contentType, long length)
@@ -107,7 +113,8 @@ final class WebHdfsResponse {
     return switch (error) {
       case UncheckedIOException e -> classifyError(requireNonNull(e.getCause()));
       case SpateException e -> classifyStatus(e.getStatus());
-      case IllegalArgumentException _ -> classifyStatus(Status.INVALID_ARGUMENT);
+      case IllegalArgumentException _, ProtocolException _ ->
+          classifyStatus(Status.INVALID_ARGUMENT);
       case UnsupportedOperationException _ ->
           new ErrorType(400, "java.lang.UnsupportedOperationException");
       case SecurityException _ -> new ErrorType(401, "java.lang.SecurityException");

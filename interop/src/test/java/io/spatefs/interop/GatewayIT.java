@@ -241,10 +241,34 @@ class GatewayIT {
     assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Idempot", "Accept: */*\r\n\r"})
+  void runsNoRequestWhoseHeadersAreCutOff(String lastHeaders) throws IOException {
+    assertThat(sendRawRequest("DELETE", "DELETE", lastHeaders)).startsWith("HTTP/1.1 400 ");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
   @Test
   void keepsOldFileWhenHugeChunkIsCutOff() throws IOException {
     sendRawRequest(
         "PUT", "CREATE&overwrite=true", "Transfer-Encoding: chunked\r\n\r\n100000000\r\n\r\n");
+    assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
+  }
+
+  @Test
+  void ignoresTrailerFields() throws IOException {
+    String body = "2\r\nbc\r\n0\r\nChecksum: 1\r\nOther: 2\r\n\r\n";
+    assertThat(sendRawRequest("POST", "APPEND", "Transfer-Encoding: chunked\r\n\r\n" + body))
+        .startsWith("HTTP/1.1 200 ");
+    assertThat(first.readFile(path)).isEqualTo("abc".getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x\r\n\r\n", "0\r\nChecksum: 1\r\n"})
+  void refusesMalformedChunksAsBadRequest(String ending) throws IOException {
+    String body = "2\r\nbc\r\n" + ending;
+    assertThat(sendRawRequest("POST", "APPEND", "Transfer-Encoding: chunked\r\n\r\n" + body))
+        .startsWith("HTTP/1.1 400 ");
     assertThat(first.readFile(path)).isEqualTo("a".getBytes(UTF_8));
   }
 

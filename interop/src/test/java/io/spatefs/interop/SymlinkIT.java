@@ -239,6 +239,18 @@ class SymlinkIT {
   }
 
   @Test
+  void renameNeverReplacesTargetWithItsOwnLink() throws IOException {
+    String rename = root + "/staged/file?op=RENAME&renameoptions=OVERWRITE&destination=" + root;
+    assertThat(gateway.sendRequest("PUT", rename + "/data/rows", null, new byte[0]))
+        .startsWith("403 ");
+    assertThat(java.readFile(root + "/data/rows")).isEqualTo(ROWS);
+
+    java.writeFile(root + "/staged/other", new byte[0]);
+    assertThat(gateway.sendRequest("PUT", rename + "/staged/other", null, new byte[0]))
+        .isEqualTo("200 ");
+  }
+
+  @Test
   void renamesAndDeletesLinksThemselves() throws IOException {
     client.mkdir(root + "/data/sub/a");
     for (NamespaceDriver driver : List.of(hadoop, gateway)) {
@@ -290,13 +302,32 @@ class SymlinkIT {
   void repeatsFirstOutcomeAfterLinkHasChanged() throws IOException {
     String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
     String target = root + "/staged/file?op=APPEND";
-    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).startsWith("403 ");
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
     java.writeFile(root + "/staged/other", new byte[0]);
     client.delete(root + "/staged/file");
     client.link(root + "/staged/other", root + "/staged/file");
-    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).startsWith("403 ");
-    assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length);
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
+    assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length + 1);
     assertThat(java.getSize(root + "/staged/other")).isZero();
+  }
+
+  @Test
+  void appendsOnceUnderKeyAfterLinkInTargetHasChanged() throws IOException {
+    String key = Instant.now().getEpochSecond() + "-" + UUID.randomUUID();
+    client.createSymlink(root + "/output", "current/");
+    for (String version : List.of("v0", "v1")) {
+      client.mkdir(root + "/" + version);
+      java.writeFile(root + "/" + version + "/log", new byte[0]);
+      client.createSymlink(root + "/current", version);
+      assertThat(gateway.sendRequest("POST", root + "/output/log?op=APPEND", key, ROWS))
+          .isEqualTo("200 ");
+      assertThat(
+              gateway.sendRequest("PUT", root + "/output/log?op=CREATE&overwrite=true", key, ROWS))
+          .startsWith("403 ");
+      client.delete(root + "/current");
+    }
+    assertThat(java.getSize(root + "/v0/log")).isEqualTo(ROWS.length);
+    assertThat(java.getSize(root + "/v1/log")).isZero();
   }
 
   @Test

@@ -85,7 +85,16 @@ public final class FileContents implements AutoCloseable {
                     .setTimestampMicros(timestampMicros)
                     .setFingerprint(fingerprint.getAsLong())
                     .build());
-    FileContents view = new FileContents(client, blobStore, clusterCheck, executor, leases);
+    return createView(client, executor);
+  }
+
+  /** Returns a view that follows links, with new request ids even if this one has fixed ones. */
+  public FileContents withSymlinksFollowed() {
+    return createView(client.withSymlinksFollowed(), null);
+  }
+
+  private FileContents createView(SpateClient viewClient, @Nullable RequestExecutor viewResumer) {
+    FileContents view = new FileContents(viewClient, blobStore, clusterCheck, viewResumer, leases);
     view.setSourceOpener(sourceOpener);
     return view;
   }

@@ -152,10 +152,15 @@ public final class HdfsOperations {
     }
   }
 
-  /** Renames to exactly {@code destination}. Overwriting is atomic. */
+  /**
+   * Renames to exactly {@code destination}. Overwriting is atomic, but a link never replaces its
+   * target.
+   */
   public void renameExactly(SpatePath source, SpatePath destination, boolean overwrite)
       throws SpateException {
-    ClientReply reply = contents.executeMutation(Requests.rename(source, destination, overwrite));
+    // The refusal is a mutation's too, so a repeated call still gets its first outcome.
+    boolean replace = overwrite && !isSymlinkTo(source, destination);
+    ClientReply reply = contents.executeMutation(Requests.rename(source, destination, replace));
     // POSIX reports success, and keeps both names, if they are hard links to one file.
     if (reply.getExisted()) {
       throw new OperationFailedException(
@@ -229,6 +234,15 @@ public final class HdfsOperations {
     int keptBits = current.getType() == EntryType.DIRECTORY ? current.getMode() & SET_GROUP_ID : 0;
     contents.executeMutation(
         Requests.setAttributes(path, update -> update.setMode(mode | keptBits)));
+  }
+
+  private boolean isSymlinkTo(SpatePath link, SpatePath target) throws SpateException {
+    try {
+      return client.statLink(link.toString()).getType() == EntryType.SYMLINK
+          && client.stat(link.toString()).getId() == client.statLink(target.toString()).getId();
+    } catch (OperationFailedException e) {
+      return false;
+    }
   }
 
   /** Returns empty attributes on an error, which the following mutation reports if it holds. */
