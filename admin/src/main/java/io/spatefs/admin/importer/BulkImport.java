@@ -105,7 +105,7 @@ public final class BulkImport {
       if (copy != null) {
         copy.deleteTemporaryBlobs();
       }
-      publishTop(plan, clearRemovableFlags(plan.getTop()));
+      publishTop(plan, correctAncestorFlags(plan.getTop()));
       progress.addCount(1);
     }
     return publisher;
@@ -208,24 +208,29 @@ public final class BulkImport {
   }
 
   /**
-   * Clears, from the root down, the flags that {@code top} would contradict. They may be in other
+   * Corrects, from the root down, the flags that {@code top} would contradict. They may be in other
    * shares' partitions, which are complete by now. Returns the store that has the latest claims.
    */
-  private OfflineStore clearRemovableFlags(EntryRow top) {
+  private OfflineStore correctAncestorFlags(EntryRow top) {
     if (!destination.isContradictedBy(top)) {
       return store;
     }
     OfflineStore wholeStore = store.reopenWhole();
+    boolean clearsRemovable = destination.contradictsRemovableFlag(top);
     for (int depth = 1; depth < destination.path().getDepth(); depth++) {
       var ancestor =
           ImportDestination.resolve(wholeStore.getRows(), destination.path().getPrefix(depth));
       try (PartitionLoader loader = wholeStore.claimPartition(ancestor.getPartition())) {
         EntryRow entry = ancestor.findEntry();
-        if (entry != null && entry.getOwnerRemovable()) {
-          loader.addRow(
-              Table.NAMESPACE,
-              ancestor.getEntryKey(),
-              entry.toBuilder().clearOwnerRemovable().build().toByteString());
+        if (entry != null) {
+          EntryRow.Builder corrected = entry.toBuilder();
+          if (clearsRemovable) {
+            corrected.clearOwnerRemovable();
+          }
+          if (top.getMayHaveLinks()) {
+            corrected.setMayHaveLinks(true);
+          }
+          loader.addRow(Table.NAMESPACE, ancestor.getEntryKey(), corrected.build().toByteString());
           loader.commitHeader(loader.getHeader());
         }
       }

@@ -91,8 +91,14 @@ record ImportDestination(NamespaceRows rows, SpatePath path, EntryRow parent) {
         .toList();
   }
 
-  /** Returns whether the parent has {@code owner_removable}, and must not with {@code top}. */
+  /** Returns whether a flag of the parent must change before {@code top} is its child. */
   boolean isContradictedBy(EntryRow top) {
+    return contradictsRemovableFlag(top)
+        || (top.getMayHaveLinks() && path.getDepth() > 1 && !parent.getMayHaveLinks());
+  }
+
+  /** Returns whether the parent has {@code owner_removable}, and must not with {@code top}. */
+  boolean contradictsRemovableFlag(EntryRow top) {
     return parent.getOwnerRemovable()
         && !RemovableSubtrees.isCompatibleChild(parent.getOwner(), top);
   }

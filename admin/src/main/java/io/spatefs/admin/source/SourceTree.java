@@ -9,7 +9,8 @@ import java.util.function.ObjLongConsumer;
 
 /**
  * A validated tree of entries to import. Each has a fixed index below the entry count, and the top
- * directory has index 0. Directories have {@code owner_removable} wherever it holds. Thread-safe.
+ * directory has index 0. Directories have {@code owner_removable} and {@code may_have_links}
+ * wherever they hold. Thread-safe.
  */
 public interface SourceTree extends AutoCloseable {
   /** Receives a child. Its attributes have neither an id nor a child partition. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The table has each entry under its path key, and then under the entry key of its parent's
  * index. {@code EntryRow.id} holds the index of the entry or of its first hard link. The index key
- * of a directory has its path. Its directory key has its attributes, which lose {@code
- * owner_removable} when a descendant contradicts that flag.
+ * of a directory has its path. Its directory key has its attributes, whose flags {@code
+ * owner_removable} and {@code may_have_links} its descendants correct.
  */
 public final class StagedTree implements SourceTree {
   private static final ByteString PATH_PREFIX = SpatePath.ROOT.encode();
@@ -75,7 +76,8 @@ public final class StagedTree implements SourceTree {
           SpatePath.ROOT, Objects.requireNonNullElse(tree.top, DEFAULT_TOP).toBuilder());
       tree.table.scanPrefix(PATH_PREFIX, tree::numberEntry);
       checkArgument(tree.top != null || tree.entryCount > 1, "the source has no entries");
-      tree.identity = tree.hasher.putBytes(tree.getTopAttributes().toByteArray()).hash().toString();
+      tree.hashAttributes(tree.getTopAttributes());
+      tree.identity = tree.hasher.hash().toString();
       return tree;
     } catch (IOException | RuntimeException e) {
       tree.close();
@@ -139,6 +141,9 @@ public final class StagedTree implements SourceTree {
     EntryRow attributes = entry.getAttributes().toBuilder().setId(index).build();
     if (!entry.getInodeKey().isEmpty()) {
       attributes = links.resolveFile(entry.getInodeKey(), attributes);
+      if (attributes.getLinkCount() > 0) {
+        updateAncestors(path, directory -> directory.setMayHaveLinks(true));
+      }
       if (attributes.getId() == index) {
         table.putRow(
             encodeIndexKey(index),
@@ -148,32 +153,45 @@ public final class StagedTree implements SourceTree {
       table.putRow(encodeIndexKey(attributes.getId()), path.encode());
       EntryRow flagged = putDirectory(path, attributes.toBuilder());
       if (!RemovableSubtrees.isCompatibleChild(currentParent.getOwner(), flagged)) {
-        clearRemovableFlags(path.getParent());
+        updateAncestors(path, EntryRow.Builder::clearOwnerRemovable);
       }
     }
     table.putRow(
         RecordKeys.encodeEntryKey(currentParent.getId(), path.getNameBytes(path.getDepth() - 1)),
         StagedEntry.newBuilder().setAttributes(attributes).setIndex(index).build().toByteString());
-    hasher.putInt(key.size()).putBytes(key.toByteArray()).putBytes(attributes.toByteArray());
+    hasher.putInt(key.size()).putBytes(key.toByteArray());
+    hashAttributes(attributes);
+  }
+
+  /** Omits the fields that earlier versions lack, so that their imports can be resumed. */
+  private void hashAttributes(EntryRow attributes) {
+    EntryRow.Builder hashed = attributes.toBuilder().clearMayHaveLinks();
+    if (attributes.getContent().getExtentsCount() > 0) {
+      hashed.getContentBuilder().getExtentsBuilder(0).clearChecksums();
+    }
+    hasher.putBytes(hashed.build().toByteArray());
   }
 
   private EntryRow putDirectory(SpatePath path, EntryRow.Builder attributes) {
     EntryRow flagged =
-        attributes.setOwnerRemovable(RemovableSubtrees.isEligible(attributes)).build();
+        attributes
+            .setOwnerRemovable(RemovableSubtrees.isEligible(attributes))
+            .setMayHaveLinks(false)
+            .build();
     table.putRow(encodeDirectoryKey(path), flagged.toByteString());
     return flagged;
   }
 
-  /** Ends at the first directory without the flag, whose ancestors have none either. */
-  private void clearRemovableFlags(SpatePath directory) {
-    for (SpatePath path = directory; ; path = path.getParent()) {
+  /** Ends at the first directory that {@code update} leaves as it is, like all above that one. */
+  private void updateAncestors(SpatePath entry, UnaryOperator<EntryRow.Builder> update) {
+    for (int depth = entry.getDepth() - 1; depth >= 0; depth--) {
+      SpatePath path = entry.getPrefix(depth);
       EntryRow attributes = findDirectory(path);
-      if (!attributes.getOwnerRemovable()) {
+      EntryRow updated = update.apply(attributes.toBuilder()).build();
+      if (updated.equals(attributes)) {
         return;
       }
-      table.putRow(
-          encodeDirectoryKey(path),
-          attributes.toBuilder().clearOwnerRemovable().build().toByteString());
+      table.putRow(encodeDirectoryKey(path), updated.toByteString());
     }
   }
 
@@ -232,8 +250,10 @@ public final class StagedTree implements SourceTree {
           EntryRow.Builder child = entry.getAttributes().toBuilder();
           long index = entry.getIndex();
           if (child.getType() == EntryType.DIRECTORY) {
-            child.setOwnerRemovable(
-                findDirectory(SpatePath.parse(getDirectoryPath(index))).getOwnerRemovable());
+            EntryRow flagged = findDirectory(SpatePath.parse(getDirectoryPath(index)));
+            child
+                .setOwnerRemovable(flagged.getOwnerRemovable())
+                .setMayHaveLinks(flagged.getMayHaveLinks());
           }
           visitor.visitChild(
               index,

@@ -65,7 +65,7 @@ public record SyntheticTree(SyntheticNamespace namespace, boolean readable) impl
 
   private EntryRow.Builder completeAttributes(long index, EntryRow.Builder attributes) {
     if (attributes.getType() == EntryType.DIRECTORY) {
-      return attributes.setOwnerRemovable(isRemovable(index, attributes));
+      return attributes.setOwnerRemovable(isRemovable(index, attributes)).setMayHaveLinks(false);
     }
     return readable && attributes.getSize() > 0 ? attributes.setContent(HOLE) : attributes;
   }
