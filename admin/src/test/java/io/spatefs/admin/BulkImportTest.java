@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import io.spatefs.admin.backup.BackupCommand;
+import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.content.ContentDirectory;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.BulkImport;
@@ -109,6 +111,7 @@ class BulkImportTest {
         if (index == 0) {
           expected.getPlacementBuilder().setPathChecksum(directory.continueChecksum(0, 0));
         }
+        expected.setMayHaveLinks(false);
         // fsck, below, checks the flags that are set.
         expected.setOwnerRemovable(
             actual.getOwnerRemovable()
@@ -151,7 +154,8 @@ class BulkImportTest {
   }
 
   /** Fails after loading the first half of the partitions. */
-  private static void interruptImport(SourceTree source, String path, boolean copied) {
+  private static void interruptImport(
+      TestStore store, SourceTree source, String path, boolean copied) {
     Settings settings = store.loadSettings();
     try (StoreAdmin admin = new StoreAdmin(settings);
         var progress = new ProgressMeter("entries", new PrintWriter(new StringWriter()))) {
@@ -166,15 +170,15 @@ class BulkImportTest {
     }
   }
 
-  private static void interruptCopy(Path tree, String path, Path temporaryDirectory)
-      throws IOException {
+  private static void interruptCopy(
+      TestStore store, Path tree, String path, Path temporaryDirectory) throws IOException {
     try (SourceTree source =
         StagedTree.stageEntries(
             new DirectoryReader(tree, Adoption.READ_ONLY, 1, _ -> {}),
             SpatePath.parse(path),
             temporaryDirectory,
             _ -> {})) {
-      interruptImport(source, path, true);
+      interruptImport(store, source, path, true);
     }
   }
 
@@ -191,7 +195,7 @@ class BulkImportTest {
     }
     Path contents = store.loadSettings().getPath(Setting.CONTENT_DIRECTORY);
     int blobCount = TestStore.listBlobs(contents).size();
-    interruptCopy(tree, "/abandoned", scratch);
+    interruptCopy(store, tree, "/abandoned", scratch);
     assertThat(TestStore.listBlobs(contents)).hasSizeGreaterThan(blobCount);
     assertThat(store.assertClean().unpublishedCount()).isPositive();
     assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
@@ -201,12 +205,36 @@ class BulkImportTest {
     assertThat(store.assertClean().unpublishedCount()).isZero();
     assertThat(TestStore.listBlobs(contents)).hasSize(blobCount);
 
-    interruptCopy(tree, "/superseded", scratch);
+    interruptCopy(store, tree, "/superseded", scratch);
     Files.writeString(tree.resolve("d0/f"), "second");
     runImport("--copy", "--tree", tree, "/superseded");
     assertThat(store.assertClean().unpublishedCount()).isZero();
     assertThat(TestStore.listBlobs(contents)).hasSize(blobCount + 20);
     assertThat(store.readFile("/superseded/d0/f")).isEqualTo("second");
+  }
+
+  @Test
+  void backupOfAnUnfinishedCopyCanBeResumedAndFsckThenReportsItsFiles(@TempDir Path directory)
+      throws Exception {
+    Path tree = directory.resolve("tree");
+    for (int index = 0; index < 20; index++) {
+      Files.writeString(Files.createDirectories(tree.resolve("d" + index)).resolve("f"), "bytes");
+    }
+    Path backup = directory.resolve("backup");
+    try (TestStore source = new TestStore(directory.resolve("source"))) {
+      interruptCopy(source, tree, "/unfinished", directory);
+      source.runCommand(new BackupCommand(), backup);
+    }
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      target.runCommand(new RestoreCommand(), backup);
+      List<Path> blobs = TestStore.listBlobs(directory.resolve("target/content"));
+      assertThat(blobs).hasSameSizeAs(TestStore.listBlobs(directory.resolve("source/content")));
+      Files.delete(blobs.getFirst());
+      target.assertClean();
+      target.runCommand(new ImportCommand(), "--bulk", "--copy", "--tree", tree, "/unfinished");
+      assertThat(target.runCommand(1, new FsckCommand(), "--checksums"))
+          .contains("MISSING_CONTENTS", "/unfinished/d", "problems found: 1");
+    }
   }
 
   private static long countPages() {
@@ -238,11 +266,35 @@ class BulkImportTest {
   }
 
   @Test
+  void flagsExactlyTheDirectoriesAboveHardLinks() throws Exception {
+    Path tree = storeDirectory.resolve("flags");
+    Path file = Files.createFile(Files.createDirectories(tree.resolve("a/b")).resolve("file"));
+    Files.createLink(Files.createDirectory(tree.resolve("c")).resolve("link"), file);
+    Files.createFile(Files.createDirectory(tree.resolve("a/plain")).resolve("file"));
+    runImport("--synthetic=files=0", "/above");
+    runImport("--synthetic=files=0", "/above/parent");
+    runImport("--synthetic=files=0", "/above/sibling");
+    runShares(index -> () -> runImport("--tree", tree, "--shard", index + "/3", "/above/parent/t"));
+    assertThat(store.readNamespace().entrySet())
+        .filteredOn(entry -> entry.getKey().startsWith("/above"))
+        .filteredOn(entry -> entry.getValue().getMayHaveLinks())
+        .extracting(Map.Entry::getKey)
+        .containsExactly(
+            "/above",
+            "/above/parent",
+            "/above/parent/t",
+            "/above/parent/t/a",
+            "/above/parent/t/a/b",
+            "/above/parent/t/c");
+    store.assertClean();
+  }
+
+  @Test
   void foreignTopClearsTheRemovableFlagsAboveIt(@TempDir Path directory) throws Exception {
     Path listing = directory.resolve("listing");
     Files.writeString(listing, "d,755,ann,g,0,1,\nd,755,ann,g,0,1,a\n".replace(',', '\t'));
-    runImport("--listing", listing, "/flagged");
-    runImport("--listing", listing, "/flagged/a/own");
+    runImport("--trust-lines", "--listing", listing, "/flagged");
+    runImport("--trust-lines", "--listing", listing, "/flagged/a/own");
     assertThat(store.readNamespace().get("/flagged")).matches(EntryRow::getOwnerRemovable);
     runShares(
         index -> () -> runImport("--synthetic=files=0", "--shard", index + "/3", "/flagged/a/x"));
@@ -253,7 +305,7 @@ class BulkImportTest {
   @Test
   void interruptedImportIsInvisibleAndResumes() throws Exception {
     interruptImport(
-        new SyntheticTree(SyntheticNamespace.parse("files=5000"), true), "/resumed", false);
+        store, new SyntheticTree(SyntheticNamespace.parse("files=5000"), true), "/resumed", false);
     assertThat(store.readNamespace()).doesNotContainKey("/resumed");
     // The plan stands for the top directory.
     long loadedCount = store.assertClean().unpublishedCount() - 1;
@@ -309,6 +361,7 @@ class BulkImportTest {
   void syntheticImportOfVersion01IsReplacedAndNotResumed() throws Exception {
     SourceTree withoutContents = new SyntheticTree(SyntheticNamespace.parse("files=500"), false);
     interruptImport(
+        store,
         Reflection.newProxy(
             SourceTree.class,
             (_, method, arguments) ->

@@ -97,6 +97,7 @@ class ImportedSourceTest {
 
   @Test
   void negativeTimeOfAListingHasAPositiveFraction() throws Exception {
+    Files.createFile(tree.resolve("empty"));
     importListing("f,644,ann,lab,0,-2.2500000000,empty", "/negative");
     assertThat(readEntry("/negative/empty").getMtimeMicros()).isEqualTo(-1_750_000);
   }

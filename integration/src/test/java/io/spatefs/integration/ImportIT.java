@@ -90,7 +90,8 @@ class ImportIT {
     Path listing =
         Files.writeString(directory.resolve("listing"), "l\t777\tann\tlab\t1\t5\tlink\t../x\n");
     String top = SharedCluster.createDirectory() + "/imported";
-    Cli.runInProcess(SharedCluster.get(), "import", "--listing=" + listing, top).requireOutput();
+    Cli.runInProcess(SharedCluster.get(), "import", "--trust-lines", "--listing=" + listing, top)
+        .requireOutput();
     try (SpateClient client = SharedCluster.connect()) {
       assertThat(client.stat(top + "/link"))
           .extracting(
@@ -121,6 +122,14 @@ class ImportIT {
         FileContents contents = new FileContents(client, cluster.loadSettings())) {
       try {
         Cli.runInProcess(cluster, "import", listingOption, "--source=" + directory, top + "/listed")
+            .assertError("part of another entry's name");
+        Cli.runInProcess(
+                cluster,
+                "import",
+                "--trust-lines",
+                listingOption,
+                "--source=" + directory,
+                top + "/listed")
             .assertError("none of the listing's first 1 files");
         Cli.runInProcess(cluster, "import", listingOption, "--source=" + tree, top + "/listed")
             .requireOutput();

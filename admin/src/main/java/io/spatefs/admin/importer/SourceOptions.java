@@ -50,6 +50,12 @@ final class SourceOptions {
   private @Nullable Path listedDirectory;
 
   @Option(
+      names = "--trust-lines",
+      description =
+          "With a --listing of text lines: asserts that no name or link target has a line break, with which it could imitate further entries.")
+  private boolean linesTrusted;
+
+  @Option(
       names = "--copy",
       description =
           "Copies the bytes to content.directory, so that the source is no longer needed.")
@@ -89,6 +95,7 @@ final class SourceOptions {
   void validateOptions(Settings settings) throws IOException {
     checkArgument(countSources() == 1, "expected one of --tree, --listing and --synthetic");
     checkArgument(listedDirectory == null || listing != null, "--source needs --listing");
+    checkArgument(!linesTrusted || listing != null, "--trust-lines needs --listing");
     checkArgument(
         Stream.of(copy, ownSource, metadataOnly).filter(set -> set).count() <= 1,
         "expected at most one of --copy, --own-source and --metadata-only");
@@ -129,6 +136,7 @@ final class SourceOptions {
                 listedDirectory == null
                     ? null
                     : new ListedFiles(listedDirectory, adoption, copy, progress::printMessage),
+                linesTrusted,
                 progress::printMessage);
     Path directory = getSourceDirectory();
     if (directory == null) {

@@ -73,7 +73,7 @@ public final class ListedFiles {
     }
     ExternalSource source =
         ExternalSource.newBuilder()
-            .setPath(prefix.concat(ByteString.copyFrom(FileNames.unescape(path.toString()))))
+            .setPath(getSourcePath(path))
             .setSize(listed.getSize())
             .setMtimeNanos(FileTime.from(Timestamps.getMtime(listed)).to(TimeUnit.NANOSECONDS))
             .build();
@@ -107,6 +107,33 @@ public final class ListedFiles {
     return entry.build();
   }
 
+  /** Requires that the entry of an untrusted line exists. Gives a link its real owner and group. */
+  EntryRow confirmEntry(SpatePath path, EntryRow listed) {
+    Path file =
+        path.isRoot() ? directory : FileNames.toLocalPath(getSourcePath(path).toByteArray());
+    EntryRow.Builder entry = listed.toBuilder();
+    try {
+      Map<String, Object> local = readAttributes(file, listed.getType());
+      if (listed.getType() == EntryType.SYMLINK) {
+        String target = FileNames.escape(LocalPaths.getBytes(Files.readSymbolicLink(file)));
+        if (!target.equals(listed.getSymlinkTarget())) {
+          throw new FileSystemException(file.toString(), null, "its target differs");
+        }
+        replaceAccounts(file, local, entry);
+      }
+      return entry.build();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "%s: %s, so this line may be part of another entry's name; renew the listing%s"
+              .formatted(file, FileErrors.getReason(e), ListingReader.FORGERY_REMEDY),
+          e);
+    }
+  }
+
+  private ByteString getSourcePath(SpatePath path) {
+    return prefix.concat(ByteString.copyFrom(FileNames.unescape(path.toString())));
+  }
+
   void finishListing() throws IOException {
     requireMatch();
     permissions.reportAcls();
@@ -125,26 +152,36 @@ public final class ListedFiles {
   /** Returns the attributes of {@code file}. On a failure, only the owner keeps any access. */
   private Map<String, Object> restrictMode(Path file, EntryRow.Builder entry) throws IOException {
     try {
-      requireRealParent(file);
-      Map<String, Object> local =
-          Files.readAttributes(file, ExternalSources.ATTRIBUTES + ",mode,uid,gid", NOFOLLOW_LINKS);
+      Map<String, Object> local = readAttributes(file, entry.getType());
       int mode = (Integer) requireNonNull(local.get("mode"));
-      if (DirectoryReader.getType(mode) != entry.getType()) {
-        throw new FileSystemException(file.toString(), null, "its type differs");
-      }
       entry.setMode((entry.getMode() & (mode | ~SET_ID_AND_SHARED_BITS)) | (mode & STICKY_BIT));
-      List<String> listedAccounts = List.of(entry.getOwner(), entry.getGroup());
-      accountNames.setAccounts(entry, file, local);
-      if (!listedAccounts.equals(List.of(entry.getOwner(), entry.getGroup()))) {
-        requireName(listedAccounts.get(0), entry.getOwner());
-        requireName(listedAccounts.get(1), entry.getGroup());
-        changedAccountCount++;
-      }
+      replaceAccounts(file, local, entry);
       permissions.applyAcls(LocalXattrs.readAll(file, SourcePermissions::isAcl), entry);
       return local;
     } catch (IOException e) {
       entry.setMode(entry.getMode() & ~SET_ID_AND_SHARED_BITS);
       throw e;
+    }
+  }
+
+  private Map<String, Object> readAttributes(Path file, EntryType expectedType) throws IOException {
+    requireRealParent(file);
+    Map<String, Object> local =
+        Files.readAttributes(file, ExternalSources.ATTRIBUTES + ",mode,uid,gid", NOFOLLOW_LINKS);
+    if (DirectoryReader.getType((Integer) requireNonNull(local.get("mode"))) != expectedType) {
+      throw new FileSystemException(file.toString(), null, "its type differs");
+    }
+    return local;
+  }
+
+  private void replaceAccounts(Path file, Map<String, Object> local, EntryRow.Builder entry)
+      throws IOException {
+    List<String> listedAccounts = List.of(entry.getOwner(), entry.getGroup());
+    accountNames.setAccounts(entry, file, local);
+    if (!listedAccounts.equals(List.of(entry.getOwner(), entry.getGroup()))) {
+      requireName(listedAccounts.get(0), entry.getOwner());
+      requireName(listedAccounts.get(1), entry.getGroup());
+      changedAccountCount++;
     }
   }
 

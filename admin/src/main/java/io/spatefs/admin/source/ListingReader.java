@@ -39,6 +39,9 @@ public final class ListingReader implements EntryReader {
           new Column("mtime", "-?\\d{1,11}(\\.\\d{1,12})?", "seconds since 1970"));
   private static final int PATH_COLUMN = COLUMNS.size();
 
+  static final String FORGERY_REMEDY =
+      ", use the NUL-terminated format of docs/import.md or, if no name has a line break, pass --trust-lines";
+
   /** The types that a listing describes fully. It has no device numbers. */
   private static final Map<String, EntryType> TYPES =
       Map.of(
@@ -52,11 +55,22 @@ public final class ListingReader implements EntryReader {
   private final @Nullable ListedFiles listedFiles;
   private final Consumer<String> warnings;
   private final LineEndingCheck lineEndings = new LineEndingCheck();
+  private final boolean linesTrusted;
+  private boolean mayHaveForgedLines;
   private boolean hasEntries;
   private boolean hasTop;
 
-  /** Without {@code listedFiles}, files have no contents and modes are taken as listed. */
-  public ListingReader(Path file, @Nullable ListedFiles listedFiles, Consumer<String> warnings) {
+  /**
+   * Without {@code listedFiles}, files have no contents and modes are taken as listed.
+   *
+   * @param linesTrusted whether no name in a text listing imitates further lines
+   */
+  public ListingReader(
+      Path file,
+      @Nullable ListedFiles listedFiles,
+      boolean linesTrusted,
+      Consumer<String> warnings) {
+    this.linesTrusted = linesTrusted;
     this.file = file;
     this.listedFiles = listedFiles;
     this.warnings = warnings;
@@ -67,6 +81,12 @@ public final class ListingReader implements EntryReader {
     checkArgument(!Files.isDirectory(file), "%s is a directory; use --tree", file);
     try (InputStream stream = Files.newInputStream(file)) {
       ListingInput input = new ListingInput(stream);
+      mayHaveForgedLines = !input.isNulTerminated() && !linesTrusted;
+      checkArgument(
+          !mayHaveForgedLines || listedFiles != null,
+          "%s is a text listing, in which a name with a line break can imitate further entries; pass --source DIRECTORY%s",
+          file,
+          FORGERY_REMEDY);
       String unit = input.isNulTerminated() ? ", entry " : ", line ";
       for (long number = 1; ; number++) {
         String origin = file + unit + number;
@@ -196,10 +216,12 @@ public final class ListingReader implements EntryReader {
             "/" + (text.equals(".") || text.startsWith("./") ? text.substring(1) : text));
     hasEntries = true;
     hasTop |= path.isRoot();
-    sink.addEntry(
-        path,
-        listedFiles == null ? attributes : listedFiles.completeEntry(path, attributes),
-        origin,
-        "");
+    if (listedFiles == null) {
+      sink.addEntry(path, attributes, origin, "");
+      return;
+    }
+    // A forged line that passes this names an entry with a line of its own, and so appears twice.
+    EntryRow listed = mayHaveForgedLines ? listedFiles.confirmEntry(path, attributes) : attributes;
+    sink.addEntry(path, listedFiles.completeEntry(path, listed), origin, "");
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.spatefs.protocol.SpatePath;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +39,7 @@ class ListingReaderTest {
 
   private StagedTree stageFile(Path file) throws IOException {
     return StagedTree.stageEntries(
-        new ListingReader(file, null, _ -> {}), SpatePath.parse("/top"), directory, _ -> {});
+        new ListingReader(file, null, true, _ -> {}), SpatePath.parse("/top"), directory, _ -> {});
   }
 
   @Test
@@ -125,7 +125,7 @@ class ListingReaderTest {
   private List<String> parseNames(String listing) throws IOException {
     List<String> names = new ArrayList<>();
     Path file = Files.writeString(directory.resolve("listing"), listing.replace(',', '\t'));
-    new ListingReader(file, null, _ -> {})
+    new ListingReader(file, null, true, _ -> {})
         .readEntries(
             (path, entry, _, _) -> {
               // StagedTree, which is too slow for this many listings, refuses an empty target.
@@ -220,10 +220,33 @@ class ListingReaderTest {
   }
 
   @Test
-  @ExpectedFailure("a text listing cannot tell a name that imitates a line from two entries")
   void nameCannotForgeAnEntryOfATextListing() throws IOException {
-    String name = "a,\nf,644,root,root,0,1,forged";
-    assertThat(readNames("f,644,u,g,0,1," + name + ",\n")).hasSize(1);
+    Path tree = Files.createDirectory(directory.resolve("tree"));
+    Files.createFile(tree.resolve("a"));
+    Files.createSymbolicLink(tree.resolve("link"), Path.of("a"));
+    String name = "a,\nl,777,root,root,1,1,forged,x";
+    String listing = "f,644,u,g,0,1," + name + "\n";
+    assertThatThrownBy(() -> readUntrustedOwners(listing, null))
+        .hasMessageContaining("--trust-lines");
+    assertThatThrownBy(() -> readUntrustedOwners(listing, tree))
+        .hasMessageContainingAll("line 2", "part of another entry's name");
+    assertThatThrownBy(() -> readUntrustedOwners(listing.replace("forged", "link"), tree))
+        .hasMessageContaining("its target differs");
+    assertThat(readUntrustedOwners("l,777,forged,g,1,1,link,a\n", tree))
+        .containsOnly(Files.getOwner(tree).getName());
+    assertThat(readUntrustedOwners("f,644,u,g,0,1," + name + "\0\0", null)).containsExactly("u");
+  }
+
+  private List<String> readUntrustedOwners(String listing, @Nullable Path source)
+      throws IOException {
+    List<String> owners = new ArrayList<>();
+    new ListingReader(
+            Files.writeString(directory.resolve("listing"), listing.replace(',', '\t')),
+            source == null ? null : new ListedFiles(source, Adoption.NONE, false, _ -> {}),
+            false,
+            _ -> {})
+        .readEntries((_, entry, _, _) -> owners.add(entry.getOwner()));
+    return owners;
   }
 
   @Test
