@@ -64,6 +64,10 @@ public final class Coordinator {
   private final TablePublisher publisher;
   private final AssignerElection election;
   private final Assigner assigner;
+
+  /** Differs for each start of a coordinator, and is not 0. */
+  private final long epochCheckId;
+
   private boolean answering;
 
   /** {@code index} selects this coordinator's address in {@code coordinator.addresses}. */
@@ -84,6 +88,7 @@ public final class Coordinator {
               + leaseDuration.toMillis()
               + "ms; expected 50ms to 2s");
     }
+    epochCheckId = (loop.getWallClockMicros() + loop.getMonotonicNanos()) | 1;
     clock = new RunningClock(loop, TICK_INTERVAL);
     time = new TimeQuorum(loop, addresses.size());
     clockMonitor = new ClockMonitor(loop, time);
@@ -207,6 +212,15 @@ public final class Coordinator {
 
   private void handleRenewal(
       Connection connection, Renewal renewal, Consumer<CoordinatorMessage.Builder> respond) {
+    if (renewal.getEpochCheckId() != epochCheckId && time.isAhead(renewal)) {
+      // Only the store knows whether that time was repaired while no coordinator ran (T2).
+      time.recordMedian(renewal);
+      connection.send(
+          Envelope.newBuilder()
+              .setCoordinator(CoordinatorMessage.newBuilder().setEpochCheckRequest(epochCheckId))
+              .build());
+      return;
+    }
     time.recordRenewal(renewal);
     // An instance has no other source of timestamps than its grants.
     Grant.Builder grant = time.getFleetTimeMicros() == 0 ? null : leases.renew(renewal);

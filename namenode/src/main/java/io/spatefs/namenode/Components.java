@@ -41,7 +41,7 @@ final class Components implements PeerClient, Ownership.Listener {
   final TransactionParticipant participant;
   final Procedures procedures;
   final OperationExecutor executor;
-  private final TimeRepairWatch repairWatch;
+  final TimeRepairWatch repairWatch;
   private final TransactionCoordinator coordinator;
   private final Reclaimer reclaimer;
 

@@ -319,6 +319,11 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   }
 
   @Override
+  public void checkTimeEpoch(Runnable callback) {
+    components.repairWatch.checkEpoch(callback);
+  }
+
+  @Override
   public void onRoutingTable(RoutingTable table) {
     RoutingView previous = fleet.getRouting();
     fleet.setRouting(table);

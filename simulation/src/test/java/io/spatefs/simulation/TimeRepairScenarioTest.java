@@ -19,7 +19,6 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
-import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +92,6 @@ class TimeRepairScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("its first renewal brings the future time back")
   void namenodeThatIsPausedDuringARepairDoesNotUndoIt() {
     assertRepairHolds(5 * Scheduler.SECOND);
   }

@@ -102,12 +102,17 @@ public final class TimeQuorum {
     updateTime();
   }
 
+  /** Returns whether {@code renewal} would move fleet time to where no coordinator's clock is. */
+  public boolean isAhead(Renewal renewal) {
+    return renewal.getFleetTimeMicros()
+        > Math.max(getFleetTimeMicros(), getWallClockMicros()) + MAX_IGNORED_LEAD_MICROS;
+  }
+
   public void recordRenewal(Renewal renewal) {
     issuedClock.addSample(renewal.getFleetTimeMicros());
     if (renewal.getFleetTimeMicros() > fleetClock.getMicros() + MAX_IGNORED_LEAD_MICROS) {
       adoptTime(renewal.getFleetTimeMicros());
     }
-    reportedMedianMicros = Math.max(reportedMedianMicros, renewal.getMinMedianMicros());
     if (coordinatorCount == 1) {
       Sample sample = new Sample(renewal.getWallClockMicros(), 0, loop.getMonotonicNanos());
       peers.merge(
@@ -115,6 +120,12 @@ public final class TimeQuorum {
           sample,
           (old, _) -> isRecent(old) && old.wallClockMicros > sample.wallClockMicros ? old : sample);
     }
+    recordMedian(renewal);
+  }
+
+  /** Takes only the previous median from {@code renewal}, which can only break a tie. */
+  public void recordMedian(Renewal renewal) {
+    reportedMedianMicros = Math.max(reportedMedianMicros, renewal.getMinMedianMicros());
     if (coordinatorCount == 1
         || reportedMedianMicros > getWallClockMicros() + MAX_VOTE_ERROR_MICROS) {
       updateMedian();

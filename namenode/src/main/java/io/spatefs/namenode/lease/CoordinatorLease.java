@@ -48,6 +48,11 @@ public final class CoordinatorLease implements Lease {
   /** The indexes of the coordinators whose last grant said that they assign. */
   private final BitSet assigners = new BitSet();
 
+  /** For each coordinator, the last {@code epoch_check_request} that has been carried out. */
+  private final long[] epochCheckIds;
+
+  private final BitSet runningEpochChecks = new BitSet();
+
   private @Nullable Listener listener;
   private Generation generation;
   private RoutingTable table = RoutingTable.getDefaultInstance();
@@ -64,8 +69,11 @@ public final class CoordinatorLease implements Lease {
     startNanos = loop.getMonotonicNanos();
     fleetClock = new LowerBoundClock(loop);
     for (String coordinator : settings.getAddresses(Setting.COORDINATOR_ADDRESSES)) {
-      links.add(new CoordinatorLink(loop, network, coordinator, this::handleTableUpdate));
+      int index = links.size();
+      links.add(
+          new CoordinatorLink(loop, network, coordinator, message -> handlePush(index, message)));
     }
+    epochCheckIds = new long[links.size()];
     queries = new QuorumQueries(loop, links);
     medianClock = new MedianClock(loop);
     LeaseId leaseId = LeaseId.newBuilder().setInstanceId(instanceId).setAddress(address).build();
@@ -207,7 +215,11 @@ public final class CoordinatorLease implements Lease {
       if (!linkFilter.test(links.get(index))) {
         continue;
       }
-      Renewal.Builder renewal = common.clone().setAcknowledged(sender.getPosition(index));
+      Renewal.Builder renewal =
+          common
+              .clone()
+              .setAcknowledged(sender.getPosition(index))
+              .setEpochCheckId(epochCheckIds[index]);
       if (renewal.hasReport() && !assigners.get(index)) {
         renewal.getReportBuilder().clearPartitions().clearHotDirectories();
       }
@@ -276,6 +288,20 @@ public final class CoordinatorLease implements Lease {
         new Generation(
             loop, ended.toBuilder().setGeneration(ended.getGeneration() + 1).build(), links.size());
     scheduleExtraRenewal();
+  }
+
+  private void handlePush(int coordinatorIndex, CoordinatorMessage message) {
+    if (!message.hasEpochCheckRequest()) {
+      handleTableUpdate(message);
+    } else if (!runningEpochChecks.get(coordinatorIndex)) {
+      runningEpochChecks.set(coordinatorIndex);
+      getListener()
+          .checkTimeEpoch(
+              () -> {
+                runningEpochChecks.clear(coordinatorIndex);
+                epochCheckIds[coordinatorIndex] = message.getEpochCheckRequest();
+              });
+    }
   }
 
   private void handleTableUpdate(CoordinatorMessage message) {

@@ -93,6 +93,12 @@ public interface Lease {
     /** A table with a greater version than all earlier ones. */
     void onRoutingTable(RoutingTable table);
 
+    /**
+     * Ends the process if the store has a time repair since its start, or else runs {@code
+     * callback}.
+     */
+    void checkTimeEpoch(Runnable callback);
+
     /** Called about twice a second. The lease adds the CPU fields. */
     LoadReport.Builder collectLoadReport();
 

@@ -3,8 +3,10 @@ package io.spatefs.namenode.ownership;
 import io.spatefs.namenode.instance.Environment;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
+import io.spatefs.protocol.wire.LeaseId;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.store.MetadataStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +29,44 @@ public final class TimeRepairWatch {
     environment.loop().scheduleRepeating(POLL_INTERVAL, this::pollEpoch);
   }
 
+  /** Runs {@code callback} unless the store has a later repair, complete or not. */
+  public void checkEpoch(Runnable callback) {
+    environment
+        .store()
+        .claim(
+            Partitioning.ROOT_PARTITION,
+            MetadataStore.IMPOSSIBLE_EPOCH,
+            LeaseId.getDefaultInstance(),
+            state -> {
+              if (acceptState(state)) {
+                callback.run();
+              }
+            });
+  }
+
   private void pollEpoch() {
     if (!polling && (initialEpoch == null || !environment.lease().isValid())) {
       polling = true;
-      environment.store().readState(Partitioning.ROOT_PARTITION, this::handleState);
+      environment
+          .store()
+          .readState(
+              Partitioning.ROOT_PARTITION,
+              state -> {
+                polling = false;
+                acceptState(state);
+              });
     }
   }
 
-  private void handleState(PartitionState state) {
-    polling = false;
-    int epoch = Messages.parse(PartitionHeader.parser(), state.getHeader()).getTimeEpoch();
+  private boolean acceptState(PartitionState state) {
+    PartitionHeader header = Messages.parse(PartitionHeader.parser(), state.getHeader());
+    int epoch = Math.max(header.getTimeEpoch(), header.getTimeRepair().getTimeEpoch());
     if (initialEpoch == null) {
       initialEpoch = epoch;
     } else if (epoch > initialEpoch) {
       environment.loop().haltProcess();
+      return false;
     }
+    return true;
   }
 }

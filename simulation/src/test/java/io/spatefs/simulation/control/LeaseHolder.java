@@ -126,6 +126,11 @@ final class LeaseHolder implements Lease.Listener {
   }
 
   @Override
+  public void checkTimeEpoch(Runnable callback) {
+    callback.run();
+  }
+
+  @Override
   public void onRoutingTable(RoutingTable table) {
     assertThat(table.getVersion()).isGreaterThan(view.getVersion());
     assertThat(table.getRunOwnersList()).doesNotContain(0);

@@ -1,0 +1,18 @@
+# A namenode that was paused during `repair-time` brought the future time back
+
+**Found by** the developer of the operator's tools, in the simulator.
+
+**Cause.** Its first renewal reached the new coordinators before its poll of the store returned, and they adopted its time, as they must after a plain restart.
+
+**Fix.** A coordinator grants nothing to an instance whose time is over 250 ms ahead of its own, and takes neither its time nor its routing table. It sends an id of
+its start instead. The instance asks the store's leader for the root's header, exits if that has a later repair, and otherwise returns the id with its renewals.
+No coordinator runs during a repair, so a read after the request sees every repair. An instance that is paused in its first 500 ms has not read its initial epoch, and is not recognized.
+Reading it at the start was withdrawn: it only narrows that window, and the shifted schedule made `aFailingRenameFromAStickyDirectoryDoesNotStarve` miss its marginal bound.
+
+**Mistake.** The first version still counted such an instance's wall clock, but not the median that it reported. A sole coordinator with a slow clock then revived
+tokens, which `OutlyingClockScenarioTest` caught.
+
+**Cost.** A request to the store for each instance that renews before a restarted coordinator knows the time. A sole coordinator that restarts in an outage of the store grants
+those instances no lease until it ends.
+
+**Test.** `TimeRepairScenarioTest.namenodeThatIsPausedDuringARepairDoesNotUndoIt` was an expected failure.
