@@ -7,6 +7,9 @@
 
 **Fix.** All partitions are marked first.
 
+The same happened if the restore was killed while it cleared those markers. So the root's header now names the backup once all rows are loaded, and a repeat
+then only clears the markers: `restoreThatFailedWhileClearingItsMarkersCanBeRepeated`.
+
 **Cost.** One more claim and commit for each partition.
 
 **Test.** `BackupRetentionTest.restoreMarksEveryPartitionBeforeItCopiesContents` failed before the fix, and passes with it.

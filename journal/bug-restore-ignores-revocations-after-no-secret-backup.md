@@ -12,4 +12,7 @@ unchanged, or with `--keep-tokens`. The ctime exposes a reinstalled copy at the 
 scripts showed. It now adds no key and warns, and refuses only if `secret.file` has one already. It also trusted a file with more revocations, and any
 file with a backup of format 3; the tester of these fixes revived a token through both (`restore-trusts-reinstalled-secret`).
 
+**Checked again.** The rule also holds for a `secret.file` whose rotation has retired all of the backup's keys, because retired keys identify a cluster too
+(`refusesACopyThatHasRetiredTheBackupsKeys`). A backup of format 1 names no key and adds none, so there the operator's choice of `secret.file` decides.
+
 **Test.** `RestoredTokensTest` failed before the fix, and passes with it.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
@@ -11,6 +12,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
@@ -19,6 +21,7 @@ import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,6 +210,47 @@ class BackupRetentionTest {
                         cut.readState(TestStore.PARTITION_COUNT - 1).getHeader()))
             .hasMessage(RestoreMarker.ERROR_MESSAGE);
       }
+    }
+  }
+
+  @Test
+  void restoreThatFailedWhileClearingItsMarkersCanBeRepeated() throws Exception {
+    int lastPartition = TestStore.PARTITION_COUNT - 1;
+    try (TestStore target = new TestStore(directory.resolve("target"));
+        StoreAdmin admin = new StoreAdmin(target.loadSettings())) {
+      PrintWriter output =
+          new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void println(String line) {
+              if (line.contains("rows restored")) {
+                // A namenode's claim, which fails the restore's next one.
+                PartitionLoader.open(admin, lastPartition).close();
+              }
+            }
+          };
+      RestoreCommand interrupted = new RestoreCommand();
+      new CommandLine(interrupted)
+          .setOut(output)
+          .parseArgs(
+              "--config=" + directory.resolve("target/cluster.properties"), backup.toString());
+      assertThatThrownBy(interrupted::call).hasMessageContaining("another process claimed");
+      assertThatThrownBy(() -> RestoreMarker.requireAbsent(admin))
+          .hasMessage(RestoreMarker.ERROR_MESSAGE);
+      // A namenode serves any partition without a marker, and pins need no path.
+      try (PartitionLoader namenode = PartitionLoader.open(admin, 1)) {
+        RestoreMarker.requireAbsent(namenode.getHeader());
+        namenode.addRow(
+            Table.NAMESPACE,
+            RecordKeys.encodePinSetKey(ByteString.copyFrom(new byte[16])),
+            PinSet.newBuilder().setRenewalMicros(1).build().toByteString());
+        namenode.commitHeader(namenode.getHeader());
+      }
+
+      assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), "--metadata-only", backup))
+          .hasMessageContaining("not empty");
+      target.runCommand(new RestoreCommand(), backup);
+      assertThat(target.readFile("/copied/file")).isEqualTo("bytes");
+      target.assertClean();
     }
   }
 

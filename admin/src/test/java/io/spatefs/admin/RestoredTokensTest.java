@@ -87,4 +87,14 @@ class RestoredTokensTest {
     assertThatThrownBy(() -> source.runCommand(new RestoreCommand(), backup))
         .hasMessageContaining("--keep-tokens");
   }
+
+  @Test
+  void refusesACopyThatHasRetiredTheBackupsKeys() throws Exception {
+    source.runCommand(new BackupCommand(), backup);
+    ClusterSecret rotated = ClusterSecret.read(sourceSecret).addKey().retirePreviousKeys();
+    ClusterSecret.read(targetSecret).mergeSecret(rotated).write(targetSecret);
+    Files.delete(sourceSecret);
+    assertThatThrownBy(() -> target.runCommand(new RestoreCommand(), backup))
+        .hasMessageContaining("--keep-tokens");
+  }
 }

@@ -8,12 +8,21 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.client.content.SourceOpener;
+import io.spatefs.gateway.Gateway;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.LockSessionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +35,19 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag(FreshCluster.TAG)
 class RestoreFenceIT {
   @Test
-  void clientThatOutlivesARestoreIsRefused(@TempDir Path backup) throws IOException {
+  void clientThatOutlivesARestoreIsRefused(@TempDir Path backup) throws Exception {
     ClusterOptions options =
         new ClusterOptions().setInstanceCount(2).set(Setting.PARTITION_COUNT, 8);
     try (LocalCluster cluster = FreshCluster.start("restore-fence", options);
         SpateClient survivor = SpateClient.connect(cluster.loadSettings());
-        FileContents contents = new FileContents(survivor, cluster.loadSettings())) {
+        FileContents contents = new FileContents(survivor, cluster.loadSettings());
+        Gateway gateway =
+            new Gateway(
+                Settings.load(cluster.getClientConfig()),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                null,
+                "http",
+                _ -> SourceOpener.DIRECT)) {
       OpenFile log = contents.create("/log", 0644, false);
       long sessionId =
           survivor
@@ -43,6 +59,7 @@ class RestoreFenceIT {
       for (OpenFile file : List.of(log, later)) {
         file.append(StandardCharsets.UTF_8.encode("record"));
       }
+      assertThat(fetchStatusCode(cluster, gateway, "/later")).isEqualTo(200);
 
       cluster.killAll();
       try (var stores = Files.newDirectoryStream(cluster.getDirectory(), "store-[0-9]")) {
@@ -64,10 +81,30 @@ class RestoreFenceIT {
               survivor.execute(
                   LockRequests.changeSession(sessionId, LockSessionRequest.Action.RENEW)));
       assertFenced(() -> survivor.create("/_SUCCESS"));
+      // The gateway replaces a client that was refused.
+      assertThat(fetchStatusCode(cluster, gateway, "/later")).isEqualTo(503);
+      assertThat(fetchStatusCode(cluster, gateway, "/later")).isEqualTo(404);
+      assertThat(fetchStatusCode(cluster, gateway, "/log")).isEqualTo(200);
       try (SpateClient client = SpateClient.connect(cluster.loadSettings())) {
         assertThat(client.stat("/log").getSize()).isZero();
         client.create("/_SUCCESS");
       }
+    }
+  }
+
+  private static int fetchStatusCode(LocalCluster cluster, Gateway gateway, String path)
+      throws IOException, InterruptedException {
+    Path tokenFile = Settings.load(cluster.getClientConfig()).getPath(Setting.TOKEN_FILE);
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:%d/webhdfs/v1%s?op=GETFILESTATUS".formatted(gateway.getPort(), path));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+              HttpRequest.newBuilder(uri)
+                  .header("Authorization", "Bearer " + Files.readString(tokenFile).strip())
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
     }
   }
 

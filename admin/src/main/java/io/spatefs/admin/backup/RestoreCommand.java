@@ -166,13 +166,19 @@ public final class RestoreCommand implements Callable<Integer> {
       if (marker != null && marker.clusterId() != clusterId && !takeOverContents) {
         requireUnusedDirectory(manifest.origin(), contents, marker, settings);
       }
-      var storeRestore = new StoreRestore(store, generation, clusterId, threads.getThreadCount());
-      try (ProgressMeter progress = createProgressMeter("partitions verified")) {
-        storeRestore.verifyPartitions(progress);
+      var storeRestore =
+          new StoreRestore(store, generation, metadataOnly, clusterId, threads.getThreadCount());
+      boolean loaded = storeRestore.isLoaded();
+      if (!loaded) {
+        try (ProgressMeter progress = createProgressMeter("partitions verified")) {
+          storeRestore.verifyPartitions(progress);
+        }
       }
       new SecretRestore(backup, settings.getPath(Setting.SECRET_FILE), getOutput())
           .mergeSecret(omitSecret, keepTokens);
-      storeRestore.markIncomplete();
+      if (!loaded) {
+        storeRestore.markIncomplete();
+      }
       if (marker != null) {
         marker.replaceFile(clusterId, StoreAddresses.listQualified(settings));
         // A collector that starts to delete from now on sees the new id.
@@ -182,10 +188,13 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       ScanResult result =
           metadataOnly ? ScanResult.EMPTY : restoreContents(generation, contentRestore);
-      try (ProgressMeter progress = createProgressMeter("rows restored")) {
-        storeRestore.loadPartitions(contentRestore, progress);
-        getOutput().println(progress.formatProgress());
+      if (!loaded) {
+        try (ProgressMeter progress = createProgressMeter("rows restored")) {
+          storeRestore.loadPartitions(contentRestore, progress);
+          getOutput().println(progress.formatProgress());
+        }
       }
+      storeRestore.clearMarkers();
       return result;
     }
   }

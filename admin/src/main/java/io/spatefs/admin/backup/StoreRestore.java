@@ -1,6 +1,7 @@
 package io.spatefs.admin.backup;
 
 import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.OfflineStore;
@@ -20,7 +21,12 @@ import java.io.IOException;
 import java.util.Iterator;
 
 /** Loads the rows of a generation into a store. */
-record StoreRestore(OfflineStore store, Generation generation, long clusterId, int threadCount) {
+record StoreRestore(
+    OfflineStore store,
+    Generation generation,
+    boolean metadataOnly,
+    long clusterId,
+    int threadCount) {
   /** These threads only wait for the store. */
   private static final int MARKER_THREAD_COUNT = 64;
 
@@ -30,6 +36,25 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
       long id = new CutRows(cut).readClusterIdentity().getId();
       return id != 0 ? id : ClusterMarker.generateClusterId();
     }
+  }
+
+  /**
+   * Returns whether only {@link #clearMarkers} is left. Namenodes may then have changed the
+   * partitions without a marker.
+   */
+  boolean isLoaded() {
+    try (StoreCut cut = store.openCut()) {
+      ByteString root = cut.readState(Partitioning.ROOT_PARTITION).getHeader();
+      return Messages.parse(PartitionHeader.parser(), root).getLoadedBackupHash() == hashBackup();
+    }
+  }
+
+  /** Never returns 0. */
+  private long hashBackup() {
+    return Hashing.sha256()
+            .hashUnencodedChars(generation.manifest().segmentChecksums() + " " + metadataOnly)
+            .asLong()
+        | 1;
   }
 
   /** Verifies all segments, and that the store has nothing but rows of theirs. Writes nothing. */
@@ -44,7 +69,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
     }
   }
 
-  /** Makes the store unusable until {@link #loadPartitions} returns. */
+  /** Makes the store unusable until {@link #clearMarkers} returns. */
   void markIncomplete() {
     commitMarker(Partitioning.ROOT_PARTITION, true);
     // Pins, locks and writers need no path, and so do not pass the root.
@@ -81,6 +106,14 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
             }
           });
     }
+    try (PartitionLoader root = store.claimPartition(Partitioning.ROOT_PARTITION)) {
+      PartitionHeader header = Messages.parse(PartitionHeader.parser(), root.getHeader());
+      root.commitHeader(
+          header.toBuilder().setLoadedBackupHash(hashBackup()).build().toByteString());
+    }
+  }
+
+  void clearMarkers() {
     commitOtherMarkers(false);
     commitMarker(Partitioning.ROOT_PARTITION, false);
   }
@@ -104,6 +137,7 @@ record StoreRestore(OfflineStore store, Generation generation, long clusterId, i
         .toBuilder()
         .setClusterIdentity(ClusterIdentity.newBuilder().setId(clusterId).setDirectoryBound(true))
         .setRestoreId(clusterId)
+        .clearLoadedBackupHash()
         .build()
         .toByteString();
   }
