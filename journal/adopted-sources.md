@@ -17,6 +17,7 @@ The checksum is one SHA-256 over the blocks that are not all zeros, with their o
 a reader verify only its range, but needs a blob per file. So a reader verifies the whole file, once per process and ctime, and the client, which runs on Java 17, reads
 the holes too. Retrying until the ctime is stable would never end for a large file that is linked every second; instead the read is answered from the bytes that were hashed.
 An edit within the same timestamp tick as a verification goes unnoticed until `fsck --checksums`.
+Checksums of segments have since replaced that verification: see bug-rewrite-seals-corrupt-adopted-source.md.
 
 Reading petabytes is not always possible, so `--skip-checksums` keeps the earlier behavior, which refuses and never answers wrongly.
 

@@ -5,6 +5,6 @@
 **Cause.** `DerivedBlobs` opened and listed subdirectories of mode 1733.
 
 **Fix.** `DirectoryBlobStore.renameBlob` syncs the name as for any client, and only the owner deletes leftovers. A killed import by another account
-therefore leaves up to one temporary blob per thread.
+left up to one temporary blob per thread for good. They now have the file id 0 and share a subdirectory, which the collector clears when it starts or regains contact.
 
-**Test.** Only the script, because the tests run under one account.
+**Test.** The script, because the tests run under one account, and `DerivedBlobsTest.ownerFindsTheBlobOfAKilledCommandWithoutItsSeed`.

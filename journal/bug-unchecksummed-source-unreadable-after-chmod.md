@@ -1,12 +1,23 @@
-# A chmod makes a source without a checksum unreadable
+# A chmod makes a source without a checksum unreadable (partly fixed)
 
 **Found by** the tester of the operator's tools, with `unchecksummed-source-unreadable-after-chmod`. It was a documented limit (K3).
 
 **Cause.** A chmod and an edit whose mtime was restored leave equal attributes: the same size, inode and mtime, and a new ctime. Without a checksum
 nothing tells them apart, and serving the second would be a wrong answer.
 
-**Fix.** Partial. `--skip-checksums` needs a read-only mount. Files that were adopted earlier keep the limit, as
-`AdoptedSourceChangeTest.sourceWithoutAChecksumStaysReadableAfterAChmod` shows; `fs rewrite` removes it. Letting the collector add checksums was not
-tried: it needs a new operation and a scan of the namespace.
+**Fix.** `--skip-checksums` needs a read-only mount. The collector scans all entries, hashes each source whose ctime still matches before and after the read, and
+replaces its extents by the same ones with checksums. The edit needs the exact version, because a later one may have released an owned source.
+Files with a writer are left for the next scan. So is a file with a page that has lost an extent, because rewriting that page would turn a read error into zeros.
 
-**Test.** `ImportedSourceTest.refusesToSkipTheChecksumsOfAWritableSource` failed before the fix, and passes with it.
+**Still open.** A source whose ctime changes before the scan reaches it, or that the collector's account cannot read. No record of its bytes exists then, so no fix
+is possible. `AdoptedSourceChangeTest.sourceWithoutAChecksumStaysReadableAfterAChmod` is the expected failure.
+
+**Rejected.** A checksum at the first read: a reader would vouch for bytes that others then trust, and most files are not read before a chmod. A flag for each
+scanned partition: a rename can carry a file into one, so the scan repeats instead.
+
+**Cost.** Each such source is read once, in the background, also after `import --skip-checksums`; `collector --skip-checksums` turns that off. A scan reads at most
+20,000 entries a second, which is 32 hours for 2.3 billion. A file takes two requests.
+
+**Tests.** `ImportedSourceTest.refusesToSkipTheChecksumsOfAWritableSource` failed before its fix.
+`ContentIntegrityIT.backfillKeepsAFileWithoutChecksumsReadableAfterAChmod` covers the scan. On a real cluster, two files that 7440758 had adopted stayed
+readable after the upgrade and a chmod.

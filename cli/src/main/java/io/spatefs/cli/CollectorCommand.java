@@ -1,8 +1,13 @@
 package io.spatefs.cli;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.source.LocalHoles;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.RetryableException;
 import io.spatefs.client.SpateClient;
+import io.spatefs.client.SpateException;
+import io.spatefs.client.content.ChecksumBackfill;
 import io.spatefs.client.content.ClusterMarker;
 import io.spatefs.client.content.DirectoryBlobStore;
 import io.spatefs.client.content.ForeignDirectoryException;
@@ -25,6 +30,9 @@ import picocli.CommandLine.Option;
 final class CollectorCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(CollectorCommand.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
+  private static final Duration BACKFILL_PAGE_DELAY = Duration.ofMillis(50);
+  private static final Duration BACKFILL_FAILURE_DELAY = Duration.ofSeconds(10);
+  private static final Duration BACKFILL_INTERVAL = Duration.ofHours(6);
 
   @Mixin ConfigOptions config = new ConfigOptions();
 
@@ -36,6 +44,14 @@ final class CollectorCommand implements Callable<Integer> {
       description =
           "Prepares content.directory, which must be mounted, and exits. Keeps its blobs.")
   boolean initialize;
+
+  // Saves reading every source and blob that lacks checksums. Off because a chmod of such a source
+  // makes its file unreadable. Set it if a read recalls a source from tape. See
+  // journal/bug-unchecksummed-source-unreadable-after-chmod.md.
+  @Option(
+      names = "--skip-checksums",
+      description = "Does not add the checksums that adopted files and those of version 0.1 lack.")
+  boolean skipChecksums;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -56,9 +72,15 @@ final class CollectorCommand implements Callable<Integer> {
       int partitionCount =
           settings.getInt(Setting.PARTITION_COUNT, 1, Partitioning.MAX_PARTITION_COUNT);
       if (!once) {
+        if (!skipChecksums) {
+          ChecksumBackfill backfill =
+              new ChecksumBackfill(client, blobStore, LocalHoles::findData, BACKFILL_PAGE_DELAY);
+          // A long or hung read of a source must not delay the collection.
+          Thread.ofPlatform().daemon().name("checksums").start(() -> backfillForever(backfill));
+        }
         collectForever(client, collector, settings, partitionCount);
       }
-      ClusterMarker.bindDirectory(client, blobStore);
+      prepareDirectory(client, blobStore);
       long deletedCount = 0;
       for (int partition = 0; partition < partitionCount; partition++) {
         deletedCount += collector.collectPartition(partition);
@@ -66,6 +88,25 @@ final class CollectorCommand implements Callable<Integer> {
       System.out.println("deleted " + deletedCount + " blobs");
     }
     return 0;
+  }
+
+  private static void prepareDirectory(SpateClient client, DirectoryBlobStore blobStore)
+      throws IOException {
+    ClusterMarker.bindDirectory(client, blobStore);
+    // A namenode has answered, which fails any bulk import or restore that is still running.
+    blobStore.deleteTemporaryBlobs(ByteString.EMPTY);
+  }
+
+  private static void backfillForever(ChecksumBackfill backfill) {
+    while (true) {
+      try {
+        backfill.scanNamespace();
+        Uninterruptibles.sleepUninterruptibly(BACKFILL_INTERVAL);
+      } catch (SpateException e) {
+        LOGGER.warn("the scan for missing checksums will continue later: {}", e.toString());
+        Uninterruptibles.sleepUninterruptibly(BACKFILL_FAILURE_DELAY);
+      }
+    }
   }
 
   private static void collectForever(
@@ -82,7 +123,7 @@ final class CollectorCommand implements Callable<Integer> {
         Thread.sleep(partitionDelay);
         try {
           if (afterOutage) {
-            ClusterMarker.bindDirectory(client, new DirectoryBlobStore(settings));
+            prepareDirectory(client, new DirectoryBlobStore(settings));
             collector.awaitRenewals(settings);
             afterOutage = false;
           }

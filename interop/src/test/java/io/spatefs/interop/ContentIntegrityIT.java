@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
+import io.spatefs.client.content.ChecksumBackfill;
 import io.spatefs.client.content.ContentException;
 import io.spatefs.client.content.DataSeeker;
 import io.spatefs.client.content.ExternalSources;
@@ -21,7 +22,6 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.ReadExtentPageRequest;
 import io.spatefs.protocol.wire.Status;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -210,7 +210,6 @@ class ContentIntegrityIT extends ContentsFixture {
   }
 
   @Test
-  @ExpectedFailure("a source has one checksum, which only a complete read verifies")
   void detectsDamagedSourceInPartialRead() throws IOException {
     adoptDamagedSource();
     try (OpenFile file = alice.contents.openForRead(path)) {
@@ -218,6 +217,35 @@ class ContentIntegrityIT extends ContentsFixture {
       assertThatThrownBy(() -> file.read(ByteBuffer.allocate(7), 0))
           .hasMessageContaining("checksum differs");
     }
+  }
+
+  @Test
+  void backfillKeepsAFileWithoutChecksumsReadableAfterAChmod() throws IOException {
+    byte[] expected = createBytes(9 << 20);
+    Path source = Files.write(sources.resolve("source"), expected);
+    adoptFile(source, true);
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      // Enough extents for pages.
+      for (int offset = 1000; offset < expected.length; offset += 300_000) {
+        expected[offset]++;
+        file.write(ByteBuffer.wrap(expected, offset, 1), offset);
+      }
+    }
+    // The writer's registration ends in the background.
+    alice.contents.close();
+    Attributes attributes = alice.client.stat(path);
+    new ChecksumBackfill(root.client, root.contents.getBlobStore(), DataSeeker.NONE, Duration.ZERO)
+        .scanNamespace();
+    Object ctime = Files.getAttribute(source, "unix:ctime");
+    while (Files.getAttribute(source, "unix:ctime").equals(ctime)) {
+      Files.setAttribute(source, "unix:mode", 0444);
+    }
+    collectGarbage(Duration.ZERO);
+    assertThat(alice.readFile(path)).isEqualTo(expected);
+    assertThat(alice.client.stat(path)).isEqualTo(attributes);
+    long fileId = alice.client.delete(path).getId();
+    collectUntilNoBlobs(fileId);
+    assertThat(source).doesNotExist();
   }
 
   @Test

@@ -81,11 +81,15 @@ public final class ExtentMap {
   /** Returns the part of {@code extent} in {@code [start, end)}, which must not be empty. */
   public static Extent slice(Extent extent, long start, long end) {
     long sliceStart = Math.max(start, extent.getFileOffset());
-    return extent.toBuilder()
-        .setFileOffset(sliceStart)
-        .setLength(Math.min(end, getEnd(extent)) - sliceStart)
-        .setBlobOffset(extent.getBlobOffset() + sliceStart - extent.getFileOffset())
-        .build();
+    long length = Math.min(end, getEnd(extent)) - sliceStart;
+    long blobOffset = extent.getBlobOffset() + sliceStart - extent.getFileOffset();
+    Extent.Builder part =
+        extent.toBuilder().setFileOffset(sliceStart).setLength(length).setBlobOffset(blobOffset);
+    if (extent.hasChecksums()) {
+      part.setChecksums(
+          ExtentChecksums.selectRange(extent.getChecksums(), blobOffset, blobOffset + length));
+    }
+    return part.build();
   }
 
   /** The blob offset lets {@link #put} merge adjacent holes. */
@@ -160,6 +164,7 @@ public final class ExtentMap {
         && getEnd(first) == second.getFileOffset()
         && first.getBlobOffset() + first.getLength() == second.getBlobOffset()
         && first.getBlobKey().equals(second.getBlobKey())
-        && first.getSource().equals(second.getSource());
+        && first.getSource().equals(second.getSource())
+        && first.getChecksums().equals(second.getChecksums());
   }
 }

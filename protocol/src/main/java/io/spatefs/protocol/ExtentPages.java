@@ -25,7 +25,8 @@ public final class ExtentPages {
         .build();
   }
 
-  private static boolean isSourceFree(Extent extent) {
+  /** Returns true only if no bytes of {@code extent} are in a source. */
+  public static boolean isSourceFree(Extent extent) {
     return extent.hasPage() ? extent.getPage().getSourceFree() : !ExtentMap.isExternal(extent);
   }
 }

@@ -19,13 +19,14 @@ public record ContentCheck(ContentDirectory directory, boolean verifiesChecksums
     Extent first = extents.getFirst();
     BlobStore store = directory.getBlobStore(first);
     boolean external = ExtentMap.isExternal(first);
-    if ((external || first.hasSeal()) && !verifiesChecksums) {
-      StoredContents.checkExtent(store, fileId, first);
-      return;
-    }
-    // The checksum of a source covers all its extents.
-    for (Extent extent : external ? List.of(first) : extents) {
-      StoredContents.verifyExtent(store, fileId, extent);
+    // One check covers a source or a sealed blob, and the checksum of a source all its extents.
+    boolean checkedOnce = external || (first.hasSeal() && !verifiesChecksums);
+    for (Extent extent : checkedOnce ? List.of(first) : extents) {
+      if (verifiesChecksums) {
+        StoredContents.verifyExtent(store, fileId, extent);
+      } else {
+        StoredContents.checkExtent(store, fileId, extent);
+      }
     }
   }
 }

@@ -9,10 +9,7 @@ import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.Extent;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -21,7 +18,8 @@ import java.util.List;
  */
 public final class DerivedBlobs {
   private static final int SEED_BYTES = 32;
-  private static final int PREFIX_BYTES = ExtentMap.KEY_BYTES / 2;
+  private static final int PREFIX_BYTES = 4;
+  private static final int RANDOM_BYTES = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final DirectoryBlobStore store;
@@ -46,38 +44,29 @@ public final class DerivedBlobs {
     ByteString material = deriveMaterial(label);
     ByteString key = material.substring(0, ExtentMap.KEY_BYTES);
     ByteString temporaryKey =
-        getTemporaryPrefix()
-            .concat(generateSeed().substring(0, ExtentMap.KEY_BYTES - PREFIX_BYTES));
+        DirectoryBlobStore.createTemporaryKey(
+            getTemporaryPrefix().concat(generateSeed().substring(0, RANDOM_BYTES)));
     try {
       List<Extent> extents =
           StoredContents.writeBlob(
-              store, fileId, temporaryKey, material.substring(ExtentMap.KEY_BYTES), bytes);
+              store,
+              DirectoryBlobStore.TEMPORARY_FILE_ID,
+              temporaryKey,
+              material.substring(ExtentMap.KEY_BYTES),
+              bytes);
       if (!extents.isEmpty()) {
-        store.renameBlob(fileId, temporaryKey, key);
+        store.renameBlob(temporaryKey, fileId, key);
       }
       return extents.stream().map(extent -> extent.toBuilder().setBlobKey(key).build()).toList();
     } catch (IOException e) {
-      store.deleteBlob(fileId, temporaryKey);
+      store.deleteBlob(DirectoryBlobStore.TEMPORARY_FILE_ID, temporaryKey);
       throw e;
     }
   }
 
   /** Deletes what killed commands left. A command that is still writing a blob then fails. */
   public void deleteTemporaryBlobs() throws IOException {
-    ByteString prefix = getTemporaryPrefix();
-    // The first bytes of a key select its subdirectory.
-    Path directory = store.getBlobPath(0, prefix).resolveSibling("");
-    // Only the owner of the content directory may list it.
-    if (!Files.isReadable(directory)) {
-      return;
-    }
-    try (var files =
-        Files.newDirectoryStream(
-            directory, "*-" + HexFormat.of().formatHex(prefix.toByteArray()) + "*")) {
-      for (Path file : files) {
-        Files.deleteIfExists(file);
-      }
-    }
+    store.deleteTemporaryBlobs(getTemporaryPrefix());
   }
 
   private ByteString getTemporaryPrefix() {

@@ -2,11 +2,11 @@ package io.spatefs.admin.source;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
-import com.google.protobuf.ByteString;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import java.io.IOException;
 import java.util.Map;
@@ -25,10 +25,10 @@ public final class ChecksummingReader implements EntryReader {
   private volatile String lastFailure = "";
 
   /** By inode key, so that a file with many hard links is read once. */
-  private final Map<String, Supplier<ByteString>> linkedChecksums =
+  private final Map<String, Supplier<Extent>> linkedChecksums =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CACHED_CHECKSUM_COUNT)
-          .<String, Supplier<ByteString>>build()
+          .<String, Supplier<Extent>>build()
           .asMap();
 
   public ChecksummingReader(EntryReader reader, int threadCount, Consumer<String> warnings) {
@@ -70,25 +70,31 @@ public final class ChecksummingReader implements EntryReader {
 
   private EntryRow addChecksum(EntryRow file, String inodeKey) {
     ExternalSource source = file.getContent().getExtents(0).getSource();
-    ByteString checksum =
+    Extent checksummed =
         inodeKey.isEmpty()
-            ? computeChecksum(source)
+            ? computeChecksums(source)
             : linkedChecksums
-                .computeIfAbsent(inodeKey, _ -> Suppliers.memoize(() -> computeChecksum(source)))
+                .computeIfAbsent(inodeKey, _ -> Suppliers.memoize(() -> computeChecksums(source)))
                 .get();
-    return file.toBuilder()
-        .setContent(ExternalSources.createContent(source.toBuilder().setChecksum(checksum).build()))
-        .build();
+    EntryRow.Builder result = file.toBuilder();
+    Extent.Builder extent = result.getContentBuilder().getExtentsBuilder(0);
+    extent.getSourceBuilder().setChecksum(checksummed.getSource().getChecksum());
+    if (checksummed.hasChecksums()) {
+      extent.setChecksums(checksummed.getChecksums());
+    }
+    return result.build();
   }
 
-  private ByteString computeChecksum(ExternalSource source) {
+  private Extent computeChecksums(ExternalSource source) {
     try {
-      return ExternalSources.addChecksum(source, LocalHoles::findData).getChecksum();
+      // A link or a chmod since the scan must not leave the file without checksums.
+      return ExternalSources.createChecksummedExtent(
+          source.toBuilder().clearCtimeNanos().build(), LocalHoles::findData);
     } catch (IOException e) {
       // The file's owner may still be able to read it, as under root_squash.
       failureCount.increment();
       lastFailure = String.valueOf(e.getMessage());
-      return ByteString.EMPTY;
+      return Extent.getDefaultInstance();
     }
   }
 }

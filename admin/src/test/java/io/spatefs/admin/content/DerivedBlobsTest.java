@@ -39,4 +39,24 @@ class DerivedBlobsTest {
 
     assertThat(StoredContents.openExtent(store, 7, extent)).hasContent("bytes");
   }
+
+  @Test
+  void ownerFindsTheBlobOfAKilledCommandWithoutItsSeed(@TempDir Path directory) throws IOException {
+    DirectoryBlobStore store = new DirectoryBlobStore(directory);
+    store.initialize();
+    DerivedBlobs blobs = new DerivedBlobs(store, DerivedBlobs.generateSeed());
+    // An unchecked exception leaves the temporary blob, as a kill does.
+    assertThatThrownBy(
+            () ->
+                blobs.writeBlob(
+                    7,
+                    ByteString.EMPTY,
+                    _ -> {
+                      throw new IllegalStateException("killed");
+                    }))
+        .hasMessage("killed");
+    assertThat(store.hasBlobs()).isTrue();
+    store.deleteTemporaryBlobs(ByteString.EMPTY);
+    assertThat(store.hasBlobs()).isFalse();
+  }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
 
 /**
  * Where the bytes of files are kept. A blob is written sequentially by one client, is immutable
@@ -24,6 +25,14 @@ public interface BlobStore {
    */
   default boolean isCollectionSuspended() throws IOException {
     return false;
+  }
+
+  /**
+   * Returns those of {@code fileIds} whose blobs a backup or a check needs, if {@link
+   * #isCollectionSuspended} has just returned false.
+   */
+  default Set<Long> selectRetainedFiles(Set<Long> fileIds) throws IOException {
+    return Set.of();
   }
 
   /** Keeps a restore from reviving blobs until the result is closed. */

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * knows its name and writable by nobody, and the sticky bit stops a reader from replacing it.
  */
 public final class DirectoryBlobStore implements BlobStore {
+  /** No file has this id. A bulk import or a restore uses it for the blobs that it is writing. */
+  public static final long TEMPORARY_FILE_ID = 0;
+
   private static final int SUBDIRECTORY_COUNT = 1024;
   private static final int ROOT_MODE = 0711;
   private static final int SUBDIRECTORY_MODE = 01733;
@@ -176,9 +179,7 @@ public final class DirectoryBlobStore implements BlobStore {
   @Override
   public boolean deleteBlob(long fileId, ByteString key) throws IOException {
     requireInitialized();
-    Path path = getBlobPath(fileId, key);
-    // A user who put a directory there must not block the collection of a partition.
-    if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path)) {
+    if (deleteUnlessDirectory(getBlobPath(fileId, key))) {
       return true;
     }
     // The directory may have been unmounted since the first check.
@@ -197,11 +198,47 @@ public final class DirectoryBlobStore implements BlobStore {
     return CollectionLock.isHeld(root);
   }
 
-  /** Durably gives a sealed blob the key {@code newKey}, and replaces any blob that has it. */
-  public void renameBlob(long fileId, ByteString key, ByteString newKey) throws IOException {
+  @Override
+  public Set<Long> selectRetainedFiles(Set<Long> fileIds) throws IOException {
+    return CollectionLock.selectLockedIds(root, fileIds);
+  }
+
+  /** Returns the key of a blob of {@link #TEMPORARY_FILE_ID}. {@code suffix} has 12 bytes. */
+  public static ByteString createTemporaryKey(ByteString suffix) {
+    // The first bytes of a key select its subdirectory.
+    return ByteString.copyFrom(new byte[Integer.BYTES]).concat(suffix);
+  }
+
+  /**
+   * Deletes the temporary blobs whose key has a suffix that starts with {@code prefix}. Only the
+   * directory's owner can find them.
+   */
+  public void deleteTemporaryBlobs(ByteString prefix) throws IOException {
+    Path first = getBlobPath(TEMPORARY_FILE_ID, createTemporaryKey(prefix));
+    Path directory = requireNonNull(first.getParent());
+    if (Files.isReadable(directory)) {
+      try (var files = Files.newDirectoryStream(directory, first.getFileName() + "*")) {
+        for (Path file : files) {
+          deleteUnlessDirectory(file);
+        }
+      }
+    }
+  }
+
+  /** A user who put a directory in place of a blob must not block the collection. */
+  private static boolean deleteUnlessDirectory(Path path) throws IOException {
+    return !Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) && Files.deleteIfExists(path);
+  }
+
+  /**
+   * Durably makes a sealed temporary blob the blob {@code key} of a file, in place of any other.
+   */
+  public void renameBlob(ByteString temporaryKey, long fileId, ByteString key) throws IOException {
     Path path =
         Files.move(
-            getBlobPath(fileId, key), getBlobPath(fileId, newKey), StandardCopyOption.ATOMIC_MOVE);
+            getBlobPath(TEMPORARY_FILE_ID, temporaryKey),
+            getBlobPath(fileId, key),
+            StandardCopyOption.ATOMIC_MOVE);
     try (FileBlob blob = new FileBlob(path, openForReading(path))) {
       blob.seal();
     }

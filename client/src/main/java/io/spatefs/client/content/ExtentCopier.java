@@ -35,7 +35,6 @@ final class ExtentCopier {
       addToBatch(extent);
       return;
     }
-    blobs.getReader(extent).verifyBeforeCopy();
     // A source or a blob of format 1 may be a sparse file.
     boolean maybeSparse =
         !extent.hasSeal() && !blobs.getUnpublishedKeys().contains(extent.getBlobKey());

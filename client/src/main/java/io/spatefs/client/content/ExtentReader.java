@@ -12,9 +12,6 @@ interface ExtentReader extends Closeable {
   /** Fills {@code destination} with the bytes of {@code extent} from {@code blobOffset} on. */
   void readFully(Extent extent, long blobOffset, ByteBuffer destination) throws IOException;
 
-  /** Verifies the bytes that reads do not verify, because a copy gets a new checksum. */
-  default void verifyBeforeCopy() throws IOException {}
-
   static ExtentReader open(BlobStore store, long fileId, Extent extent) throws IOException {
     return open(store, SourceOpener.DIRECT, fileId, extent);
   }
@@ -25,21 +22,9 @@ interface ExtentReader extends Closeable {
       return new SourceReader(extent.getSource(), opener, fileId);
     }
     BlobStore.Blob blob = openBlob(store, fileId, extent);
-    if (extent.hasSeal()) {
-      return new BlobReader(blob, fileId, extent.getSeal());
-    }
-    return new ExtentReader() {
-      @Override
-      public void readFully(Extent plaintext, long blobOffset, ByteBuffer destination)
-          throws IOException {
-        blob.readFully(destination, blobOffset);
-      }
-
-      @Override
-      public void close() throws IOException {
-        blob.close();
-      }
-    };
+    return extent.hasSeal()
+        ? new BlobReader(blob, fileId, extent.getSeal())
+        : new PlaintextReader(blob, fileId);
   }
 
   static BlobStore.Blob openBlob(BlobStore store, long fileId, Extent extent) throws IOException {

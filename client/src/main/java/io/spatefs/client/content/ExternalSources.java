@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentChecksums;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
@@ -80,10 +81,28 @@ public final class ExternalSources {
   /** Reads {@code source}, and returns it with its checksum. */
   public static ExternalSource addChecksum(ExternalSource source, DataSeeker seeker)
       throws IOException {
+    return createChecksummedExtent(source, seeker).getSource();
+  }
+
+  /** Reads {@code source}, which must be unchanged, and returns its extent with all checksums. */
+  public static Extent createChecksummedExtent(ExternalSource source, DataSeeker seeker)
+      throws IOException {
+    boolean segmented = source.getSize() > ExtentChecksums.MIN_SEGMENT_BYTES;
     SourceChecksum checksum = new SourceChecksum();
-    // If the ctime changes meanwhile, readers notice that and verify the checksum.
-    getData(source.toBuilder().clearCtimeNanos().build(), seeker).visitRuns(checksum);
-    return source.toBuilder().setChecksum(checksum.computeValue()).build();
+    SegmentHasher segments = new SegmentHasher(0, source.getSize());
+    getData(source, seeker)
+        .visitRuns(
+            (offset, run) -> {
+              checksum.visitRun(offset, run);
+              if (segmented) {
+                segments.visitRun(offset, run);
+              }
+            });
+    Extent.Builder extent =
+        Extent.newBuilder()
+            .setLength(source.getSize())
+            .setSource(source.toBuilder().setChecksum(checksum.computeValue()));
+    return (segmented ? extent.setChecksums(segments.computeChecksums()) : extent).build();
   }
 
   /** Deletes {@code source} unless it has changed. */

@@ -23,7 +23,7 @@ final class FileBlobs {
   private final SourceOpener sourceOpener;
   private final long fileId;
 
-  /** By blob key, or by the path of a source. The least recently used comes first. */
+  /** By blob key, or by the path and checksum of a source. The least recently used comes first. */
   private final Map<ByteString, ExtentReader> readers = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<ByteString, UnpublishedBlob> unpublishedBlobs = new HashMap<>();
@@ -160,6 +160,8 @@ final class FileBlobs {
   }
 
   private static ByteString getName(Extent extent) {
-    return ExtentMap.isExternal(extent) ? extent.getSource().getPath() : extent.getBlobKey();
+    return ExtentMap.isExternal(extent)
+        ? extent.getSource().getPath().concat(extent.getSource().getChecksum())
+        : extent.getBlobKey();
   }
 }

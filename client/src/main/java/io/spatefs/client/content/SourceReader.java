@@ -3,10 +3,11 @@ package io.spatefs.client.content;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
+import io.spatefs.protocol.ExtentChecksums;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.protocol.wire.ExternalSourceOrBuilder;
+import io.spatefs.protocol.wire.SegmentChecksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,7 +23,6 @@ import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -33,7 +33,6 @@ import java.util.Map;
  * the path could swap in a link, and make a gateway or a shared mount read a file for them.
  */
 final class SourceReader implements ExtentReader {
-  private static final long MAX_TICK_MILLIS = 2_000;
   private static final Path DESCRIPTORS = Path.of("/proc/self/fd");
   private static final Path DESCRIPTOR_STATES = Path.of("/proc/self/fdinfo");
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -44,19 +43,14 @@ final class SourceReader implements ExtentReader {
    */
   private static final Map<String, Boolean> RECENT_DESCRIPTORS = new LruMap<>(64);
 
-  /** For each source whose ctime has changed, the last ctime under which its checksum matched. */
-  private static final Map<ExternalSource, Long> VERIFIED_CTIMES =
-      Collections.synchronizedMap(new LruMap<>(1 << 14));
-
   private final ExternalSource source;
   private final Path path;
   private final SourceOpener opener;
   private final long fileId;
-  private final SequentialChecksum sequentialChecksum;
-  private boolean checksumVerified;
+  private final SegmentVerifier verifier;
   private FileChannel channel;
   private Path descriptor = DESCRIPTORS;
-  private long verifiedCtimeNanos;
+  private long lastCtimeNanos;
 
   SourceReader(ExternalSource source) throws IOException {
     this(source, SourceOpener.DIRECT, 0);
@@ -66,12 +60,14 @@ final class SourceReader implements ExtentReader {
     this.source = source;
     this.opener = opener;
     this.fileId = fileId;
-    sequentialChecksum = new SequentialChecksum(source.getSize());
     path = ExternalSources.getPath(source);
-    verifiedCtimeNanos = VERIFIED_CTIMES.getOrDefault(source, source.getCtimeNanos());
+    verifier =
+        new SegmentVerifier(
+            (destination, offset) -> readUnverified(offset, destination),
+            () -> createChangedException(path, "its checksum differs"));
     channel = openChannel();
     try {
-      verifyIfCtimeChanged(0, ByteBuffer.allocate(0));
+      lastCtimeNanos = requireUnchanged(source, path, descriptor);
     } catch (IOException e) {
       channel.close();
       throw e;
@@ -84,24 +80,28 @@ final class SourceReader implements ExtentReader {
       // An interrupted read closes the channel.
       channel = openChannel();
     }
-    ByteBuffer range = destination.slice();
-    readUnverified(blobOffset, destination);
-    verifyIfCtimeChanged(blobOffset, range);
-    // Damage on the source's disk changes no attribute.
-    if (!source.getChecksum().isEmpty()) {
-      ByteString actual = sequentialChecksum.addRead(blobOffset, range);
-      if (actual != null && !actual.equals(source.getChecksum())) {
-        throw createChangedException(path, "its checksum differs");
-      }
+    if (source.getChecksum().isEmpty()) {
+      readUnverified(blobOffset, destination);
+      requireUnchanged(source, path, descriptor);
+      return;
     }
+    long ctimeNanos = requireUnchanged(source, path, descriptor);
+    if (ctimeNanos != lastCtimeNanos) {
+      lastCtimeNanos = ctimeNanos;
+      verifier.discardChunk();
+    }
+    verifier.readFully(
+        extent.hasChecksums() ? extent.getChecksums() : describeAsOneSegment(),
+        blobOffset,
+        destination);
   }
 
-  @Override
-  public void verifyBeforeCopy() throws IOException {
-    if (!checksumVerified && !source.getChecksum().isEmpty()) {
-      visitData(DataSeeker.NONE, (offset, run) -> {});
-      checksumVerified = true;
-    }
+  private SegmentChecksums describeAsOneSegment() {
+    return SegmentChecksums.newBuilder()
+        .setEndOffset(source.getSize())
+        .setSegmentLength(source.getSize())
+        .setValues(source.getChecksum().substring(0, ExtentChecksums.VALUE_BYTES))
+        .build();
   }
 
   /** Visits all data. If this throws, the visited bytes may be wrong. */
@@ -133,32 +133,10 @@ final class SourceReader implements ExtentReader {
     }
   }
 
-  /**
-   * A link or a chmod changes the ctime, but so does a write whose mtime was restored, so only the
-   * checksum can tell. {@code range}, the bytes at {@code offset}, is refilled from the hashed
-   * bytes, which makes it right even if the ctime keeps changing.
-   */
-  private void verifyIfCtimeChanged(long offset, ByteBuffer range) throws IOException {
-    long ctimeNanos = requireUnchanged(source, path, descriptor);
-    if (source.getChecksum().isEmpty() || ctimeNanos == verifiedCtimeNanos) {
-      return;
-    }
-    // A later edit within the same tick of the file system's clock would keep this ctime.
-    boolean settled =
-        Math.abs(System.currentTimeMillis() - ctimeNanos / 1_000_000) > MAX_TICK_MILLIS;
-    range.put(0, new byte[range.limit()]);
-    visitData(
-        DataSeeker.NONE,
-        (runOffset, run) -> {
-          long start = Math.max(offset, runOffset);
-          long end = Math.min(offset + range.limit(), runOffset + run.limit());
-          if (start < end) {
-            range.put((int) (start - offset), run, (int) (start - runOffset), (int) (end - start));
-          }
-        });
-    if (settled) {
-      verifiedCtimeNanos = ctimeNanos;
-      VERIFIED_CTIMES.put(source, ctimeNanos);
+  /** A link or a chmod changes the ctime, but so does a write whose mtime was restored. */
+  private void verifyIfCtimeChanged() throws IOException {
+    if (!source.getChecksum().isEmpty() && lastCtimeNanos != source.getCtimeNanos()) {
+      visitData(DataSeeker.NONE, (offset, run) -> {});
     }
   }
 
@@ -173,6 +151,7 @@ final class SourceReader implements ExtentReader {
 
   /** Deletes the source, unless its name now belongs to another file. */
   void deleteSource() throws IOException {
+    verifyIfCtimeChanged();
     Object fileKey = Files.readAttributes(descriptor, BasicFileAttributes.class).fileKey();
     Path name = requireNonNull(path.getFileName());
     try (DirectoryStream<Path> stream =
@@ -201,8 +180,10 @@ final class SourceReader implements ExtentReader {
       path.getFileSystem().provider().checkAccess(path, AccessMode.READ);
       long ctimeNanos = requireUnchanged(source, path, path);
       requireDirectPath(source, path, path);
-      if (!source.getChecksum().isEmpty() && ctimeNanos != source.getCtimeNanos()) {
-        new SourceReader(source).close();
+      if (source.getCtimeNanos() != 0 && ctimeNanos != source.getCtimeNanos()) {
+        try (SourceReader reader = new SourceReader(source)) {
+          reader.verifyIfCtimeChanged();
+        }
       }
     } catch (FileSystemException e) {
       throw explainFailure(path, e);

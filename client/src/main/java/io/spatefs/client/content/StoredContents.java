@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.ExtentPage;
 import io.spatefs.protocol.wire.PageReference;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -111,14 +112,20 @@ public final class StoredContents {
   }
 
   /**
-   * Reads {@code extent} and verifies its checksums. A blob of format 1, or a source without a
-   * checksum, is only checked as by {@link #checkExtent}.
+   * Reads {@code extent} and verifies its checksums. One that has none is only checked as by {@link
+   * #checkExtent}.
    *
    * @throws ContentException if the bytes are missing, damaged or changed
    */
   public static void verifyExtent(BlobStore store, long fileId, Extent extent) throws IOException {
     if (ExtentMap.isExternal(extent) && !extent.getSource().getChecksum().isEmpty()) {
       ExternalSources.getData(extent.getSource(), DataSeeker.NONE).visitRuns((offset, bytes) -> {});
+      return;
+    }
+    if (extent.hasChecksums()) {
+      try (InputStream bytes = openExtent(store, fileId, extent)) {
+        bytes.transferTo(OutputStream.nullOutputStream());
+      }
       return;
     }
     if (!extent.hasSeal()) {

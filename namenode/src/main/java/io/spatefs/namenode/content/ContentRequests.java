@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.BlobCipher;
+import io.spatefs.protocol.ExtentChecksums;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.ContentEdit;
@@ -67,20 +68,58 @@ public final class ContentRequests {
     checkArgument(isOffset(size), "size must be from 0 to %s", ExtentMap.MAX_FILE_SIZE);
     checkArgument(adopted.getExtentsCount() <= 1, "content.adopted has more than one extent");
     ContentEdit.Builder edit = ContentEdit.newBuilder().setTruncatedSize(0).setMinSize(size);
-    for (Extent extent : adopted.getExtentsList()) {
-      ExternalSource source = extent.getSource();
-      String path = source.getPath().toStringUtf8();
-      checkArgument(
-          path.startsWith("/")
-              && path.indexOf(0) < 0
-              && source.getPath().size() <= MAX_SOURCE_PATH_BYTES,
-          "the source of content.adopted needs an absolute path of at most %s bytes",
-          MAX_SOURCE_PATH_BYTES);
-      Extent.Builder stored = copyRange(extent, size).setSource(source);
-      copyBlobOffset(extent, source.getSize(), stored);
-      edit.addExtents(stored);
+    adopted.getExtentsList().forEach(extent -> edit.addExtents(copySourceExtent(extent, size)));
+    return edit.build();
+  }
+
+  /** Returns the compaction that a superuser's {@code checksum_edit} stands for. */
+  public static ContentEdit createChecksumEdit(ContentEdit requested) {
+    // Any later version may have released a blob or source that the extents name.
+    ContentEdit.Builder edit =
+        ContentEdit.newBuilder()
+            .setRequiredVersion(requested.getRequiredVersion())
+            .setExpectedVersion(requested.getRequiredVersion());
+    for (Extent extent : requested.getExtentsList()) {
+      if (ExtentMap.isExternal(extent)) {
+        edit.addExtents(copySourceExtent(extent, ExtentMap.MAX_FILE_SIZE));
+      } else {
+        checkArgument(
+            isKey(extent.getBlobKey()) && !extent.hasSeal() && extent.hasChecksums(),
+            "an extent of checksum_edit needs a source, or a blob of format 1 and checksums");
+        Extent.Builder stored =
+            copyRange(extent, ExtentMap.MAX_FILE_SIZE).setBlobKey(extent.getBlobKey());
+        copyBlobOffset(extent, ExtentMap.MAX_FILE_SIZE, stored);
+        edit.addExtents(copyChecksums(extent, stored));
+      }
+      edit.setMinSize(Math.max(edit.getMinSize(), ExtentMap.getEnd(extent)));
     }
     return edit.build();
+  }
+
+  private static Extent.Builder copySourceExtent(Extent extent, long fileSize) {
+    ExternalSource source = extent.getSource();
+    String path = source.getPath().toStringUtf8();
+    checkArgument(
+        path.startsWith("/")
+            && path.indexOf(0) < 0
+            && source.getPath().size() <= MAX_SOURCE_PATH_BYTES,
+        "the source of content.adopted needs an absolute path of at most %s bytes",
+        MAX_SOURCE_PATH_BYTES);
+    checkArgument(
+        source.getChecksum().isEmpty() || source.getChecksum().size() == CHECKSUM_BYTES,
+        "the checksum of a source must be empty or have %s bytes",
+        CHECKSUM_BYTES);
+    Extent.Builder stored = copyRange(extent, fileSize).setSource(source);
+    copyBlobOffset(extent, source.getSize(), stored);
+    return copyChecksums(extent, stored);
+  }
+
+  private static Extent.Builder copyChecksums(Extent extent, Extent.Builder stored) {
+    if (!extent.hasChecksums()) {
+      return stored;
+    }
+    checkArgument(ExtentChecksums.isValid(extent), "the checksums of an extent must cover it");
+    return stored.setChecksums(extent.getChecksums());
   }
 
   public static boolean isKey(ByteString key) {

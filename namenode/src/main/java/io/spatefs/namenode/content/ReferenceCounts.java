@@ -1,6 +1,7 @@
 package io.spatefs.namenode.content;
 
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
@@ -8,6 +9,7 @@ import io.spatefs.store.ReferenceCountItems;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Finds the blobs and sources that a change stops using, without reading all extents of the file.
@@ -67,7 +69,7 @@ final class ReferenceCounts {
       unusedBytes +=
           (usage.oldCount == 0 ? blobLength : 0) - (blobLength > 0 ? usage.addedBytes : 0);
       if ((!hasCounts || usage.oldCount != usage.newCount)
-          && updateCount(tree.getItems(), entry.getKey(), usage) == 0) {
+          && updateCount(content, tree.getItems(), entry.getKey(), usage) == 0) {
         unusedBytes -= blobLength;
         addGarbage(usage.sample, garbage);
       }
@@ -78,7 +80,8 @@ final class ReferenceCounts {
         .addAllReferenceCounts(tree.pack());
   }
 
-  private static long updateCount(ExtentMap counts, long hash, Usage usage) {
+  private static long updateCount(
+      FileContent.Builder content, ExtentMap counts, long hash, Usage usage) {
     Extent stored = counts.findNext(hash);
     long unseenCount =
         stored != null && stored.getFileOffset() == hash
@@ -86,10 +89,16 @@ final class ReferenceCounts {
             : 0;
     long count = unseenCount + usage.newCount;
     counts.removeRange(hash, hash + 1);
-    if (count > 1) {
+    // A reference that outlasts all extents of a source is how fsck recognizes a lost extent.
+    if (count > 1 || (count == 1 && ExtentMap.isExternal(usage.sample) && isSourceFree(content))) {
       counts.put(ReferenceCountItems.createItem(hash, count));
     }
     return count;
+  }
+
+  private static boolean isSourceFree(FileContent.Builder content) {
+    return Stream.concat(content.getExtentsList().stream(), content.getDetachedPagesList().stream())
+        .allMatch(ExtentPages::isSourceFree);
   }
 
   static void addGarbage(Extent extent, Garbage.Builder garbage) {

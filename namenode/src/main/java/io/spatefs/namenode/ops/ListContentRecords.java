@@ -8,6 +8,7 @@ import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
+import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.ListContentRecordsRequest;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Read;
@@ -76,16 +77,20 @@ final class ListContentRecords extends ClientOperation {
           transaction.getWrites().writeRow(key, ByteString.EMPTY);
         }
       } else if (rows.getValues(index).asReadOnlyByteBuffer().getLong() <= expiredMicros) {
-        reply
-            .addMaintainedEntriesBuilder()
-            .setPartition(transaction.getPartitionIndex())
-            .setDirectoryId(RecordKeys.decodeDirectoryId(key))
-            .setName(ByteString.copyFrom(RecordKeys.decodeName(key)));
+        reply.addMaintainedEntries(decodeKey(transaction, key));
       }
     }
     if (ScanPages.hasMore(rows, PAGE_SIZE)) {
       reply.setNextKey(ScanPages.getNextKey(rows));
     }
     return ClientReply.newBuilder().setStatus(Status.OK).setContent(reply);
+  }
+
+  /** Decodes the key of an entry or of its marker. */
+  static EntryLocator.Builder decodeKey(Transaction transaction, ByteString key) {
+    return EntryLocator.newBuilder()
+        .setPartition(transaction.getPartitionIndex())
+        .setDirectoryId(RecordKeys.decodeDirectoryId(key))
+        .setName(ByteString.copyFrom(RecordKeys.decodeName(key)));
   }
 }

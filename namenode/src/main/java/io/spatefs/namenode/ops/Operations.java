@@ -70,10 +70,16 @@ public final class Operations {
       case COLLECT_GARBAGE -> new CollectGarbage(request, principal);
       case READ_EXTENT_PAGE -> new ReadExtentPage(request, principal);
       case PIN_FILES -> new PinFiles(request, principal);
-      case LIST_CONTENT_RECORDS -> new ListContentRecords(request, principal);
+      case LIST_CONTENT_RECORDS ->
+          request.getListContentRecords().getScanEntries()
+              ? new ListUnchecksummedFiles(request, principal)
+              : new ListContentRecords(request, principal);
       case GET_CLUSTER_IDENTITY, PROPOSE_CLUSTER_IDENTITY ->
           new IdentifyCluster(request, principal);
-      case MAINTAIN_CONTENT -> new MaintainContent(request, principal);
+      case MAINTAIN_CONTENT ->
+          request.getMaintainContent().hasChecksumEdit()
+              ? new AddChecksums(request, principal)
+              : new MaintainContent(request, principal);
       case SET_LOCK, TEST_LOCK -> new LockFile(request, principal);
       case CHANGE_LOCK_SESSION -> new ChangeLockSession(request, principal);
       case OPERATION_NOT_SET ->

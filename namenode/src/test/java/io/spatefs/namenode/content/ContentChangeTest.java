@@ -202,6 +202,51 @@ class ContentChangeTest {
   }
 
   @Test
+  void rewriteKeepsTheSurplusReferenceOfALostExtent() {
+    adoptSource(10);
+    applyEdit(ContentEdit.newBuilder().addExtents(ExtentMap.createHole(4, 1)));
+    // The preview dropped an extent without releasing its reference.
+    file = file.toBuilder().setContent(file.getContent().toBuilder().removeExtents(1)).build();
+    applyEdit(ContentEdit.newBuilder().setMinSize(4).addExtents(createBlob(4)));
+    assertThat(file.getContent().getReferenceCountsList())
+        .extracting(Extent::getReferenceCount)
+        .containsExactly(1L);
+    assertThat(storedSources).hasSize(1);
+  }
+
+  @Test
+  void addsChecksumsToPlaintextBlobOfOneVersion() {
+    Extent plaintext = createBlob(10).toBuilder().clearSeal().build();
+    file =
+        EntryRow.newBuilder()
+            .setSize(10)
+            .setContent(FileContent.newBuilder().addExtents(plaintext))
+            .build();
+    for (int index = 0; index < 100; index++) {
+      applyEdit(ContentEdit.newBuilder().setAppend(true).setMinSize(1).addExtents(createBlob(1)));
+    }
+    List<Extent> expected = flatten(file.getContent().getExtentsList(), new HashSet<>());
+    Extent.Builder checksummed = plaintext.toBuilder();
+    checksummed
+        .getChecksumsBuilder()
+        .setEndOffset(10)
+        .setSegmentLength(4096)
+        .setValues(plaintext.getBlobKey());
+    expected.set(0, checksummed.build());
+    for (int version : new int[] {99, 100}) {
+      ContentEdit.Builder edit =
+          ContentEdit.newBuilder().setRequiredVersion(version).addExtents(checksummed);
+      ContentChange change = startChange();
+      assertThat(change.applyEdit(ContentRequests.createChecksumEdit(edit.build())))
+          .isEqualTo(version == 100);
+      storeChange(change);
+    }
+    assertThat(flatten(file.getContent().getExtentsList(), new HashSet<>())).isEqualTo(expected);
+    assertThat(storedBlobLengths).hasSize(101);
+    assertDeletionLeavesNothing();
+  }
+
+  @Test
   void refusesCompactionOfOverwrittenBytes() {
     applyEdit(ContentEdit.newBuilder().setMinSize(10).addExtents(createBlob(10)));
     applyEdit(ContentEdit.newBuilder().setMinSize(1).addExtents(createBlob(1)));
