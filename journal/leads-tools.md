@@ -5,15 +5,14 @@
   (`BackupContentsTest`). An edit in the tick of a source's verification was served (K18, `AdoptedSourceChangeTest`).
 - **The surviving namenode.** The first attempt had a restarted coordinator end any unknown instance whose time was ahead of all clocks. It was
   withdrawn before it ran: after a plain restart of all coordinators that time must be adopted, or file times go back. Only the store knows of a
-  repair, so an instance without a lease now polls the root's header. One that is paused throughout still undoes the repair, which is an expected
-  failure.
+  repair, so an instance without a lease now polls the root's header. For one that is paused throughout, see bug-paused-namenode-undoes-time-repair.md.
 - **Overlapping ids of two restores (K18)** harm no client any more, because none outlives a restore. Ids above 2^53 are valid 64-bit integers in
   every interface. Read, not run.
-- **No fix is possible**, and each has an expected failure. A lost extent whose reference counts were rebuilt has the same rows as a hole (K9). A name
-  that imitates lines gives the same text listing as two files; with `--source`, such a line no longer chooses a file's owner or set-id bits (K22). A
-  blob of format 1 has no checksum to compare (K22).
-- **Files of an unfinished bulk import are not reported.** Their blobs are synced before their rows, and fsck reports them from their publication on.
-  Read, not run.
+- **K9 and K22** have files of their own: bug-rewrite-hides-lost-extent.md, bug-name-forges-lines-of-text-listing.md and bug-uploader-alters-blob-of-format-1.md.
+- **Files of an unfinished bulk import are not reported.** They have no path yet. A backup copies their blobs, the import can be resumed in the restored store, and fsck
+  then names a missing one (`BulkImportTest.backupOfAnUnfinishedCopyCanBeResumedAndFsckThenReportsItsFiles`). No bug.
+- **A gateway that outlives a restore.** On a real cluster, an upload in progress and the next request got 503 and had no effect, and later ones the restored state.
+  No bug; `RestoreFenceIT` now covers it.
 - **`LiveRows` on a deposed primary.** Connections now go to the latest timeline, and a bulk import's writes are conditional claims. Read, not run.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
   tested](bug-postgres-server-settings-stall-commits.md).

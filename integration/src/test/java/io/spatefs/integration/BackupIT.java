@@ -210,7 +210,10 @@ class BackupIT {
     }
   }
 
-  /** Deletes the files, and runs a collector, after the cut and before the first blob is copied. */
+  /**
+   * Deletes the files, and runs a collector, after the cut and before the first blob is copied. It
+   * must collect only a file that is newer than the cut.
+   */
   private static void backUpWhileFilesAreCollected(
       LocalCluster cluster, SpateClient client, Path backup) throws IOException {
     String[] collector = {"collector", "--once", "--set=content.retention=0s"};
@@ -228,6 +231,9 @@ class BackupIT {
               try {
                 client.delete("/files/written");
                 client.delete("/files/patched");
+                Cli.run(cluster, "fs", "put", cluster.getClientConfig().toString(), "/later")
+                    .requireOutput();
+                client.delete("/later");
                 collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -242,7 +248,7 @@ class BackupIT {
         .isZero();
     collectorOutputs.add(Cli.run(cluster, collector).requireOutput());
     assertThat(collectorOutputs)
-        .containsExactly("deleted 0 blobs\n", "deleted " + blobCount + " blobs\n");
+        .containsExactly("deleted 1 blobs\n", "deleted " + blobCount + " blobs\n");
   }
 
   private static void verifyFiles(Settings userSettings) throws IOException {

@@ -10,6 +10,7 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.content.CollectionLock;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -17,6 +18,7 @@ import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.shaded.com.google.protobuf.ByteString;
 import io.spatefs.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -224,14 +227,41 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   @Test
-  @ExpectedFailure("a paused backup suspends all collection, even of files that it cannot need")
   void collectsFileCreatedAfterBackupStarted() throws IOException {
-    try (CollectionLock unused = CollectionLock.acquireShared(cluster.getContentDirectory())) {
+    alice.writeFile(directory + "/old", createBytes(10));
+    long oldId = alice.client.stat(directory + "/old").getId();
+    try (CollectionLock lock = CollectionLock.acquireShared(cluster.getContentDirectory())) {
+      // The files of a directory have the ids of one partition.
+      int partitionCount = (int) (oldId % Partitioning.MAX_PARTITION_COUNT) + 1;
+      lock.limitToIds(
+          Collections.nCopies(partitionCount, oldId / Partitioning.MAX_PARTITION_COUNT));
+      alice.client.delete(directory + "/old");
       alice.writeFile(path, createBytes(10));
       long id = alice.client.delete(path).getId();
-      collectGarbage(Duration.ZERO, Duration.ZERO);
+      collectGarbage(Duration.ZERO);
       assertThat(findBlobs(id)).isEmpty();
+      assertThat(findBlobs(oldId)).isNotEmpty();
     }
+    collectUntilNoBlobs(oldId);
+  }
+
+  @Test
+  @ExpectedFailure("a pin needs no permission, so any user can keep the blobs of any file")
+  void ignoresPinOfUserWhoCannotOpenTheFile() throws IOException {
+    alice.writeFile(path, createBytes(10));
+    setMode(0600);
+    ClientRequest.Builder pin = Requests.stat(SpatePath.parse(path));
+    pin.getPinFilesBuilder()
+        .setToken(ByteString.copyFrom(createBytes(16)))
+        .addPinsBuilder()
+        .setFileId(bob.client.stat(path).getId());
+    bob.client.execute(pin.clone());
+    long id = alice.client.delete(path).getId();
+    collectGarbage(Duration.ZERO);
+    List<Path> blobs = findBlobs(id);
+    pin.getPinFilesBuilder().clearPins();
+    bob.client.execute(pin);
+    assertThat(blobs).isEmpty();
   }
 
   private Process startPut() throws IOException {

@@ -10,6 +10,7 @@ import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -79,8 +80,8 @@ public final class BackupCommand implements Callable<Integer> {
     ContentDirectory contents = new ContentDirectory(settings);
     BackupDirectory backup = new BackupDirectory(directory);
     try (Closeable _ = backup.lockForWriting();
-        Closeable _ = metadataOnly ? () -> {} : contents.suspendCollection()) {
-      Generation generation = copyMetadata(settings, contents, backup);
+        CollectionLock suspension = metadataOnly ? null : contents.suspendCollection()) {
+      Generation generation = copyMetadata(settings, contents, backup, suspension);
       ScanResult result =
           metadataOnly
               ? ScanResult.EMPTY
@@ -105,7 +106,11 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private Generation copyMetadata(
-      Settings settings, ContentDirectory contents, BackupDirectory backup) throws IOException {
+      Settings settings,
+      ContentDirectory contents,
+      BackupDirectory backup,
+      @Nullable CollectionLock suspension)
+      throws IOException {
     Instant startTime = Instant.now();
     SecretVersion secretVersion = SecretVersion.readFrom(settings.getPath(Setting.SECRET_FILE));
     ClusterSecret secret = ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
@@ -116,6 +121,7 @@ public final class BackupCommand implements Callable<Integer> {
       if (!metadataOnly) {
         contents.requireCluster(cut);
       }
+      ContentDirectory.limitSuspension(suspension, cut, threads.getThreadCount());
       StoreVersion storeVersion = StoreVersion.readFrom(cut, threads.getThreadCount());
       requireSameCluster(backup, secretVersion, storeVersion);
       Path generationDirectory = backup.createGeneration();

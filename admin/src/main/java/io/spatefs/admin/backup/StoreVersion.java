@@ -1,14 +1,13 @@
 package io.spatefs.admin.backup;
 
 import io.spatefs.admin.storage.CutRows;
-import io.spatefs.admin.task.TaskForker;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.store.StoreCut;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +21,13 @@ record StoreVersion(String clusterId, boolean restored, List<Long> idCounts) {
 
   static StoreVersion readFrom(StoreCut cut, int threadCount) {
     CutRows rows = new CutRows(cut);
-    PartitionHeader[] headers = new PartitionHeader[rows.getPartitionCount()];
-    TaskForker.runRange(
-        threadCount,
-        0,
-        headers.length,
-        partition -> headers[partition] = PartitionHeader.parseFrom(rows.readHeader(partition)));
-    PartitionHeader root = headers[Partitioning.ROOT_PARTITION];
+    PartitionHeader root =
+        Messages.parse(PartitionHeader.parser(), rows.readHeader(Partitioning.ROOT_PARTITION));
     long clusterId = root.getClusterIdentity().getId();
     return new StoreVersion(
         clusterId == 0 ? "" : HexFormat.of().toHexDigits(clusterId),
         root.getRestoreId() != 0,
-        Stream.of(headers).map(PartitionHeader::getIdCount).toList());
+        rows.readIdCounts(threadCount));
   }
 
   /** Returns why this cannot be a later state of {@code previous}, or null. */

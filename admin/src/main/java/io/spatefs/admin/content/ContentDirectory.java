@@ -11,7 +11,6 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.store.StoreCut;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -67,8 +66,19 @@ public final class ContentDirectory {
     }
   }
 
-  /** Keeps all blobs of a cut that is opened afterwards, until the result is closed. */
-  public Closeable suspendCollection() throws IOException {
-    return mounted ? CollectionLock.acquireShared(root) : () -> {};
+  /**
+   * Keeps all blobs of a cut that is opened afterwards, until the result is closed. Returns null if
+   * the directory is not mounted.
+   */
+  public @Nullable CollectionLock suspendCollection() throws IOException {
+    return mounted ? CollectionLock.acquireShared(root) : null;
+  }
+
+  /** Lets the collector continue with the files that are newer than {@code cut}. */
+  public static void limitSuspension(@Nullable CollectionLock lock, StoreCut cut, int threadCount)
+      throws IOException {
+    if (lock != null) {
+      lock.limitToIds(new CutRows(cut).readIdCounts(threadCount));
+    }
   }
 }

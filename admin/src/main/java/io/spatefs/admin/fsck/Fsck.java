@@ -13,13 +13,13 @@ import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.config.WorkShare;
 import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,9 +38,10 @@ public final class Fsck {
     int threadCount = new ThreadOption().getThreadCount();
     ContentDirectory contents = new ContentDirectory(settings);
     try (StoreAdmin store = new StoreAdmin(settings);
-        Closeable _ = contents.suspendCollection();
+        CollectionLock suspension = contents.suspendCollection();
         StoreCut cut = store.openCut();
         UnreadableFiles unreadable = new UnreadableFiles()) {
+      ContentDirectory.limitSuspension(suspension, cut, threadCount);
       NamespaceRows rows = new CutRows(cut);
       SummaryMerger merger = new SummaryMerger(rows.getPartitionCount());
       var files =

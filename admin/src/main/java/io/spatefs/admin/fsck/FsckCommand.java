@@ -12,6 +12,7 @@ import io.spatefs.admin.storage.CutRows;
 import io.spatefs.admin.storage.LiveRows;
 import io.spatefs.admin.task.ProgressMeter;
 import io.spatefs.admin.task.ThreadOption;
+import io.spatefs.client.content.CollectionLock;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.config.ConfigOptions;
 import io.spatefs.protocol.config.Settings;
@@ -21,7 +22,6 @@ import io.spatefs.protocol.wire.ScanSummary;
 import io.spatefs.protocol.wire.UnreadableFile;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -133,10 +133,11 @@ public final class FsckCommand implements Callable<Integer> {
       Consumer<ScanSummary> counter)
       throws IOException {
     int threadCount = threads.getThreadCount();
-    try (Closeable _ = metadataOnly ? () -> {} : contents.suspendCollection();
+    try (CollectionLock suspension = metadataOnly ? null : contents.suspendCollection();
         StoreCut cut = store.openCut();
         UnreadableFiles unreadable = new UnreadableFiles();
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      ContentDirectory.limitSuspension(suspension, cut, threadCount);
       int partitionCount = cut.getLayout().partitionCount();
       SummaryMerger merger = new SummaryMerger(partitionCount);
       Consumer<ScanSummary> receiver = counter.andThen(merger::addSummary);

@@ -1,12 +1,15 @@
 package io.spatefs.admin.storage;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.wire.ClusterIdentity;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreCut;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** The rows of a consistent cut. */
@@ -29,5 +32,17 @@ public record CutRows(StoreCut cut) implements NamespaceRows {
   @Override
   public void scanRows(int partition, KeyRange range, BiConsumer<ByteString, ByteString> visitor) {
     cut.scanRange(partition, Table.NAMESPACE, range.start(), range.end(), visitor);
+  }
+
+  /** Returns {@code PartitionHeader.id_count} by partition. */
+  public List<Long> readIdCounts(int threadCount) {
+    long[] counts = new long[getPartitionCount()];
+    TaskForker.runRange(
+        threadCount,
+        0,
+        counts.length,
+        partition ->
+            counts[partition] = PartitionHeader.parseFrom(readHeader(partition)).getIdCount());
+    return Longs.asList(counts);
   }
 }

@@ -14,9 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -29,6 +27,8 @@ final class ContentMaintenance {
   /** The clocks of two namenodes differ a little, which must not delay an expiry by a pass. */
   private static final long CLOCK_TOLERANCE_MICROS = 500_000;
 
+  private static final int MAX_EXACT_PIN_COUNT = 1 << 19;
+
   private final SpateClient client;
   private final FileContents contents;
   private final long leaseTimeoutMicros;
@@ -40,10 +40,9 @@ final class ContentMaintenance {
   private long maxRenewalMicros;
 
   /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
-  record Pins(Map<Long, Long> versionsByFileId, long completeMicros) {
+  record Pins(PinnedVersions versions, long completeMicros) {
     boolean holds(Garbage garbage) {
-      return versionsByFileId.getOrDefault(garbage.getFileId(), Long.MAX_VALUE)
-          < garbage.getVersion();
+      return versions.getMinVersion(garbage.getFileId()) < garbage.getVersion();
     }
   }
 
@@ -97,7 +96,7 @@ final class ContentMaintenance {
 
   private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries)
       throws SpateException {
-    Map<Long, Long> versionsByFileId = new HashMap<>();
+    PinnedVersions versions = new PinnedVersions(MAX_EXACT_PIN_COUNT);
     long completeMicros = fetchServerMicros();
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -111,15 +110,14 @@ final class ContentMaintenance {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
         garbageFreePartitions.set(partition, page.getGarbageEmpty());
-        page.getPinsList()
-            .forEach(pin -> versionsByFileId.merge(pin.getFileId(), pin.getVersion(), Math::min));
+        page.getPinsList().forEach(pin -> versions.addPin(pin.getFileId(), pin.getVersion()));
         completeMicros =
             page.getIncompleteSinceMicrosList().stream().reduce(completeMicros, Math::min);
         dueEntries.addAll(page.getMaintainedEntriesList());
         request.getListContentRecordsBuilder().setStartKey(page.getNextKey());
       } while (!request.getListContentRecords().getStartKey().isEmpty());
     }
-    return new Pins(versionsByFileId, completeMicros);
+    return new Pins(versions, completeMicros);
   }
 
   private void maintainEntry(EntryLocator entry) throws IOException {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,13 +106,18 @@ public final class GarbageCollector {
         if (blobStore.isCollectionSuspended()) {
           return deletedCount;
         }
+        Set<Long> retainedIds =
+            blobStore.selectRetainedFiles(
+                page.getGarbageList().stream().map(Garbage::getFileId).collect(Collectors.toSet()));
         request
             .getCollectGarbageBuilder()
             .clearDeferredIndexes()
             .setCollectedEndIndex(page.getGarbageEndIndex());
         long index = page.getGarbageEndIndex() - page.getGarbageCount();
         for (Garbage garbage : page.getGarbageList()) {
-          if (pins.holds(garbage) || !collectRecord(garbage)) {
+          if (pins.holds(garbage)
+              || retainedIds.contains(garbage.getFileId())
+              || !collectRecord(garbage)) {
             request.getCollectGarbageBuilder().addDeferredIndexes(index);
           }
           index++;

@@ -1,0 +1,22 @@
+# A paused backup or fsck stopped all collection, and pins had no bound (partly fixed)
+
+**Found by** earlier load tests and a reading of the code (K27).
+
+**Cause.** One file lock stood for all blobs. The collector kept every pin in a map.
+
+**Fix.** Once it has its cut, the holder locks one byte range for each partition, up to the cut's id count, and releases the byte that stands for all files. The collector
+tests the byte of each record's file. This needs no clock and no write, so a read-only mount still works. Beyond 2^19 pinned files, the collector keeps the
+oldest version in each of 2^22 shared slots, so its memory is bounded and no pin is ignored.
+
+**Still open.**
+
+- A file that existed at the cut keeps all its later garbage too, because a record does not say when its blobs were written.
+- A pin needs no permission: `ContentReclamationIT.ignoresPinOfUserWhoCannotOpenTheFile` is the expected failure. It only holds space, which the same user can also fill,
+  because there are no quotas. The collector cannot check it, since access may be revoked after an open. A signature from the open would fail renewals once its key is retired,
+  and the collector would then delete an open file. Both were rejected on paper.
+
+**Rejected.** A timeout of the lock: a backup may take any time, and a wrong clock would fail it.
+
+**Cost.** A lock for each partition. Held records are queued again, so they wait for `content.retention` once more.
+
+**Tests.** `ContentReclamationIT.collectsFileCreatedAfterBackupStarted` was an expected failure. `BackupIT` covers a collector in another process, and `PinnedVersionsTest` the slots.
