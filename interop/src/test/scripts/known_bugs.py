@@ -12,6 +12,7 @@ import time
 from mount_appends import MEBIBYTE, RWF_NOAPPEND
 from mount_fixture import ROOT, run_tests
 from mount_page_cache import disable_readahead, map_shared, repeat_in_background
+from mount_races import follow_appends_of_two_mounts
 from special_mounts import ThirdMountTest
 
 
@@ -89,22 +90,14 @@ class KnownBugTest(ThirdMountTest):
         self.assert_errno(errno.EAGAIN, fcntl.flock, remote, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
     def test_reader_of_fcntl_appends(self):
-        def append_line(descriptor, line):
-            os.write(descriptor, line)
-            os.fsync(descriptor)
+        readers = self.open_on_both_mounts() + self.open_on_both_mounts()
+        follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts())
 
-        readers = self.open_on_both_mounts(flags=os.O_RDONLY) + self.open_on_both_mounts(flags=os.O_RDONLY)
-        prefixes = {reader: bytearray() for reader in readers}
-        local, remote = self.open_on_both_mounts(flags=os.O_WRONLY)
-        for descriptor in local, remote:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
-        with repeat_in_background(
-            lambda: append_line(local, b"a" * 100),
-            lambda: append_line(remote, b"b" * 150),
-            *(lambda reader=reader: prefixes[reader].extend(os.read(reader, MEBIBYTE)) for reader in readers),
-        ):
-            time.sleep(5)
-        self.assertTrue(all(map(self.file.read_bytes().startswith, prefixes.values())))
+    def test_rename_into_held_former_descendant(self):
+        (self.first / "parent/child").mkdir(parents=True)
+        child = self.open_file(self.first / "parent/child", os.O_RDONLY)
+        (self.second / "parent/child").rename(self.second / "child")
+        os.rename(self.first / "parent", "parent", dst_dir_fd=child)
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):

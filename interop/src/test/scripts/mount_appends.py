@@ -74,7 +74,9 @@ class AppendTest(PageCacheTest):
                     os.write(appender, b"!")
 
         require_tracing()
-        appender, seeker = self.open_appender(os.O_SYNC), self.open_file(self.file, os.O_RDWR)
+        appender, seeker = (self.open_file(self.file, os.O_RDWR | flags) for flags in (os.O_SYNC, 0))
+        # This append is cached, so its call takes the kernel's lock again for an FSYNC.
+        fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
         run_in_child(seek_during_appends)
 
     def test_asynchronous_append_keeps_its_order(self):

@@ -118,6 +118,16 @@ class OpenFileTest(MountTest):
         with open(f"/proc/self/fd/{descriptor}", "rb") as reader:
             self.assertEqual(reader.read(), b"old bytes" + b"!" * 10)
 
+    def test_unlinked_empty_file_can_be_opened_after_write_and_chmod(self):
+        os.mknod(self.first / "empty")
+        with open(self.first / "empty") as reader:
+            os.unlink(reader.name)
+            with open(f"/proc/self/fd/{reader.fileno()}", "wb", buffering=0) as writer:
+                writer.write(b"new")
+                os.fchmod(writer.fileno(), 0o600)
+                with open(writer.name, "rb") as file:
+                    self.assertEqual(file.read(), b"new")
+
     def test_holes(self):
         mebibyte, keep_size_and_punch_hole = 1 << 20, 3
         with open(self.file, "wb", buffering=0) as file:

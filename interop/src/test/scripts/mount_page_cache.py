@@ -182,6 +182,16 @@ class MappingTest(PageCacheTest):
                 os.fsync(descriptor)
                 self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
 
+    def test_mapping_restores_bytes_of_cached_append(self):
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+        os.write(descriptor, b"0")
+        with map_shared(descriptor, 10) as mapping:
+            for value in b"10":
+                mapping[9] = value
+                os.fsync(descriptor)
+        self.assertEqual((self.second / "f").read_bytes(), b"old bytes0")
+
     def test_appending_descriptor_can_be_mapped(self):
         with open(self.file, "a+b", buffering=0) as file, map_shared(file.fileno(), 3) as mapping:
             mapping[:] = b"new"

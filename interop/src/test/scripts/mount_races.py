@@ -7,7 +7,7 @@ import itertools
 import os
 import time
 
-from mount_fixture import run_in_child, run_tests
+from mount_fixture import require_tracing, run_in_child, run_tests
 from mount_page_cache import PAGE_BYTES, PageCacheTest, libc, map_shared, repeat_in_background
 
 DURATION_SECONDS = float(os.environ.get("RACE_SECONDS", 4))
@@ -24,6 +24,24 @@ def count_until_deadline():
 def store_bytes(mapping, offset, value, length):
     """Unlike an assignment, this releases the interpreter's lock during the page fault."""
     libc.memset(ctypes.byref(ctypes.c_char.from_buffer(mapping, offset)), value, length)
+
+
+def follow_appends_of_two_mounts(test, readers, writers):
+    def append_line(descriptor, line):
+        os.write(descriptor, line)
+        os.fsync(descriptor)
+
+    prefixes = {reader: bytearray() for reader in readers}
+    local, remote = writers
+    for descriptor in writers:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    with repeat_in_background(
+        lambda: append_line(local, b"a" * 100),
+        lambda: append_line(remote, b"b" * 150),
+        *(lambda reader=reader: prefixes[reader].extend(os.read(reader, 1 << 20)) for reader in readers),
+    ):
+        time.sleep(DURATION_SECONDS)
+    test.assertEqual(list(map(test.file.read_bytes().startswith, prefixes.values())), [True] * len(readers))
 
 
 class RaceTest(PageCacheTest):
@@ -101,19 +119,37 @@ class RaceTest(PageCacheTest):
                 self.assertEqual(os.pread(readers[index % 2], 1 << 20, 0).count(0), 0)
 
     def test_reader_follows_synchronous_appends_of_two_mounts(self):
-        def follow_log(reader):
-            return b"".join(time.sleep(0.001) or os.read(reader, 1 << 16) for _ in count_until_deadline())
+        require_tracing()
+        writers = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+        follow_appends_of_two_mounts(self, self.open_on_both_mounts() + self.open_on_both_mounts(), writers)
 
-        def append_line(descriptor, line):
-            os.write(descriptor, line)
-            time.sleep(0.003)
-
+    def test_reader_follows_appends_whose_flag_fcntl_has_set(self):
         readers = self.open_on_both_mounts(flags=os.O_RDONLY) + self.open_on_both_mounts(flags=os.O_RDONLY)
-        local, remote = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-        with repeat_in_background(lambda: append_line(local, b"a" * 100), lambda: append_line(remote, b"b" * 150)):
-            with concurrent.futures.ThreadPoolExecutor(len(readers)) as threads:
-                prefixes = list(threads.map(follow_log, readers))
-        self.assertEqual(list(map(self.file.read_bytes().startswith, prefixes)), [True] * len(readers))
+        follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts(flags=os.O_WRONLY))
+
+    def test_store_beside_cached_append_keeps_other_append(self):
+        def append_records(descriptor, letter):
+            records = []
+            for index in count_until_deadline():
+                records.append(b"%s%d" % (letter, index))
+                os.write(descriptor, records[-1] + b"\n")
+                os.fsync(descriptor)
+            return records
+
+        def store_header():
+            store_bytes(mapping, 0, next(digits), 1)
+            os.fstat(descriptor)
+
+        self.file.write_bytes(b"0\n")
+        digits = itertools.cycle(b"01")
+        descriptor, appenders = self.open_file(self.file, os.O_RDWR), self.open_on_both_mounts()
+        for appender in appenders:
+            fcntl.fcntl(appender, fcntl.F_SETFL, os.O_APPEND)
+        with map_shared(descriptor, 1) as mapping, repeat_in_background(store_header):
+            with concurrent.futures.ThreadPoolExecutor() as threads:
+                expected = sum(threads.map(append_records, appenders, (b"a", b"b")), [])
+        os.fsync(descriptor)
+        self.assertCountEqual((self.second / "f").read_bytes().split()[1:], expected)
 
     def test_stat_during_truncation_is_not_behind_other_mount(self):
         local, remote = self.open_on_both_mounts()

@@ -38,18 +38,35 @@ for directory in "$local_directory" "$mounted_directory"; do
   cd "$directory"
   run_coreutils
 done
-cp -a tree cp
-mkdir tar
+
+compare_tree() {
+  diff <(describe_tree "$local_directory/tree") <(describe_tree "$1")
+}
+
+# Each call waits for several requests, so independent tools run concurrently.
+(
+  cp -a tree cp
+  compare_tree cp
+) &
+cp_pid=$!
+(
+  rsync -a "$local_directory/tree/" rsync
+  test -z "$(rsync -aic --delete "$local_directory/tree/" rsync)"
+  compare_tree rsync
+) &
+rsync_pid=$!
+compare_tree tree
 tar -C tree -cSzf tree.tgz .
-tar -C tar -xpzf tree.tgz
-rsync -a "$local_directory/tree/" rsync
-test -z "$(rsync -aic --delete "$local_directory/tree/" rsync)"
-for copy in tree cp tar rsync; do
-  diff <(describe_tree "$local_directory/tree") <(describe_tree "$copy")
-done
+(
+  mkdir tar
+  tar -C tar -xpzf tree.tgz
+  compare_tree tar
+) &
+tar_pid=$!
+wait "$cp_pid"
 
 cd tree
-git init -q -b main
+git init -q -b main --template=
 git add .
 git commit -qm first
 git checkout -qb topic
@@ -61,11 +78,14 @@ git diff-files --quiet
 git merge -q topic
 git gc -q
 git fsck --strict
-git clone -q . ../clone
+git clone -q --template= . ../clone
 cmp renamed ../clone/renamed
 test -z "$(git -C ../clone status --porcelain)"
 
+wait "$rsync_pid"
+wait "$tar_pid"
 cd /
-rm -rf "$mounted_directory"
+printf '%s\0' "$mounted_directory"/* | xargs -0 -n 1 -P 0 rm -rf
+rmdir "$mounted_directory"
 test ! -e "$mounted_directory"
 echo passed

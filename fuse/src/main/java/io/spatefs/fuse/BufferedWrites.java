@@ -17,7 +17,7 @@ final class BufferedWrites {
   /** Beyond it, the ranges are merged into one. */
   private static final int MAX_READ_COUNT = 4096;
 
-  private static final int UNKNOWN_THREAD_ID = 0;
+  static final int UNKNOWN_THREAD_ID = 0;
 
   /** The last thread that read each page since its last WRITE. */
   private final RangeMap<Long, Integer> readerIds = TreeRangeMap.create();

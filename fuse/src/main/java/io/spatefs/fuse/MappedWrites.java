@@ -40,6 +40,8 @@ final class MappedWrites {
     final Map<Long, Caller> openersByHandle = new ConcurrentHashMap<>();
     final PageCopies copies = new PageCopies();
 
+    final CachedAppends appends = new CachedAppends();
+
     /** It has had a writeback since its last sync. */
     final AtomicBoolean stored = new AtomicBoolean();
 
@@ -106,6 +108,15 @@ final class MappedWrites {
     }
   }
 
+  /** Records the reply to a READ into the page cache, whose buffer has the request's size. */
+  void recordRead(Inode inode, ByteBuffer bytes, long offset) {
+    MappableFile file = files.get(inode);
+    if (file != null) {
+      file.copies.recordBytes(bytes, offset);
+      file.appends.recordRead(offset, bytes.capacity());
+    }
+  }
+
   /** Runs {@code update} if {@code inode} can have a writable shared mapping. */
   void updateCopies(Inode inode, Consumer<PageCopies> update) {
     MappableFile file = files.get(inode);
@@ -145,6 +156,25 @@ final class MappedWrites {
     return mappedFiles;
   }
 
+  /**
+   * Precedes a buffered append, whose bytes the kernel has put into its pages at {@code offset}.
+   */
+  void recordCachedAppend(Descriptor writer, CallingThread thread, long offset, ByteBuffer source)
+      throws IOException {
+    MappableFile file = files.get(writer.inode);
+    if (file == null) {
+      return;
+    }
+    synchronized (writer.inode) {
+      for (CachedAppends.Bytes original :
+          file.appends.recordAppend(writer.inode.getFile(), offset, source)) {
+        mount.openFiles.editFile(
+            writer, thread, target -> target.write(original.buffer(), original.offset()));
+        writer.inode.cacheState.markStale();
+      }
+    }
+  }
+
   /** Applies a writeback request. It fails as a whole if one of the openers has lost a lock. */
   void writePages(Descriptor mapper, ByteBuffer pages, long offset) throws IOException {
     // It publishes the file's appends, which must not split a call.
@@ -157,13 +187,18 @@ final class MappedWrites {
     MappableFile file = requireNonNull(files.get(inode));
     try {
       synchronized (inode) {
-        List<Change> changes = file.copies.findChanges(pages, offset);
+        List<Change> changes =
+            file.appends.removeLastAppend(file.copies.findChanges(pages, offset), pages, offset);
+        boolean appending =
+            inode.findOpener(other -> other.appending && !other.directIo).isPresent();
         Inode.FileEdit edit =
             target -> {
               for (Change change : changes) {
-                target.write(
-                    pages.slice(change.start(), change.end() - change.start()),
-                    offset + change.start());
+                ByteBuffer stored = pages.slice(change.start(), change.end() - change.start());
+                if (appending && inode.kernelSize.mayAppendAt(offset + change.end() - 1)) {
+                  file.appends.recordOverwrite(target, offset + change.start(), stored);
+                }
+                target.write(stored, offset + change.start());
               }
               // A store of equal bytes changes the mtime too.
               target.extend(0);

@@ -170,7 +170,7 @@ final class ReadCallbacks {
         if (!cached) {
           return;
         }
-        mount.mappedWrites.updateCopies(inode, copies -> copies.recordBytes(buffer, offset));
+        mount.mappedWrites.recordRead(inode, buffer, offset);
         if (inode.hasWriter()) {
           inode.bufferedWrites.recordRead(offset, buffer.capacity(), threadId);
         }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 
 /** The WRITE request: an append, a write at an offset, or the writeback of a mapping. */
@@ -86,7 +87,11 @@ final class WriteCallbacks {
         mount.openFiles.editFile(writer, thread, edit);
       }
       inode.kernelSize.raiseSize(range.upperEndpoint());
-      missed.addAll(inode.bufferedWrites.recordWrite(range, thread.id()));
+      // A direct write reaches no page, not even one that its own thread has read.
+      missed.addAll(
+          inode.bufferedWrites.recordWrite(
+              range,
+              descriptor.isDirectRequest() ? BufferedWrites.UNKNOWN_THREAD_ID : thread.id()));
       if (!descriptor.isDirectRequest()) {
         // The copy of a missed page keeps the old bytes, so that they do not count as a store.
         for (Range<Long> part : missed.complement().subRangeSet(range).asRanges()) {
@@ -117,6 +122,9 @@ final class WriteCallbacks {
       Optional<CallArguments> call)
       throws IOException {
     Inode inode = writer.inode;
+    if (!descriptor.isDirectRequest()) {
+      mount.mappedWrites.recordCachedAppend(writer, thread, offset, source);
+    }
     LockBarrier barrier = mount.pageCache.createBarrier(inode);
     barrier.detectSupport();
     SynchronousAppend append =
@@ -145,6 +153,7 @@ final class WriteCallbacks {
               offset + part.length(), inode.findOpener(other -> other.resettingSize).isPresent());
         };
 
+    AtomicBoolean delayed = new AtomicBoolean();
     inode.appendGate.runAppend(
         part,
         prepareInvalidator(inode, part),
@@ -152,7 +161,7 @@ final class WriteCallbacks {
           AppendGate.Action editor =
               () -> mount.openFiles.appendBytes(writer, thread, continuation, edit);
           if (descriptor.isSynchronous() && part.direct()) {
-            mount.openFiles.publishPart(writer, thread, continuation, lastPart, editor);
+            delayed.set(!inode.publishPart(thread, continuation, lastPart, editor));
           } else if (descriptor.isSynchronous() && thread.id() != 0) {
             // The kernel sends an FSYNC from this thread after the last part.
             inode.runSynchronousEdit(thread, continuation, editor);
@@ -160,6 +169,9 @@ final class WriteCallbacks {
             editor.run();
           }
         });
+    if (descriptor.isSynchronous() && part.direct() && lastPart) {
+      mount.openFiles.completeAppend(writer, thread, delayed.get());
+    }
   }
 
   /** A buffered append is cached at the kernel's size, which may not become its offset. */

@@ -166,7 +166,12 @@ class MountIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"mapped_store_of_cached_value", "reader_of_fcntl_appends"})
+  @ValueSource(
+      strings = {
+        "mapped_store_of_cached_value",
+        "reader_of_fcntl_appends",
+        "rename_into_held_former_descendant"
+      })
   @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
   void matchesLocalFileSystem(String testName) throws IOException {
     runKnownBug(testName);

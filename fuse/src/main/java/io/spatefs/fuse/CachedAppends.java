@@ -1,0 +1,110 @@
+package io.spatefs.fuse;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.spatefs.client.content.OpenFile;
+import io.spatefs.fuse.PageCopies.Change;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Keeps one file's buffered appends from counting as mapped stores. The kernel copies an append
+ * into a page at its own size, where another client's append may be. Guarded by the inode's
+ * monitor. See journal/bug-mapped-store-overwrites-other-append.md.
+ */
+final class CachedAppends {
+  private static final int MAX_OVERWRITE_COUNT = 4096;
+
+  private Bytes lastAppend = new Bytes(0, ByteBuffer.allocate(0));
+
+  /** The part of it whose pages have not been read again. */
+  private final RangeSet<Long> cachedRanges = TreeRangeSet.create();
+
+  /** The stores that may belong to an append whose WRITE has yet to arrive. */
+  private final Queue<Overwrite> overwrites = EvictingQueue.create(MAX_OVERWRITE_COUNT);
+
+  record Bytes(long offset, ByteBuffer buffer) {
+    static Bytes copyOf(long offset, ByteBuffer source) {
+      return new Bytes(offset, ByteBuffer.allocate(source.limit()).put(source.duplicate()).flip());
+    }
+
+    long getEnd() {
+      return offset + buffer.limit();
+    }
+
+    ByteBuffer slice(long start, long end) {
+      return buffer.slice((int) (start - offset), (int) (end - start));
+    }
+  }
+
+  private record Overwrite(Bytes stored, Bytes previous) {}
+
+  /** Returns the bytes that an earlier writeback of this append has overwritten. */
+  List<Bytes> recordAppend(OpenFile file, long offset, ByteBuffer source) throws IOException {
+    lastAppend = Bytes.copyOf(offset, source);
+    cachedRanges.clear();
+    cachedRanges.add(Range.closedOpen(offset, lastAppend.getEnd()));
+    List<Bytes> originals = new ArrayList<>();
+    for (Overwrite overwrite : overwrites) {
+      long start = Math.max(offset, overwrite.previous.offset);
+      long end = Math.min(lastAppend.getEnd(), overwrite.previous.getEnd());
+      if (start < end
+          && overwrite.stored.slice(start, end).equals(lastAppend.slice(start, end))
+          && readBytes(file, start, (int) (end - start))
+              .buffer
+              .equals(lastAppend.slice(start, end))) {
+        originals.addFirst(new Bytes(start, overwrite.previous.slice(start, end)));
+      }
+    }
+    overwrites.clear();
+    return originals;
+  }
+
+  /** Precedes the write of {@code stored} to {@code file}. */
+  void recordOverwrite(OpenFile file, long offset, ByteBuffer stored) throws IOException {
+    overwrites.add(
+        new Overwrite(Bytes.copyOf(offset, stored), readBytes(file, offset, stored.limit())));
+  }
+
+  void recordRead(long offset, long length) {
+    cachedRanges.remove(Range.closedOpen(offset, offset + length));
+  }
+
+  /** Returns the {@code changes} of {@code pages} without the bytes of the last append. */
+  List<Change> removeLastAppend(List<Change> changes, ByteBuffer pages, long offset) {
+    if (!cachedRanges.intersects(Range.closedOpen(offset, offset + pages.limit()))) {
+      return changes;
+    }
+    Bytes written = new Bytes(offset, pages);
+    RangeSet<Long> stores = TreeRangeSet.create();
+    changes.forEach(
+        change -> stores.add(Range.closedOpen(offset + change.start(), offset + change.end())));
+    for (Range<Long> range :
+        cachedRanges.subRangeSet(Range.closedOpen(offset, written.getEnd())).asRanges()) {
+      for (long position = range.lowerEndpoint(); position < range.upperEndpoint(); position++) {
+        if (written
+            .slice(position, position + 1)
+            .equals(lastAppend.slice(position, position + 1))) {
+          stores.remove(Range.closedOpen(position, position + 1));
+        }
+      }
+    }
+    return stores.asRanges().stream()
+        .map(
+            range ->
+                new Change(
+                    (int) (range.lowerEndpoint() - offset), (int) (range.upperEndpoint() - offset)))
+        .toList();
+  }
+
+  private static Bytes readBytes(OpenFile file, long offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    file.read(bytes, offset);
+    return new Bytes(offset, bytes.flip());
+  }
+}
