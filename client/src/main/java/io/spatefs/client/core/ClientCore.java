@@ -9,11 +9,14 @@ import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.Status;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,12 @@ public final class ClientCore {
 
   /** The interval grows with the number of calls, which bounds the CPU share of the scan. */
   private static final int CALLS_PER_EXTRA_MILLISECOND = 1_000;
+
+  /** It also grows with the other clients that scan on the same loop, each with its own timer. */
+  private static final int CLIENTS_PER_EXTRA_MILLISECOND = 20;
+
+  private static final Map<EventLoop, AtomicInteger> SCHEDULED_CHECK_COUNTS =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   final EventLoop loop;
   final Network network;
@@ -43,6 +52,7 @@ public final class ClientCore {
   private final DirectRouter directRouter = new DirectRouter(this);
   private final Set<Router> lightRouters = new LinkedHashSet<>();
   private final Map<Long, Call> calls = new HashMap<>();
+  private final AtomicInteger scheduledCheckCount;
   private long lastCallId = Link.PROBE_CALL_ID;
   private boolean checkScheduled;
   private boolean checkExpedited;
@@ -52,6 +62,7 @@ public final class ClientCore {
     this.loop = loop;
     this.network = network;
     deadline = settings.getDuration(Setting.CLIENT_DEADLINE);
+    scheduledCheckCount = SCHEDULED_CHECK_COUNTS.computeIfAbsent(loop, key -> new AtomicInteger());
     clock = new ServerClock(loop);
     retryPolicy = new RetryPolicy(loop);
     discovery = new Discovery(this, loop, settings.getAddresses(Setting.COORDINATOR_ADDRESSES));
@@ -146,12 +157,16 @@ public final class ClientCore {
     if (!checkScheduled) {
       checkScheduled = true;
       loop.schedule(
-          Duration.ofMillis(CHECK_INTERVAL_MILLIS + calls.size() / CALLS_PER_EXTRA_MILLISECOND),
+          Duration.ofMillis(
+              CHECK_INTERVAL_MILLIS
+                  + calls.size() / CALLS_PER_EXTRA_MILLISECOND
+                  + scheduledCheckCount.getAndIncrement() / CLIENTS_PER_EXTRA_MILLISECOND),
           this::checkProgress);
     }
   }
 
   private void checkProgress() {
+    scheduledCheckCount.decrementAndGet();
     checkScheduled = false;
     checkExpedited = false;
     if (!calls.isEmpty() || discovery.isActive()) {

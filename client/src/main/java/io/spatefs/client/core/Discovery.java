@@ -201,6 +201,7 @@ final class Discovery {
     // table.
     if (!addresses.isEmpty() && !reply.getLeaseLapsed()) {
       unansweredCount = 0;
+      queries.values().forEach(overdue -> overdue.link.cancelHandshake());
     }
     nextQueryNanos = query.startNanos + drawIntervalNanos();
     sendQueryIfDue(nowNanos);

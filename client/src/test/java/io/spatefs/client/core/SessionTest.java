@@ -362,6 +362,20 @@ class SessionTest {
     assertThat(outcomes).containsExactly(Status.PERMISSION_DENIED);
   }
 
+  @Test
+  void timersOfManyWaitingClientsDoNotSaturateTheirLoop() {
+    int clientCount = 6_000;
+    Settings settings =
+        Settings.DEFAULTS.with(Setting.COORDINATOR_ADDRESSES, ScriptedCluster.COORDINATOR);
+    cluster.silentHandshakeAddresses.add(ScriptedCluster.COORDINATOR);
+    for (int index = 0; index < clientCount; index++) {
+      createFile(new ClientCore(cluster, cluster, settings).openSession(ClientMode.LIGHT));
+    }
+    long initialTaskCount = cluster.getTaskCount();
+    cluster.advanceMillis(1_000);
+    assertThat(cluster.getTaskCount() - initialTaskCount).isLessThan(10L * clientCount);
+  }
+
   private Session openConnectedSession(ClientMode mode) {
     Session session = core.openSession(mode);
     createFile(session);

@@ -40,7 +40,7 @@ abstract class NamespaceFixture {
   private static final int BATCH_SIZE = 10_000;
   private static final int MAX_CHECKED_CHILD_COUNT = 50_000;
 
-  /** The timers of thousands of clients saturate a loop, which then throttles their reconnects. */
+  /** A loop bounds its handshakes, so several loops are harder for the servers. */
   private static final int SESSIONS_PER_LOOP = Integer.getInteger("sessionsPerLoop", 500);
 
   private final List<NettyRuntime> runtimes = new ArrayList<>();

@@ -32,6 +32,7 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
   private @Nullable ByteBuf buffer;
   private @Nullable Principal principal;
   private @Nullable String refusal;
+  private @Nullable Runnable handshakeEndListener;
   private int previousFlushBytes;
   private long unsentBytes;
   private int handshakeCheckCount;
@@ -132,7 +133,21 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
     Objects.requireNonNull(channel).writeAndFlush(output);
   }
 
+  /** {@code listener} runs once, when the handshake completes or the connection closes. */
+  void setHandshakeEndListener(Runnable listener) {
+    handshakeEndListener = listener;
+  }
+
+  private void endHandshake() {
+    Runnable listener = handshakeEndListener;
+    handshakeEndListener = null;
+    if (listener != null) {
+      listener.run();
+    }
+  }
+
   void completeHandshake(Principal remotePrincipal, boolean inbound) {
+    endHandshake();
     principal = remotePrincipal;
     remote = !TlsMode.isSameMachine(Objects.requireNonNull(channel));
     flush();
@@ -222,6 +237,7 @@ final class NettyConnection extends FlushScheduler.Sender implements Connection 
     addUnsentBytes(-unsentBytes);
     closed = true;
     connections.remove(this);
+    endHandshake();
     if (buffer != null) {
       buffer.release();
       buffer = null;

@@ -62,6 +62,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final FlushScheduler flushScheduler;
   private final FrameCodec codec = new FrameCodec();
   private final ConnectQueue connectQueue;
+  private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter();
   private final List<Channel> listeners = new ArrayList<>();
   private final SecureRandom secureRandom = new SecureRandom();
   private final RandomGenerator random = new SplittableRandom(secureRandom.nextLong());
@@ -317,11 +318,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
           if (mayUseTls(resolved)) {
             TlsContexts.getClientContext();
           }
+          Runnable connect = () -> runGuarded(() -> openSocket(resolved, connection));
           execute(
               () ->
-                  connectQueue.add(
-                      connection::isClosed,
-                      () -> runGuarded(() -> openSocket(resolved, connection))));
+                  handshakeLimiter.add(
+                      address, connection, () -> connectQueue.add(connection::isClosed, connect)));
         };
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(unresolved.getHostString());
     if (literal != null
