@@ -25,7 +25,7 @@ public final class Handshake {
   private @Nullable TokenClaims claims;
   private ByteString remoteNonce = ByteString.EMPTY;
 
-  /** The key that the initiator has proven. */
+  /** The key that the remote side has proven. */
   private long keyId;
 
   /** {@code channelBinding} is the acceptor's TLS certificate, the TCP endpoints, or empty. */
@@ -111,21 +111,46 @@ public final class Handshake {
     if (current instanceof Token || newest.getKey() == keyId) {
       return null;
     }
-    byte[] proof = newest.getValue().sign("renewal", nonce, remoteNonce, channelBinding);
-    return createFrame().addKeyIds(newest.getKey()).setProof(ByteString.copyFrom(proof)).build();
+    return createKeyProof("renewal", newest.getKey(), newest.getValue());
   }
 
-  /** Acceptor: adopts the key that {@code renewal} proves, if {@code current} has it. */
-  public void applyRenewal(HandshakeFrame renewal, Credentials current) {
-    for (long renewedKeyId : renewal.getKeyIdsList()) {
-      SigningKey key = renewedKeyId == keyId ? null : current.getKeys().get(renewedKeyId);
+  /**
+   * Acceptor: adopts the key that {@code renewal} proves, if {@code current} has it. Returns this
+   * side's proof of that key, or null.
+   */
+  public @Nullable HandshakeFrame applyRenewal(HandshakeFrame renewal, Credentials current) {
+    SigningKey key = adoptProvenKey("renewal", renewal, current);
+    return key == null ? null : createKeyProof("confirmation", keyId, key);
+  }
+
+  /** Initiator: adopts the key that the acceptor has proven in reply to a renewal. */
+  public void applyConfirmation(HandshakeFrame confirmation, Credentials current) {
+    adoptProvenKey("confirmation", confirmation, current);
+  }
+
+  private HandshakeFrame createKeyProof(String purpose, long provenKeyId, SigningKey key) {
+    byte[] proof = key.sign(purpose, nonce, remoteNonce, channelBinding);
+    return createFrame().addKeyIds(provenKeyId).setProof(ByteString.copyFrom(proof)).build();
+  }
+
+  private @Nullable SigningKey adoptProvenKey(
+      String purpose, HandshakeFrame frame, Credentials current) {
+    for (long provenKeyId : frame.getKeyIdsList()) {
+      SigningKey key = provenKeyId == keyId ? null : current.getKeys().get(provenKeyId);
       if (key != null
           && MessageDigest.isEqual(
-              key.sign("renewal", remoteNonce, nonce, channelBinding),
-              renewal.getProof().toByteArray())) {
-        keyId = renewedKeyId;
+              key.sign(purpose, remoteNonce, nonce, channelBinding),
+              frame.getProof().toByteArray())) {
+        keyId = provenKeyId;
+        return key;
       }
     }
+    return null;
+  }
+
+  /** Initiator: returns whether the acceptor has proven only a key that {@code current} lacks. */
+  public boolean isKeyRetired(Credentials current) {
+    return current instanceof ClusterSecret && !current.getKeys().containsKey(keyId);
   }
 
   /** Acceptor: checks that {@code current} still accepts the initiator's key and token. */

@@ -164,7 +164,7 @@ final class FrameReader extends ByteToMessageDecoder {
           "a user may send only CLIENT_REQUEST and ROUTING_REQUEST calls, not "
               + envelope.getBodyCase());
     } else if (envelope.hasRenewal()) {
-      Objects.requireNonNull(handshake).applyRenewal(envelope.getRenewal(), credentials.get());
+      readRenewal(Objects.requireNonNull(handshake), envelope.getRenewal());
     } else if (envelope.hasCloseReason() && envelope.getCallId() == 0) {
       connection.abort("the peer reports: " + envelope.getCloseReason());
     } else if (envelope.hasCloseReason()) {
@@ -173,6 +173,20 @@ final class FrameReader extends ByteToMessageDecoder {
     } else if (!draining) {
       maxDeliveredCallId = Math.max(maxDeliveredCallId, envelope.getCallId());
       connection.deliver(envelope);
+    }
+  }
+
+  private void readRenewal(Handshake completed, HandshakeFrame frame) {
+    if (inbound) {
+      sendRenewal(completed.applyRenewal(frame, credentials.get()));
+    } else {
+      completed.applyConfirmation(frame, credentials.get());
+    }
+  }
+
+  private void sendRenewal(@Nullable HandshakeFrame frame) {
+    if (frame != null) {
+      connection.send(Envelope.newBuilder().setRenewal(frame).build());
     }
   }
 
@@ -213,9 +227,10 @@ final class FrameReader extends ByteToMessageDecoder {
   /** Applies expiry, revocation and key retirement to an authenticated connection. */
   void checkCredentials() {
     if (!inbound && handshake != null) {
-      HandshakeFrame renewal = handshake.createRenewal(credentials.get());
-      if (renewal != null) {
-        connection.send(Envelope.newBuilder().setRenewal(renewal).build());
+      if (handshake.isKeyRetired(credentials.get())) {
+        rejectFrame("the server's key has been retired");
+      } else {
+        sendRenewal(handshake.createRenewal(credentials.get()));
       }
     } else if (handshake != null && !draining) {
       try {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -219,6 +220,21 @@ class AuthenticationTest extends TransportFixture {
     connect(secret).assertRefused("its key has been retired");
     peer.assertEchoes(REQUEST);
     earlyPeer.assertEchoes(REQUEST);
+  }
+
+  @Test
+  void closesConnectionToAServerThatHasOnlyARetiredKey() throws InterruptedException {
+    Path peerFile = directory.resolve("peer.secret");
+    secret.write(peerFile);
+    NettyRuntime peerRuntime =
+        registerRuntime(
+            NettyRuntime.createOperator(Settings.DEFAULTS.with(Setting.SECRET_FILE, peerFile)));
+    var peer = new TestClient(peerRuntime, "127.0.0.1:" + port);
+    peer.assertEchoes(REQUEST);
+
+    secret.addKey().retirePreviousKeys().write(peerFile);
+
+    peer.assertCloses();
   }
 
   private static void waitForReload(NettyRuntime runtime) throws InterruptedException {
