@@ -14,8 +14,15 @@
 | A restarted coordinator takes a suspended spare's age for 0 | Read: true. The spare reports its uptime when it resumes, and is then replaced. Not changed |
 | A frozen invoker runs timed-out starts, and a restarting one's silent processes are not counted | Read: the fleet can exceed its maximum until the excess is drained. No answer depends on it. Not changed |
 | A fleet of one on `invoker.capacity=1` is never replaced | Read: true, because that would need an outage. `replace-instances` fails at its timeout |
-| An assigner that is cut off from every invoker stays elected | Read: true. Nothing starts during the cut, and the status names the invokers. Not changed |
+| An assigner that is cut off from every invoker stays elected | [Fixed](bug-assigner-without-invokers-stays-elected.md) |
 | A namenode exited by SIGHUP | Read: if an invoker is a shell's job and exits while a spare is stopped, the kernel hangs up its process group. `cluster up` and systemd give it a session of its own. No data depends on it |
+| A new `cluster up` on a running cluster's ports retries for ever | Not reproduced. In a new directory, and in the old one after its deletion, it failed within 13 s with "Address already in use". Its loop has a timeout |
+| A gateway with a fast clock accepts a future key | [Fixed](bug-gateway-with-fast-clock-accepts-future-key.md) |
+| `fs mv` moves another user's 0700 directory | Read: POSIX and HDFS allow that. No promise says otherwise |
+| `flock` of a deleted open file gives `ENOLCK` after a key's retirement | Read: an error, and retiring a key ends what it signed |
+| A read-only handle takes an exclusive `fcntl` lock through the API | Read: locks are advisory, and `flock` gives a reader the same. No data depends on it |
+| The collector exits on an unchecked exception | Read: true. It deletes nothing then, and the status shows the backlog |
+| Starts that take over 20 s are killed in a loop | Read: only while no process may be added. No answer depends on it. Not changed |
 | The chaos controller ignores an undelivered wake-up | Read: the assigner ends that instance after a minute |
 
 ## Checks that had been loosened

@@ -29,6 +29,9 @@ final class AssignerElection {
 
   private static final Duration LONG_PAUSE_DELAY = Duration.ofSeconds(3);
 
+  /** Longer than the coordinators differ in reconnecting to an invoker that has restarted. */
+  private static final Duration PLATFORM_TIMEOUT = Duration.ofSeconds(5);
+
   private record Received(CoordinatorHeartbeat heartbeat, long receivedNanos) {}
 
   private final EventLoop loop;
@@ -37,6 +40,11 @@ final class AssignerElection {
   private final Map<Integer, Received> peers = new TreeMap<>();
   private long eligibleFromNanos;
   private int liveInstanceCount;
+  private boolean platformUnreachable;
+
+  /** The last time at which no eligible peer had better access to the platform. */
+  private long lastPlatformParityNanos;
+
   private boolean eligible;
   private int vote = -1;
   private boolean assigner;
@@ -46,6 +54,7 @@ final class AssignerElection {
     this.loop = loop;
     this.addresses = addresses;
     this.index = index;
+    lastPlatformParityNanos = loop.getMonotonicNanos();
     eligibleFromNanos = loop.getMonotonicNanos() + silentDuration.plus(START_DELAY).toNanos();
   }
 
@@ -89,7 +98,7 @@ final class AssignerElection {
   }
 
   /** Recounts the votes. {@code elapsed} is the real time since the previous call. */
-  void updateVotes(Duration elapsed, int ownLiveInstanceCount) {
+  void updateVotes(Duration elapsed, int ownLiveInstanceCount, boolean reachesPlatform) {
     if (elapsed.compareTo(LONG_PAUSE) > 0) {
       eligibleFromNanos = loop.getMonotonicNanos() + LONG_PAUSE_DELAY.toNanos();
     }
@@ -97,10 +106,18 @@ final class AssignerElection {
     List<CoordinatorHeartbeat> recent =
         peers.values().stream().filter(this::isRecent).map(Received::heartbeat).toList();
     int majority = addresses.size() / 2 + 1;
-    // A coordinator that is cut off from most instances would replace them all.
+    platformUnreachable = !reachesPlatform;
+    if (reachesPlatform
+        || recent.stream()
+            .noneMatch(peer -> peer.getEligible() && !peer.getPlatformUnreachable())) {
+      lastPlatformParityNanos = loop.getMonotonicNanos();
+    }
+    // A coordinator that is cut off from most instances would replace them all, and one that is cut
+    // off from all invokers would replace none.
     eligible =
         recent.size() + 1 >= majority
             && loop.getMonotonicNanos() - eligibleFromNanos >= 0
+            && loop.getMonotonicNanos() - lastPlatformParityNanos < PLATFORM_TIMEOUT.toNanos()
             && recent.stream()
                 .noneMatch(peer -> peer.getLiveInstanceCount() > 2 * liveInstanceCount + 1);
     vote = chooseCandidate(recent);
@@ -138,6 +155,7 @@ final class AssignerElection {
         .setSender(describeSelf())
         .setEligible(eligible)
         .setVote(vote)
+        .setPlatformUnreachable(platformUnreachable)
         .setLiveInstanceCount(liveInstanceCount);
   }
 

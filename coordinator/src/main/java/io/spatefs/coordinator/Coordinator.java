@@ -119,7 +119,7 @@ public final class Coordinator {
     if (fleet.hasLostInstance(publisher.getView().getTable())) {
       election.expireSilentPeers(URGENT_HEARTBEAT_TIMEOUT);
     }
-    election.updateVotes(clock.advance(), fleet.countLiveInstances());
+    election.updateVotes(clock.advance(), fleet.countLiveInstances(), platform.getCapacity() > 0);
     if (election.isAssigner() != wasAssigner) {
       LOGGER.info("Coordinator {} is {} the assigner", index, wasAssigner ? "no longer" : "now");
     }

@@ -37,7 +37,7 @@ class AssignerElectionTest {
       loop.scheduleRepeating(
           tickInterval,
           () -> {
-            election.updateVotes(tickInterval, 0);
+            election.updateVotes(tickInterval, 0, true);
             if (election.isAssigner()) {
               assigners.add(elections.indexOf(election));
             }

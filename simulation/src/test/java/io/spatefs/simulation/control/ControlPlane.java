@@ -2,6 +2,7 @@ package io.spatefs.simulation.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.spatefs.coordinator.Coordinator;
 import io.spatefs.coordinator.assignment.TablePublisher;
 import io.spatefs.namenode.lease.CoordinatorLease;
@@ -60,6 +61,9 @@ final class ControlPlane implements FunctionPlatform {
   /** If set, the platform has a second, larger machine, which accepts each start and fails it. */
   boolean hasFailingHost;
 
+  /** The coordinators that reach no invoker. */
+  List<Integer> cutOffIndexes = List.of();
+
   private final Settings settings;
 
   /** Returns when the minimum fleet has its partitions. */
@@ -83,8 +87,22 @@ final class ControlPlane implements FunctionPlatform {
   private SimulatedProcess startCoordinator(int index) {
     SimulatedProcess process = createProcess("coordinator" + index);
     Network attached = network.attachProcess(process);
-    process.execute(() -> new Coordinator(process, attached, settings, index, this).start());
+    process.execute(
+        () ->
+            new Coordinator(process, attached, settings, index, createPlatformView(index)).start());
     return process;
+  }
+
+  /** Returns this platform as the coordinator with {@code index} sees it. */
+  private FunctionPlatform createPlatformView(int index) {
+    return Reflection.newProxy(
+        FunctionPlatform.class,
+        (_, method, arguments) ->
+            switch (cutOffIndexes.contains(index) ? method.getName() : "") {
+              case "getCapacity" -> 0;
+              case "startInstance" -> false;
+              default -> method.invoke(this, arguments);
+            });
   }
 
   SimulatedProcess createProcess(String name) {

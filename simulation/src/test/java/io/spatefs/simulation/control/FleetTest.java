@@ -342,6 +342,21 @@ class FleetTest {
   }
 
   @Test
+  void assignerThatReachesNoInvokerYieldsOnlyToACoordinatorThatDoes() {
+    int assignerIndex = plane.getAssignerIndex();
+    plane.cutOffIndexes = List.of(0, 1, 2);
+    plane.runForMillis(10_000);
+    plane.holders.getLast().process.crash();
+    plane.assertWithinMillis(500, () -> Set.copyOf(plane.listOwnerIds()).size() == 4);
+    assertThat(plane.getAssignerIndex()).isEqualTo(assignerIndex);
+
+    plane.cutOffIndexes = List.of(assignerIndex, (assignerIndex + 1) % 3);
+
+    plane.assertWithinMillis(6_000, () -> plane.holders.size() == 5);
+    plane.assertWithinMillis(10_000, () -> Set.copyOf(plane.listOwnerIds()).size() == 5);
+  }
+
+  @Test
   void pausedAssignerDeclaresNoInstanceDead() {
     long version = plane.holders.getFirst().view.getVersion();
 
