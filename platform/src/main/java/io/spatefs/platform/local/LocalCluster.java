@@ -12,7 +12,6 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.control.ControlClient;
 import io.spatefs.protocol.wire.FleetStatus;
-import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreStatus;
@@ -350,12 +349,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Pauses the invokers first, so that no namenode starts after the list has been made. */
+  /** Kills the invokers first, so that no namenode starts after the list has been made. */
   private List<ProcessHandle> collectStatelessProcesses() throws IOException {
-    List<ProcessHandle> invokers = findRunning(Role.INVOKER);
-    Processes.sendSignal(invokers, InstanceSignal.STOP);
+    Processes.killAll(findRunning(Role.INVOKER));
     List<ProcessHandle> processes = findStartedByInvokers("");
-    processes.addAll(invokers);
     Set<ProcessHandle> namenodes = Set.copyOf(findNamenodes());
     // Listing descendants scans every process of the machine, and namenodes have none.
     processes.addAll(
