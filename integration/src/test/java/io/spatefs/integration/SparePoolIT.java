@@ -28,6 +28,7 @@ class SparePoolIT {
     LocalCluster cluster = FreshCluster.start("spare-pool", options);
     try (cluster) {
       long sparePid = waitForSuspendedPid(cluster);
+      assertThat(listPids(getStatus(cluster).get("instances"))).hasSize(2).doesNotContain(sparePid);
 
       assertThat(
               Cli.runInProcess(
@@ -58,18 +59,13 @@ class SparePoolIT {
     assertThat(cluster.findAllProcesses()).isEmpty();
   }
 
-  /** On a starved machine an instance can lapse and be replaced, so this waits for two as well. */
   private static long waitForSuspendedPid(LocalCluster cluster) {
     return await()
         .atMost(Duration.ofMinutes(1))
         .until(
-            () -> getStatus(cluster),
-            status ->
-                status.at("/pool/spares/0/suspended").asBoolean()
-                    && status.get("instances").size() == 2
-                    && !listPids(status.get("instances"))
-                        .contains(status.at("/pool/spares/0/pid").asLong()))
-        .at("/pool/spares/0/pid")
+            () -> getStatus(cluster).at("/pool/spares/0"),
+            spare -> spare.path("suspended").asBoolean())
+        .get("pid")
         .asLong();
   }
 
