@@ -303,6 +303,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
   public void onGenerationEnd() {
     environment.meter().recordLeaseLapse();
     fleet.setGeneration(null);
+    components.procedures.clearRestoreId();
     for (int partition = 0; partition < environment.options().partitionCount(); partition++) {
       ownership.abandon(partition);
     }

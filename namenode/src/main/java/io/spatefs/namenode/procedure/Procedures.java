@@ -192,4 +192,9 @@ public final class Procedures {
         reclaimer.getLinkReclamations().hasDescendants(transaction.getPartition(), originId);
     return PartitionReply.newBuilder().setStatus(found ? Status.OK : Status.NOT_FOUND);
   }
+
+  /** Must be called when a lease generation ends. */
+  public void clearRestoreId() {
+    restoreFence.clearRestoreId();
+  }
 }

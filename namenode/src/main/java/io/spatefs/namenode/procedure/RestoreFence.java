@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * belong to a history that the cluster no longer has.
  */
 final class RestoreFence {
-  /** Null until this instance has run a request as an owner, or has relayed one. */
+  /** Null until this lease generation has run a request as an owner, or has relayed one. */
   private @Nullable Long restoreId;
 
   Operation<ClientReply.Builder> guardOperation(
@@ -46,6 +46,11 @@ final class RestoreFence {
         return verified;
       }
     };
+  }
+
+  /** A restore ends every lease generation, but not every process. */
+  void clearRestoreId() {
+    restoreId = null;
   }
 
   /** The id is not part of a stored outcome, which a restore may carry to another cluster. */
