@@ -8,7 +8,7 @@
 **Fix.** All partitions are marked first.
 
 The same happened if the restore was killed while it cleared those markers. So the root's header now names the backup once all rows are loaded, and a repeat
-then only clears the markers: `restoreThatFailedWhileClearingItsMarkersCanBeRepeated`.
+then only clears the markers: `restoreThatFailedWhileClearingItsMarkersCanBeRepeated`, which fails without that.
 
 **Cost.** One more claim and commit for each partition.
 

@@ -7,4 +7,4 @@
 **Fix.** `StagedTree` sets the flag above each link, and the import sets it above its destination before it publishes that. The identity of a source omits the flag,
 so that an import that an earlier version began can be resumed.
 
-**Test.** `BulkImportTest.flagsExactlyTheDirectoriesAboveHardLinks`.
+**Test.** `BulkImportTest.flagsExactlyTheDirectoriesAboveHardLinks` fails without the fix, and passes with it.

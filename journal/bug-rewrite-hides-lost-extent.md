@@ -9,4 +9,4 @@
 **Still open.** A copy, a file that was rewritten earlier, and one with a page from before `source_free`. Their rows equal those of a file with a punched hole:
 `FileCheckTest.reportsLostExtentAfterTheCountsWereRebuilt` has the same input as `acceptsSparseFileAndTruncatedLoss`.
 
-**Test.** `ContentChangeTest.rewriteKeepsTheSurplusReferenceOfALostExtent`.
+**Test.** `ContentChangeTest.rewriteKeepsTheSurplusReferenceOfALostExtent` fails without the fix, and passes with it.

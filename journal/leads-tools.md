@@ -13,6 +13,8 @@
   then names a missing one (`BulkImportTest.backupOfAnUnfinishedCopyCanBeResumedAndFsckThenReportsItsFiles`). No bug.
 - **A gateway that outlives a restore.** On a real cluster, an upload in progress and the next request got 503 and had no effect, and later ones the restored state.
   No bug; `RestoreFenceIT` now covers it.
+- **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** True by reading, and not run or fixed: only id counters are compared.
+  Apart from a salvage, that needs old copies of a majority of disks, or an old PostgreSQL database. Any counter or time in the headers catches up once that store is written to.
 - **`LiveRows` on a deposed primary.** Connections now go to the latest timeline, and a bulk import's writes are conditional claims. Read, not run.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
   tested](bug-postgres-server-settings-stall-commits.md).

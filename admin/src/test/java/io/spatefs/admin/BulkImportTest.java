@@ -200,6 +200,15 @@ class BulkImportTest {
     assertThat(store.assertClean().unpublishedCount()).isPositive();
     assertThatThrownBy(() -> runImport("--abandon", "/other")).hasMessageEndingWith("[/abandoned]");
     assertThat(countPages()).isPositive();
+    // The original of a restored cluster may have published the same blobs.
+    store.getBlobStore().readClusterMarker().replaceFile(7, List.of());
+    try {
+      assertThatThrownBy(() -> runImport("--abandon", "/abandoned"))
+          .hasMessageContaining("belongs to another cluster");
+    } finally {
+      Files.delete(contents.resolve("spate-cluster"));
+    }
+    assertThat(TestStore.listBlobs(contents)).hasSizeGreaterThan(blobCount);
     runImport("--abandon", "/abandoned");
     assertThat(countPages()).isZero();
     assertThat(store.assertClean().unpublishedCount()).isZero();

@@ -50,6 +50,12 @@ record UnfinishedImports(OfflineStore store, ContentDirectory contents, int thre
     long topId = plan.getTop().getId();
     int planPartition = getPlanPartition(plan);
     BulkCopy copy = plan.getKeySeed().isEmpty() ? null : new BulkCopy(contents, plan, threadCount);
+    if (copy != null) {
+      // A restored cluster has the plans of its original, which may have published these blobs.
+      try (StoreCut cut = store.openCut()) {
+        contents.requireCluster(cut);
+      }
+    }
     commitChanges(
         planPartition,
         loader -> BulkImport.addPlanRow(loader, plan.toBuilder().setAbandoned(true).build()));
