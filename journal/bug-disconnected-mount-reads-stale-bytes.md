@@ -8,10 +8,10 @@
 
 **Fix.** After 10 s without one, the file's pages are dropped and a READ refreshes first.
 
-**What remains.** Executables and closed mappings are exempt, because a failed fault kills the program. The pages of an `O_RDWR` file stay, because a writeback during an outage would lose its stores. A first version took any FLUSH for the close, and so exempted a descriptor after a `fork`.
+**What remains.** Executables and closed mappings are exempt, because the only error of a page fault is `SIGBUS`. So are the pages of a file with a writable shared mapping: only an invalidation hides them, which writes them back, and a refused writeback loses the stores (`test_stale_pages_without_service`, an expected failure). A first version exempted every `O_RDWR` file, and took any FLUSH for the close.
 
 **Cost.** Reads of open files wait in an outage, and fail after `client.deadline`.
 
-**Test.** The case of cached pages in `test_accepted_write_survives_token_expiry` failed before the fix.
+**Test.** The two cases of cached pages in `test_accepted_write_survives_token_expiry` failed before their fixes.
 
 **Runs.** See [the mount's runs](leads-mount.md#runs).

@@ -1,3 +1,11 @@
-# Open: an inherited descriptor reads stale bytes
+# An inherited descriptor read stale bytes
 
-The second tester of the mount's fixes showed that a mount without service keeps serving a descriptor whose opener has exited. `Descriptor.isClosed` searches only the opener and its ancestors. No fix was tried. `test_stale_pages_without_service` is expected to fail.
+**Found by** the second tester of the mount's fixes.
+
+**How it showed.** A mount without service kept serving a descriptor whose opener had exited.
+
+**Cause.** Mappings whose descriptors are closed keep their contents, and only the opener and its ancestors were searched for a descriptor.
+
+**Fix.** The pages are dropped if any process has a descriptor, and a READ asks the service if its caller has one.
+
+**Test.** The case "inherited descriptor" of `test_accepted_write_survives_token_expiry` failed before the fix.

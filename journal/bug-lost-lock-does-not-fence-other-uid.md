@@ -12,7 +12,7 @@
 
 **Rejected.** Publishing each covered write before its reply made writes 65 times slower in the reviewer's prototype.
 
-**What remains.** If the holder's own writes are discarded, the changes of jobs below a common ancestor still fail for 2 s. The mount cannot tell which of them acts on the holder's success.
+**What remains.** If the holder's own writes are discarded, the changes of jobs below a common ancestor still fail for 2 s. A script's `touch done` and an unrelated job of the same shell send equal requests from equal lineages, and the former must fail. The user's mapped stores are discarded too: a writeback names no process, and at `munmap` it arrives while the table of mappings is locked and no longer has the file. Both end in errors, whereas a guess would publish a write under a lost lock.
 
 **Test.** `test_frozen_mount_selects_writes_under_lost_lock` and `test_unlock_publishes_writes_of_holder_under_other_uid` failed with the old mount. The former also failed with the first fix.
 

@@ -10,8 +10,10 @@
 
 **Rejected.** Looking up every working directory, as the reviewer's prototype did: by its source, the kernel drops a name whose lookup is denied, and the mount's root is often `nobody`.
 
-**What remains.** A directory that a process holds keeps its kernel entry, so its `rename` still gives `ESTALE` until the new name was looked up (`known_bugs.py`). The caller itself holds the lock that the move needs.
+**Second fix.** A directory that a process holds keeps its kernel entry, and a `rename` itself holds the lock that `__d_unalias` needs to move that. If [the caller's arguments](mount-call-arguments.md) show that a lookup is for the last name of a rename, the reply has a new node id, which the next lookup replaces. A parent in the path can have the same name, which gave `ESTALE` (the tester of the mount's fixes), so after a lookup below such a node the kernel's repetition gets the real id. The old name of a working directory is no longer dropped, which had made `getcwd` fail until the reply.
 
-**Test.** `test_moved_directory_can_be_renamed` and `test_getcwd_recovers_after_move_and_return` failed with the old mount.
+**What remains.** The `ESTALE` of a caller that cannot be traced. A lookup of the old name makes the kernel drop it, so `getcwd` then fails for up to a second.
+
+**Test.** `test_moved_directory_can_be_renamed`, `test_getcwd_recovers_after_move_and_return`, `test_held_moved_directory_can_be_renamed`, `test_child_with_name_of_moved_parent_can_be_renamed` and `test_getcwd_succeeds_during_lookup_of_new_name` failed before their fixes.
 
 **Runs.** See [the mount's runs](leads-mount.md#runs).

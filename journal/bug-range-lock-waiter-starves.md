@@ -1,3 +1,13 @@
-# Open: a waiter for a range starves
+# A waiter for a range starved
 
-The second tester of the mount's fixes showed a holder overtaking a waiter for 15 s. A file has one reservation, which an older waiter for another range keeps. No fix was tried. `LockScenarioTest.keepsFreeRangeForItsLongestWaiter` is expected to fail.
+**Found by** the second tester of the mount's fixes.
+
+**How it showed.** A holder overtook a waiter for 15 s.
+
+**Cause.** A file had one reservation, which an older waiter for another range kept. The holder of any other range was exempt from it too.
+
+**Fix.** The longest waiter for each distinct lock has a reservation, up to the 64 oldest. It excludes later requests only while it could be granted, so no holder needs an exemption. The field became repeated, which keeps the stored bytes.
+
+**Cost.** Three commits a second for each reservation.
+
+**Test.** `LockScenarioTest.keepsFreeRangeForItsLongestWaiter` was an expected failure. `keepsFreeRangeFromHolderOfAnotherRange` covers the exemption.

@@ -8,10 +8,12 @@
 
 **Fix.** Before a READ under a lock returns a version that was fetched after the session was last confirmed, it confirms the session with a fenced stat.
 
-**Failed attempts.** Another process could fill the page cache for the former holder (the tester of the mount's fixes, `cached-read-under-lost-lock-mixes-versions`). Such READs now fail, and new descriptors are direct. Checking every file killed a process with `SIGBUS` at a mapped store, so `O_RDWR` descriptors of files that are not locked are exempt.
+**Failed attempts.** Another process could fill the page cache for the former holder (the tester of the mount's fixes, `cached-read-under-lost-lock-mixes-versions`). Such READs now fail, and new descriptors are direct. Checking every file killed a process with `SIGBUS` at a mapped store, so page faults through `O_RDWR` descriptors of files that are not locked are exempt. [The caller's arguments](mount-call-arguments.md) tell them from reads.
+
+**What remains.** A read of such a file gets the pages that a fault, a readahead or another process has cached, without a request.
 
 **Cost.** One request for each file that is opened and read under a lock.
 
-**Test.** `test_frozen_mount_selects_writes_under_lost_lock` reads both files. Its read from the page cache failed with the first fix; the other was not run against the old mount.
+**Test.** `test_frozen_mount_selects_writes_under_lost_lock` has three reads. That from the page cache failed with the first fix, and that through `O_RDWR` with the second. The third was not run against the old mount.
 
 **Runs.** See [the mount's runs](leads-mount.md#runs).

@@ -6,12 +6,12 @@
 
 **Cause.** The kernel sends no FSYNC after a direct or asynchronous write, and the mount ignored the flag in the WRITE.
 
-**Fix.** Such a WRITE publishes before its reply. Any part of an append may be the last, so that splits a call of over 1 MiB. A synchronous appender therefore uses the page cache, after which the kernel does send an FSYNC, unless the file has a cached reader.
+**Fix.** The last WRITE of such a call publishes before its reply. [The caller's arguments](mount-call-arguments.md) tell which that is: another follows if the call has more bytes, the request has 256 pages, and `RLIMIT_FSIZE` is not reached. Without them each WRITE publishes, which splits a call of over 1 MiB. Such an opener's appender therefore uses the page cache, after which the kernel does send an FSYNC, unless the file has a cached reader.
 
-**Failed attempt.** At first every synchronous appender was cached. The tester of the mount's fixes showed two regressions, `reader-of-synchronous-log-gets-wrong-bytes` and `truncated-synchronous-log-reads-zeros`: the kernel copies the append into a page at its stale size before the mount hears of it.
+**Failed attempts.** At first every synchronous appender was cached, and then those without an earlier cached reader. The kernel copies the append into a page at its stale size before the mount hears of it. Testers showed misplaced bytes and zeros in readers (also `synchronous-append-is-read-at-wrong-offset`), [a lost append](bug-mapped-store-overwrites-other-append.md) and [a deadlock](bug-synchronous-append-deadlocks-with-rename.md).
 
-**Cost.** A commit for each request of at most 1 MiB. A larger append can be split with `RWF_DSYNC`, or beside an earlier cached reader (`known_bugs.py`). Refusing it would break `dd oflag=append,dsync bs=1M` for a single writer.
+**Cost.** After an error in a later request, `fuse_direct_io` returns the count of the earlier ones. A call of several requests therefore waits for the end of an outage. If its publication fails otherwise, the count is short, the whole call is discarded, and the descriptor fails from then on. A call whose buffer is unmapped exactly after a full request returns a short count up to 500 ms before its publication.
 
-**Test.** `mount_appends.py`: `test_synchronous_append_is_published_before_it_returns` and `test_asynchronous_write_obeys_sync_flag` failed with the old mount. `test_reader_follows_synchronous_appends_of_two_mounts` repeats the regression's race, but did not catch it in two runs of 4 s.
+**Test.** These failed before their fixes: `test_synchronous_append_is_published_before_it_returns`, `test_asynchronous_write_obeys_sync_flag`, `test_direct_synchronous_append_is_published_once`, and in 2 of 2 runs `test_reader_follows_synchronous_appends_of_two_mounts`. `test_synchronous_append_that_ends_at_size_limit_is_published` and `test_full_disk_fails_descriptor_of_partial_synchronous_append` cover the early ends. The wait for an outage was run once by hand, and has no test.
 
 **Runs.** See [the mount's runs](leads-mount.md#runs).

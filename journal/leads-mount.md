@@ -2,7 +2,7 @@
 
 | Lead | Result |
 |---|---|
-| Writes to a deleted file that only an `O_PATH` descriptor holds vanish | Real. The mount now keeps them until the kernel forgets the inode, if it removed the name itself. `test_unlinked_file_keeps_writes_for_path_descriptor` failed before. After another client's deletion they still end with the last descriptor. |
+| Writes to a deleted file that only an `O_PATH` descriptor holds vanish | Real. The mount now keeps them until the kernel forgets the inode, if it removed the name itself. `test_unlinked_file_keeps_writes_for_path_descriptor` failed before. After another client's deletion it keeps them while `/proc` shows a holder. `test_file_deleted_by_other_mount_keeps_writes_for_path_descriptor` failed before. |
 | An `O_PATH` descriptor of a directory gives `ESTALE` after a remote rename, or `EACCES` after a `chmod` of its parent | Not in this code: `test_path_descriptor_of_directory_survives_rename_and_chmod` passed with the old mount too. |
 | `flock` gives `ENOLCK` beside `chmod` | Not reproduced. By the code, another lookup could replace the handle with one without rights before an open had added its descriptor. A pending open now keeps the rights. |
 | A killed caller's change is not ordered before the release of its lock | Real by the code, not run. An unlock now waits for such changes. |
@@ -13,12 +13,16 @@
 | `sendfile` returns zeros from a truncated log | None in 611,905 calls after [the fix](bug-truncated-log-reads-zeros.md). |
 | A large mapped array passes the limit of a publication's parts | Not run. It needs 4 million separate ranges between two publications, which are 500 ms apart. |
 | The frozen-lock case of `MountIT` hung twice | The cause was not found: the old mount passed it 24 of 24 times under load. Two possible causes are gone. The search for a lost lock's holders read every process's `/proc/PID/stat` under the session's monitor, which blocks during an `execve`. And an unchecked exception dropped an unlock for ever. |
-| A lock request that does not wait gets `EAGAIN` after the holder's `close` | Seen three times while other tests of the same user loaded the mount, and not fixed. `close` does not wait for the release, and a contender waits only 1 s for it. |
-| With an expired token, a mutation gives `EIO` and not `EACCES` | Seen twice, and not fixed. The client reported an unknown outcome, probably because it had sent the request on an idle connection that the namenode then closed. |
-| With `--directory-cache-timeout`, a valid rename gave `EINVAL` | Not tried. The kernel checks for cycles among its cached names. |
-| A path of over 16,384 bytes gives `EINVAL` and not `ENAMETOOLONG`; overwriting a deleted open file grows its blob | Not tried. |
+| A lock request that does not wait gets `EAGAIN` after the holder's `close` | [Fixed](bug-nonblocking-lock-fails-after-close.md). |
+| With an expired token, a mutation gives `EIO` and not `EACCES` | [Fixed in the client](bug-expired-token-gives-unknown-outcome.md). The test requires `EACCES` again. |
+| With `--directory-cache-timeout`, a valid rename gave `EINVAL` | Real, and open. It needs no option: the destination is a descriptor or working directory that another client has just moved out of the source. The kernel finds the source among the destination's cached ancestors, and sends no RENAME. A destination that is named by its path is looked up, and works. `test_rename_into_held_former_descendant` is expected to fail. A new node id for the source would avoid the check, but the mount would have to locate every held directory in each lookup of a rename; that was not built. |
+| A path of over 16,384 bytes gives `EINVAL` and not `ENAMETOOLONG` | Fixed, for 1,000 names too. `test_path_over_limit_gives_enametoolong` failed before. |
+| Overwriting a deleted open file grows its blob | Not tried. |
+| `getcwd` gives `ENOENT` while a moved directory is looked up | [Fixed](bug-moved-directory-gives-estale.md). |
+| A mapping gets `SIGBUS` after a missed remote rename | Real by the code, not run, and kept. The mount cannot find the file, which others may have changed. Its reads give `ESTALE`, of which `SIGBUS` is the form in a page fault. Serving the old pages [lost committed rows](bug-lock-reads-stale-file-after-missed-rename.md). |
+| `mount_tools.py` came near its timeout | No hang: each system call costs two requests for each name of its path, and at a load average of 60 a request took 5 ms, so the script took over 100 s. Its independent tools now run concurrently, git copies no templates, and a command's timeout is 6 minutes. |
 
-`flock` of a directory, `RWF_APPEND` and the offset after an append cannot be fixed: the kernel sends no request for the first, omits the flag of the second, and takes only a count from the reply to a WRITE. `known_bugs.py` shows each.
+Two bugs cannot be fixed, and `known_bugs.py` shows each. `fuse_dir_operations` has no `flock`, so the kernel locks a directory without a request. And the reply to a WRITE has only a count, which the kernel adds to the offset that it chose before the request, so the offset after an append omits other mounts' appends.
 
 ## Runs
 

@@ -34,8 +34,8 @@ An open therefore returns a [signed handle with rights](mount-descriptor-rights.
 ## What the kernel does
 
 - It keeps no record of a FUSE file system's locks, and sends no unlock for `flock` or OFD locks. They end at the release request, so each open needs its own handle.
-- `close` does not wait for that release. A non-blocking lock right after a close then failed with `EAGAIN`. The flush, for which `close` does wait, now marks the lock, and a contender waits up to
-  1 s for a marked lock. The price is a commit at each close of a locked descriptor, and a slower `EAGAIN` just after a duplicate was closed.
+- `close` does not wait for that release. A non-blocking lock right after a close then failed with `EAGAIN`. The flush, for which `close` does wait, now marks the lock, and a contender
+  [waits for a marked lock](bug-nonblocking-lock-fails-after-close.md). The price is a commit at each close of a locked descriptor, and a slower `EAGAIN` just after a duplicate was closed.
 - It does not pass on `flock` of a directory, nor tell the file system of an `mmap`.
 
 SQLite's WAL index is read without locks from a shared mapping, which no page cache on two machines can keep coherent. Since a mapping is invisible, the rule goes by SQLite's name for the file:

@@ -87,6 +87,13 @@ class HandleTest(MountTest):
         os.mkdir("d", dir_fd=descriptor)
         self.assertEqual([os.listdir(mount / "work/next") for mount in (self.first, self.second)], [["d"], ["d"]])
 
+    def test_child_with_name_of_moved_parent_can_be_renamed(self):
+        for name in "work/task/task", "done":
+            (self.first / name).mkdir(parents=True)
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task/task").rename(self.first / "result")
+        self.assertEqual(os.listdir(self.first / "done/task"), [])
+
     def test_getcwd_succeeds_during_lookup_of_new_name(self):
         self.enter_directory("0/a")
         for index in range(5):

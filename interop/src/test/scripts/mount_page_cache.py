@@ -172,15 +172,14 @@ class MappingTest(PageCacheTest):
             os.fsync(output)
             self.assertEqual((self.second / "f").read_bytes().count(row), 2)
 
-    def test_store_after_open_or_sync_replaces_other_write(self):
-        descriptor, other = self.open_on_both_mounts()
+    def test_sync_keeps_pages_that_a_direct_read_may_have_pinned(self):
+        descriptor = self.open_file(self.file, os.O_RDWR)
         with map_shared(descriptor, 3) as mapping:
-            for _ in range(3):
-                os.pwrite(other, b"new", 0)
-                os.fsync(other)
-                mapping[:] = b"old"
-                os.fsync(descriptor)
-                self.assertEqual((self.second / "f").read_bytes(), b"old bytes")
+            mapping[:] = b"new"
+            os.fsync(descriptor)
+            resident = ctypes.c_ubyte()
+            self.assertEqual(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), 1, ctypes.byref(resident)), 0)
+            self.assertEqual(resident.value & 1, 1)
 
     def test_mapping_restores_bytes_of_cached_append(self):
         descriptor = self.open_file(self.file, os.O_RDWR)

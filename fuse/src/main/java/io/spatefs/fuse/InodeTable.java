@@ -56,6 +56,9 @@ final class InodeTable {
   /** Second node ids of directories. They are negative, unlike entry ids, and have one lookup. */
   private final Map<Long, Inode> aliases = new HashMap<>();
 
+  /** The directories whose alias was a parent in a path. Their next lookup gets no alias. */
+  private final Set<Long> traversedIds = new HashSet<>();
+
   private long lastAlias = Long.MIN_VALUE;
 
   /** The number of renames and removals that were recorded. */
@@ -109,12 +112,22 @@ final class InodeTable {
 
   /** Returns a new node id for {@code directory}, whose entry in the kernel stays where it is. */
   synchronized OptionalLong addAlias(Inode directory) {
-    if (!retainIfKnown(directory)) {
+    if (traversedIds.remove(directory.getId()) || !retainIfKnown(directory)) {
       return OptionalLong.empty();
     }
     aliases.put(++lastAlias, directory);
     reportStaleName(directory);
     return OptionalLong.of(lastAlias);
+  }
+
+  /**
+   * Records a lookup in {@code parentId}. If that is an alias, its name only equaled the rename's
+   * last. The kernel cannot move a known child there, and repeats the call once.
+   */
+  synchronized void recordTraversal(long parentId) {
+    if (parentId < 0) {
+      traversedIds.add(getInode(parentId).getId());
+    }
   }
 
   /** Counts a descriptor as a lookup, because a forget request can overtake its release. */
@@ -150,6 +163,7 @@ final class InodeTable {
   private void recordKernelLink(Inode inode, Link link) {
     if (inode.isDirectory()) {
       kernelLinks.forcePut(inode.getId(), link);
+      traversedIds.remove(inode.getId());
     } else {
       kernelLinks.inverse().remove(link);
     }
@@ -175,6 +189,7 @@ final class InodeTable {
       inodes.remove(inode.getId());
       kernelLinks.remove(inode.getId());
       movedDirectories.remove(inode);
+      traversedIds.remove(inode.getId());
     }
     return forgotten;
   }

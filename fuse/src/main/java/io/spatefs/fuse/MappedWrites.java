@@ -15,12 +15,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Turns the writeback of shared mappings into writes. A writeback request has whole pages and no
@@ -28,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * O_RDWR, which a writable shared mapping requires. See journal/mount-page-cache.md.
  */
 final class MappedWrites {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MappedWrites.class);
+
   private static final long MAX_COPY_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final long EVICTION_INTERVAL_MILLIS = 50;
 
@@ -41,14 +37,6 @@ final class MappedWrites {
     final PageCopies copies = new PageCopies();
 
     final CachedAppends appends = new CachedAppends();
-
-    /** It has had a writeback since its last sync. */
-    final AtomicBoolean stored = new AtomicBoolean();
-
-    /** Counts the opens and the syncs of stores, after which a READ needs the current version. */
-    final AtomicLong syncCount = new AtomicLong();
-
-    volatile long refreshedSyncCount;
   }
 
   MappedWrites(MountState mount) {
@@ -63,9 +51,7 @@ final class MappedWrites {
   }
 
   synchronized void addDescriptor(Inode inode, long handle, Caller opener) {
-    MappableFile file = files.computeIfAbsent(inode, _ -> new MappableFile());
-    file.openersByHandle.put(handle, opener);
-    file.syncCount.incrementAndGet();
+    files.computeIfAbsent(inode, _ -> new MappableFile()).openersByHandle.put(handle, opener);
   }
 
   synchronized void removeDescriptor(Inode inode, long handle) {
@@ -79,33 +65,6 @@ final class MappedWrites {
 
   boolean hasMappableFiles() {
     return !files.isEmpty();
-  }
-
-  /**
-   * Follows a sync. A store of a byte that equals a stale page cannot be seen, so the next stores
-   * must go to current pages. See journal/bug-mapped-store-of-cached-value-is-dropped.md.
-   */
-  void dropStoredPages(Inode inode) {
-    MappableFile file = files.get(inode);
-    if (file != null && file.stored.getAndSet(false)) {
-      mount.pageCache.invalidatePages(inode);
-      file.syncCount.incrementAndGet();
-    }
-  }
-
-  /** Precedes a READ into the page cache. */
-  void refreshAfterSync(Descriptor reader) {
-    MappableFile file = files.get(reader.inode);
-    long syncCount = file == null ? 0 : file.syncCount.get();
-    if (file != null && file.refreshedSyncCount < syncCount) {
-      try {
-        mount.refreshSnapshot(reader.opener, reader.inode);
-      } catch (IOException e) {
-        // A failed page fault would kill the program, which an outage does not do otherwise.
-        LOGGER.warn("inode {} was not refreshed: {}", reader.inode.getId(), e.toString());
-      }
-      file.refreshedSyncCount = syncCount;
-    }
   }
 
   /** Records the reply to a READ into the page cache, whose buffer has the request's size. */
@@ -206,7 +165,6 @@ final class MappedWrites {
             };
         mount.openFiles.writeBack(mapper, edit);
         file.copies.recordWriteback(pages, offset);
-        file.stored.set(true);
       }
     } catch (IOException e) {
       // The kernel keeps the refused bytes in clean pages.

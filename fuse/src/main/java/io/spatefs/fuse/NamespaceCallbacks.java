@@ -36,6 +36,7 @@ final class NamespaceCallbacks {
     if (mount.sizeResets.answerLookup(request, name)) {
       return;
     }
+    mount.inodes.recordTraversal(parentId);
     mount.replyEntry(
         request,
         mount.identifyCaller(request),

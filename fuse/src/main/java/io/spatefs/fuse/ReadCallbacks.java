@@ -31,8 +31,6 @@ final class ReadCallbacks {
     Descriptor reader = mount.openFiles.getDescriptor(descriptor);
     if (reader.needsRefresh(_ -> Processes.hasDescriptor(request.getThread().id(), id))) {
       mount.refreshSnapshot(reader.opener, inode);
-    } else if (!descriptor.isDirectRequest()) {
-      mount.mappedWrites.refreshAfterSync(reader);
     }
     try (TrackedReply reply = new TrackedReply(request.getThread())) {
       Read read = new Read(request, reply, inode, size, offset, descriptor);

@@ -1,0 +1,13 @@
+# A mapped store beside a cached append overwrote another mount's append
+
+**Found by** the tester of the clients.
+
+**How it showed.** A process stored to a log's header through a mapping. A record that another mount had synced was gone, and a local one was there twice.
+
+**Cause.** The kernel copies a cached append into the page at its own size. The writeback of that page took those bytes for stores.
+
+**Fix.** `O_SYNC` appenders are direct. For those that stay cached, `CachedAppends` omits the last append's bytes from writebacks until their pages are read again. A writeback can also precede the WRITE, and cannot wait for it, because the kernel sends the WRITE only after the page's writeback. The mount therefore remembers what such stores have overwritten, and restores it when an append with the same bytes and offset arrives.
+
+**What remains.** In that order the wrong bytes can be visible until the next publication, and stay if it is the first append since `fcntl` set the flag. No test forces that order.
+
+**Test.** `test_store_beside_cached_append_keeps_other_append`, a race, failed in 1 of 3 runs before the fix.
