@@ -3,11 +3,15 @@ package io.spatefs.simulation;
 import static io.spatefs.simulation.Scenario.createFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.runtime.Principal;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
@@ -97,6 +101,44 @@ class OverloadScenarioTest {
 
     assertThat(statuses).containsOnly(Status.OK);
     assertThat(scenario.getOwner(directory)).isEqualTo(owner);
+  }
+
+  @Test
+  void refusedMutationsDoNotStarveBehindNewOnes() {
+    ClusterOptions defaults =
+        ClusterOptions.createDefault(1, 1).withSetting(Setting.MAX_PENDING_OPERATIONS, 24);
+    Scenario scenario =
+        new Scenario(
+            new ClusterOptions(
+                defaults.settings(),
+                defaults.cacheBytes(),
+                defaults.nameScanSize(),
+                defaults.latencyNanos(),
+                /* storeLatencyNanos= */ 20 * Scheduler.MILLISECOND,
+                defaults.iterationNanos(),
+                0,
+                0));
+    long[] startNanos = new long[100];
+    for (int worker = 0; worker < startNanos.length; worker++) {
+      ClientMode mode = worker % 2 == 0 ? ClientMode.LIGHT : ClientMode.DIRECT;
+      createRepeatedly(
+          scenario, scenario.cluster.addClient(Principal.SERVER, mode), startNanos, worker);
+    }
+
+    for (int second = 0; second < 10; second++) {
+      scenario.scheduler.runFor(Scheduler.SECOND);
+      assertThat(scenario.scheduler.getNanos() - Longs.min(startNanos))
+          .as("the age of the oldest unanswered create")
+          .isLessThan(8 * Scheduler.SECOND);
+    }
+  }
+
+  private static void createRepeatedly(
+      Scenario scenario, SimulatedClient client, long[] startNanos, int worker) {
+    startNanos[worker] = scenario.scheduler.getNanos();
+    client.startOperation(
+        createFile(SpatePath.ROOT.resolve(worker + "-" + startNanos[worker])),
+        _ -> createRepeatedly(scenario, client, startNanos, worker));
   }
 
   /** Returns a list that receives the intervals between each instance's renewals. */

@@ -16,6 +16,11 @@ public interface LockHolder {
     return timeMicros << 10 | (tieBreaker & 1023);
   }
 
+  /** Returns when the operation with {@code priority} began. */
+  static long getTimeMicros(long priority) {
+    return priority >> 10;
+  }
+
   /** Creates a holder that waits for no lock itself, and is therefore never aborted. */
   static LockHolder createUnabortable() {
     return new LockHolder() {

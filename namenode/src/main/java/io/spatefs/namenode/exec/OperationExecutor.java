@@ -1,6 +1,7 @@
 package io.spatefs.namenode.exec;
 
 import io.spatefs.namenode.NamenodeOptions;
+import io.spatefs.namenode.coherence.LockHolder;
 import io.spatefs.namenode.commit.CommitLog;
 import io.spatefs.namenode.error.OperationException;
 import io.spatefs.namenode.instance.FleetView;
@@ -34,6 +35,8 @@ public final class OperationExecutor {
 
   /** A replica that keeps missing is racing with writes, so the owner answers instead. */
   private static final int MAX_REPLICA_SUSPENSIONS = 3;
+
+  private static final long FULL_LIMIT_AGE_MICROS = 6_000_000;
 
   private final TransactionServices services;
   private final EventLoop loop;
@@ -256,13 +259,27 @@ public final class OperationExecutor {
   private boolean isRefusedMutation(Task<?> task) {
     return task.getProcedure().getRequestClass() == RequestClass.CLIENT_MUTATION
         && task.getSuspensionCount() == 0
-        && getPendingCount() >= options.maxPendingOperations();
+        && getPendingCount() >= options.maxPendingOperations()
+        && getPendingCount() >= computeMutationLimit(task.getProcedure());
   }
 
   /**
-   * Mutations are refused at the configured bound, and reads at twice that. The rest is reserved
-   * for peers: two instances full of client requests would otherwise refuse each other's fetches
-   * forever.
+   * Grows by half with the age of the mutation. A refused one returns only after a backoff, so with
+   * one limit the new requests of the clients that have just been served would take every slot.
+   */
+  private long computeMutationLimit(Procedure<?> procedure) {
+    long ageMicros =
+        services.environment().clock().readMicros()
+            - LockHolder.getTimeMicros(procedure.getPriority());
+    long limit = options.maxPendingOperations();
+    return limit
+        + limit * Math.clamp(ageMicros, 0, FULL_LIMIT_AGE_MICROS) / (2 * FULL_LIMIT_AGE_MICROS);
+  }
+
+  /**
+   * Mutations are refused at 1 to 1.5 times the configured bound, and reads at twice that. The rest
+   * is reserved for peers: two instances full of client requests would otherwise refuse each
+   * other's fetches forever.
    */
   private boolean isFull(Procedure<?> procedure) {
     int factor = procedure.getRequestClass() == RequestClass.PEER ? 3 : 2;
