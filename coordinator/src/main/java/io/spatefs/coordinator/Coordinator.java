@@ -282,6 +282,7 @@ public final class Coordinator {
                   assigner
                       .createStatus()
                       .addAllCoordinators(election.listCoordinators())
+                      .setWallClockMarginMicros(time.getMarginMicros())
                       .addAllOutlyingClocks(clockMonitor.listOutliers())));
       case OVERRIDE_LIMITS ->
           respond.accept(reply.setSucceeded(assigner.overrideLimits(message.getOverrideLimits())));

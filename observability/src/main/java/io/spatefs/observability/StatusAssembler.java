@@ -1,6 +1,7 @@
 package io.spatefs.observability;
 
 import io.spatefs.protocol.control.ClockOffsets;
+import io.spatefs.protocol.runtime.FleetClock;
 import io.spatefs.protocol.wire.ClockOffset;
 import io.spatefs.protocol.wire.FleetStatus;
 import io.spatefs.protocol.wire.HotDirectory;
@@ -140,6 +141,12 @@ final class StatusAssembler {
         .filter(clock -> clock.getSource() != ClockOffset.Source.CLIENT)
         .map(ClockOffsets::describeOffset)
         .forEach(problems::add);
+    if (fleet.getWallClockMarginMicros() > FleetClock.MAX_OFFSET_MICROS) {
+      problems.add(
+          "only two clocks are known and they disagree, so tokens that expire within "
+              + fleet.getWallClockMarginMicros() / 1_000_000
+              + " s do not work; correct the wrong clock, or start all coordinators");
+    }
     problems.addAll(store.describeProblems());
     if (problems.isEmpty() && !store.isHealthy()) {
       problems.add("a shard does not have all of its replicas in service");

@@ -38,6 +38,17 @@ class StatusAssemblerTest {
             "spate_outlying_clocks{source=\"instance\"} 0.0");
   }
 
+  @Test
+  void reportsTokensOnWhichTwoClocksDisagree() {
+    FleetStatus fleet = FleetStatus.newBuilder().setWallClockMarginMicros(60_000_000).build();
+
+    assertThat(
+            new StatusAssembler()
+                .assembleStatus(fleet, StoreStatus.fromNodes(Map.of(), List.of()), List.of())
+                .problems())
+        .anyMatch(problem -> problem.contains("tokens that expire within 60 s do not work"));
+  }
+
   private static ClockOffset createOffset(ClockOffset.Source source, String address, long seconds) {
     return ClockOffset.newBuilder()
         .setSource(source)

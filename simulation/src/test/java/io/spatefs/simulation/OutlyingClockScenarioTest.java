@@ -183,6 +183,26 @@ class OutlyingClockScenarioTest {
     assertNamenodesKnowTrueTime();
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, 0", "30, 3000", "-30, 0", "-30, 3000"})
+  void restartsOfBothRunningCoordinatorsDelayNoToken(long days, long intervalMillis) {
+    scenario.cluster.getCoordinators().getLast().setSuspended(true);
+    scenario.cluster.setProcessListener(
+        process ->
+            process.stepWallClock(
+                process.toString().equals("coordinator0") ? TimeUnit.DAYS.toMicros(days) : 0));
+    for (SimulatedProcess coordinator :
+        List.copyOf(scenario.cluster.getCoordinators().subList(0, 2))) {
+      coordinator.crash();
+      scenario.scheduler.runFor(intervalMillis * Scheduler.MILLISECOND);
+    }
+    scenario.scheduler.runFor(4 * Scheduler.SECOND);
+
+    assertNamenodesKnowTrueTime();
+    assertThat(scenario.cluster.getCoordinators().subList(0, 2))
+        .allMatch(process -> process.getMaxMedianMicros() == process.getMedianWallClockMicros());
+  }
+
   private void assertNamenodesKnowTrueTime() {
     long trueMicros = SimulatedProcess.getTrueMicros(scenario.scheduler);
     assertThat(scenario.cluster.getNamenodes())

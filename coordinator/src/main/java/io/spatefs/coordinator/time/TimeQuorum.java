@@ -48,7 +48,10 @@ public final class TimeQuorum {
   private long medianMicros;
   private long medianNanos;
 
-  /** Whether a majority of clocks has ever confirmed the median, which then decides ties. */
+  /**
+   * Whether this or a reporting process has had a median that a majority of clocks confirmed. That
+   * then decides ties.
+   */
   private boolean medianConfirmed;
 
   private long marginMicros;
@@ -87,6 +90,7 @@ public final class TimeQuorum {
     return heartbeat
         .setWallClockMicros(loop.getWallClockMicros())
         .setMinMedianMicros(getMinMedianMicros())
+        .setMedianConfirmed(medianMicros != 0 && marginMicros == 0)
         .setFleetTimeMicros(fleetClock.getMicros());
   }
 
@@ -98,6 +102,7 @@ public final class TimeQuorum {
             heartbeat.getFleetTimeMicros(),
             loop.getMonotonicNanos()));
     reportedMedianMicros = Math.max(reportedMedianMicros, heartbeat.getMinMedianMicros());
+    medianConfirmed |= heartbeat.getMedianConfirmed();
     updateMedian();
     updateTime();
   }
@@ -126,6 +131,7 @@ public final class TimeQuorum {
   /** Takes only the previous median from {@code renewal}, which can only break a tie. */
   public void recordMedian(Renewal renewal) {
     reportedMedianMicros = Math.max(reportedMedianMicros, renewal.getMinMedianMicros());
+    medianConfirmed |= renewal.getMedianConfirmed();
     if (coordinatorCount == 1
         || reportedMedianMicros > getWallClockMicros() + MAX_VOTE_ERROR_MICROS) {
       updateMedian();

@@ -209,6 +209,7 @@ public final class CoordinatorLease implements Lease {
         .setLeaseId(sender.getLeaseId())
         .setFleetTimeMicros(fleetClock.getMicros())
         .setMinMedianMicros(medianClock.getLowerBoundMicros())
+        .setMedianConfirmed(medianClock.isConfirmed())
         .setWallClockMicros(sent.wallClockMicros())
         .setTableVersion(table.getVersion());
     for (int index = 0; index < links.size(); index++) {

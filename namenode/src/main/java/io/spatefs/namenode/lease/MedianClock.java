@@ -11,6 +11,7 @@ final class MedianClock {
   private final EventLoop loop;
   private long medianMicros;
   private long medianNanos;
+  private boolean confirmed;
 
   MedianClock(EventLoop loop) {
     this.loop = loop;
@@ -19,6 +20,11 @@ final class MedianClock {
   /** Returns 0 until a majority has granted a renewal. */
   long getLowerBoundMicros() {
     return Drift.advanceLowerBound(medianMicros, loop.getMonotonicNanos() - medianNanos);
+  }
+
+  /** Returns whether the lower bound is from grants that had no margin. */
+  boolean isConfirmed() {
+    return confirmed;
   }
 
   /**
@@ -30,7 +36,9 @@ final class MedianClock {
   Consumer<Grant> createCollector(int majority) {
     LongSummaryStatistics medians = new LongSummaryStatistics();
     LongSummaryStatistics upperBounds = new LongSummaryStatistics();
+    LongSummaryStatistics margins = new LongSummaryStatistics();
     return grant -> {
+      margins.accept(grant.getWallClockMarginMicros());
       medians.accept(grant.getWallClockMicros());
       if (grant.getWallClockMicros() != 0) {
         upperBounds.accept(grant.getWallClockMicros() + grant.getWallClockMarginMicros());
@@ -39,6 +47,7 @@ final class MedianClock {
         loop.setMedianWallClock(
             medians.getMax(), Math.max(0, upperBounds.getMin() - medians.getMax()));
         medianMicros = medians.getMin();
+        confirmed = medianMicros != 0 && margins.getMax() == 0;
         medianNanos = loop.getMonotonicNanos();
       }
     };
