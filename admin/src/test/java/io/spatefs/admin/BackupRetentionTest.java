@@ -12,11 +12,13 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.store.StoreCommand;
 import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.PrintWriter;
@@ -26,12 +28,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** No backup may displace or delete the only copy of a cluster's data. */
@@ -67,6 +73,36 @@ class BackupRetentionTest {
       assertThatThrownBy(() -> rebuilt.runCommand(new BackupCommand(), "--keep=1", backup))
           .hasMessageContaining("another cluster id");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void salvageChangesTheRestoreIdAndEndsTheBackupDirectory(boolean interrupted) throws Exception {
+    String address = source.loadSettings().getAddresses(Setting.STORE_ADDRESSES).getFirst();
+    source.wipeTwoNodes();
+    try (StoreAdmin admin = new StoreAdmin(source.loadSettings())) {
+      if (interrupted) {
+        admin.salvageShards(address);
+        assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
+            .hasMessageContaining("incomplete salvage");
+      }
+      String config = "--config=" + directory.resolve("source/cluster.properties");
+      assertThat(new CommandLine(new StoreCommand()).execute("salvage", config, address)).isZero();
+
+      assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
+          .hasMessageContaining("a salvage");
+      Set<Long> restoreIds = new HashSet<>();
+      try (StoreCut cut = admin.openCut()) {
+        for (int partition = 0; partition < TestStore.PARTITION_COUNT; partition++) {
+          restoreIds.add(
+              PartitionHeader.parseFrom(cut.readState(partition).getHeader()).getRestoreId());
+        }
+      }
+      assertThat(restoreIds).singleElement().isNotEqualTo(0L);
+    }
+    source.assertClean();
+    source.runCommand(new BackupCommand(), directory.resolve("new-backup"));
+    source.runCommand(new BackupCommand(), directory.resolve("new-backup"));
   }
 
   @Test

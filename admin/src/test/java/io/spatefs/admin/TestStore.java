@@ -14,6 +14,7 @@ import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
@@ -22,6 +23,7 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreNode;
+import io.spatefs.store.disk.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +39,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +97,25 @@ final class TestStore implements AutoCloseable {
       return addresses;
     } catch (BindException _) {
       return findFreeAddresses(count);
+    }
+  }
+
+  /** Empties all nodes but the first, and returns once that one can be salvaged. */
+  void wipeTwoNodes() throws IOException {
+    List<String> addresses = loadSettings().getAddresses(Setting.STORE_ADDRESSES);
+    nodes.subList(1, nodes.size()).forEach(StoreNode::close);
+    for (int node = 1; node < nodes.size(); node++) {
+      Path directory = configFile.resolveSibling("store-" + node);
+      DurableFiles.deleteDirectory(directory);
+      nodes.set(node, StoreNode.start(loadSettings(), addresses.get(node), directory));
+    }
+    try (StoreAdmin admin = new StoreAdmin(loadSettings())) {
+      admin.waitUntil(
+          status ->
+              !status.shards().isEmpty()
+                  && status.shards().stream().allMatch(shard -> shard.findLeader().isEmpty())
+                  && status.needsSalvage(),
+          Duration.ofMinutes(1));
     }
   }
 

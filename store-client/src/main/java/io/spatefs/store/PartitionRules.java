@@ -20,6 +20,9 @@ public final class PartitionRules {
   /** Even with its offset, this is less than a restore of an earlier backup skips. */
   private static final long SALVAGE_SKIPPED_ID_COUNT = 1L << 30;
 
+  /** Earlier versions counted salvages from 1, and no later entry of their logs completes one. */
+  private static final long MAX_COUNTED_SALVAGE_NUMBER = 1 << 10;
+
   /** Spreads the offsets of nearby salvage numbers evenly over 2^32. */
   private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
 
@@ -82,6 +85,7 @@ public final class PartitionRules {
           .setHeader(
               header.toBuilder()
                   .setIdCount(header.getIdCount() + SALVAGE_SKIPPED_ID_COUNT + offset)
+                  .setSalvageIncomplete(salvageNumber > MAX_COUNTED_SALVAGE_NUMBER)
                   .build()
                   .toByteString())
           .build();

@@ -8,7 +8,7 @@ import io.spatefs.protocol.wire.PartitionHeader;
 /**
  * The header fields that keep a partially restored or repaired namespace from being used. A restore
  * or a time repair sets its field in the root's partition before any other write, and clears it
- * there after all others.
+ * there after all others. A salvage sets its field in the partitions of its shard.
  */
 public final class RestoreMarker {
   public static final String ERROR_MESSAGE =
@@ -16,6 +16,9 @@ public final class RestoreMarker {
 
   private static final String TIME_REPAIR_MESSAGE =
       "the store holds an incomplete time repair; repeat 'spate repair-time --apply' while only the store nodes are running";
+
+  private static final String SALVAGE_MESSAGE =
+      "the store holds an incomplete salvage; repeat 'spate store salvage' while only the store nodes are running";
 
   private RestoreMarker() {}
 
@@ -29,10 +32,11 @@ public final class RestoreMarker {
   /** Throws {@link StoreException} if {@code header} has the marker. */
   public static void requireAbsent(ByteString header) {
     if (hasMarker(header)) {
-      throw new StoreException(
-          Messages.parse(PartitionHeader.parser(), header).getRestoreIncomplete()
-              ? ERROR_MESSAGE
-              : TIME_REPAIR_MESSAGE);
+      PartitionHeader parsed = Messages.parse(PartitionHeader.parser(), header);
+      if (parsed.getSalvageIncomplete()) {
+        throw new StoreException(SALVAGE_MESSAGE);
+      }
+      throw new StoreException(parsed.getRestoreIncomplete() ? ERROR_MESSAGE : TIME_REPAIR_MESSAGE);
     }
   }
 
@@ -51,6 +55,6 @@ public final class RestoreMarker {
 
   private static boolean hasMarker(ByteString header) {
     PartitionHeader parsed = Messages.parse(PartitionHeader.parser(), header);
-    return parsed.getRestoreIncomplete() || parsed.hasTimeRepair();
+    return parsed.getRestoreIncomplete() || parsed.hasTimeRepair() || parsed.getSalvageIncomplete();
   }
 }

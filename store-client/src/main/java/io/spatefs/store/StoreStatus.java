@@ -58,6 +58,15 @@ public record StoreStatus(
     return !shards.isEmpty() && shards.stream().allMatch(shard -> shard.findLeader().isPresent());
   }
 
+  /** Returns whether a shard has no leader, and only one of its disks. */
+  public boolean needsSalvage() {
+    return shards.stream()
+        .anyMatch(
+            shard ->
+                shard.findLeader().isEmpty()
+                    && shard.replicas().keySet().stream().anyMatch(shard::isLastCopy));
+  }
+
   /** Returns whether every shard would stay available after the loss of any one node. */
   public boolean isHealthy() {
     return !shards.isEmpty() && shards.stream().allMatch(ShardView::isHealthy);
