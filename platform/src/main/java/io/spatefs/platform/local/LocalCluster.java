@@ -57,7 +57,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Starts every role that is not running, and returns when the cluster is ready. After a failure
-   * the configuration and the set of running roles are as they were.
+   * the configuration and the set of running roles are as they were, except that a new cluster that
+   * has claimed PostgreSQL schemas keeps its files.
    */
   public synchronized void start() throws IOException {
     boolean existing = Files.exists(files.getServerConfig());
@@ -236,8 +237,14 @@ public final class LocalCluster implements AutoCloseable {
       files.writeConfig(previousConfig);
       return;
     }
+    List<Path> storeDirectories = listMatches(files.directory(), "store-[0-9]*");
+    // The schemas in PostgreSQL now accept only this secret and these addresses.
+    if (storeDirectories.stream()
+        .anyMatch(path -> Files.exists(path.resolve("postgres-formatted")))) {
+      return;
+    }
     // The failed start created these directories, and the cluster was never ready. Logs stay.
-    for (Path storeDirectory : listMatches(files.directory(), "store-[0-9]*")) {
+    for (Path storeDirectory : storeDirectories) {
       deleteRecursively(storeDirectory);
     }
     for (Path file : files.listFiles()) {
