@@ -252,6 +252,13 @@ public final class ReplicaMover {
   private void checkTarget(String target, StoreStatus status) {
     StoreNodeStatus node =
         admin.sendRequiredRequest(target, StoreAdminRequest.getDefaultInstance());
+    // Such a node has no disk, and ignores every move.
+    if (node.getIdentity().getMember().getDiskId() == 0) {
+      throw new StoreException(
+          "store node "
+              + target
+              + " uses PostgreSQL, and has no replicas; change store.addresses instead");
+    }
     String leader = status.shards().getFirst().findLeader().orElseThrow().getAddress();
     if (!StoreStatus.isCompatible(
         Objects.requireNonNull(status.nodes().get(leader)).getIdentity(),

@@ -12,8 +12,10 @@ import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.Table;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,5 +104,19 @@ class PostgresStoreTest extends MetadataStoreConformance {
     Settings settings = cluster.getSettings().with(Setting.SHARD_COUNT, 3);
     assertThatThrownBy(() -> StoreNode.start(settings, cluster.getAddress(0), directory))
         .hasMessageContaining("store.shard.count 2; expected");
+  }
+
+  @Test
+  void refusesToMoveReplicas(@TempDir Path directory) {
+    String target = cluster.getAddress(4);
+    Settings settings =
+        cluster.getSettings().with(Setting.STORE_ADDRESSES, target + "," + cluster.getAddress(0));
+    try (StoreNode _ = StoreNode.start(settings, target, directory)) {
+      var mover = new ReplicaMover(cluster.getAdmin(), _ -> {});
+      assertThat(CompletableFuture.runAsync(() -> mover.replaceNode(cluster.getAddress(2), target)))
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withMessageContaining("change store.addresses");
+    }
   }
 }
