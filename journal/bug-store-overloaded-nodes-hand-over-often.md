@@ -9,3 +9,4 @@
 **Cost.** A slow leader stays for up to a minute if both followers were slow leaders too.
 
 **Test.** `LeaderPlacementTest.leaderDoesNotHandOverToAVoterThatWasASlowLeaderInTheLastMinute` failed before the fix. The tester's overload was not repeated.
+The history tester's logs of a saturated machine, from before the fix, show this rotation among all three nodes, about 20 times for each shard and minute.
