@@ -15,7 +15,8 @@
   No bug; `RestoreFenceIT` now covers it.
 - **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** True by reading, and not run or fixed: only id counters are compared.
   Apart from a salvage, that needs old copies of a majority of disks, or an old PostgreSQL database. Any counter or time in the headers catches up once that store is written to.
-- **`LiveRows` on a deposed primary.** Connections now go to the latest timeline, and a bulk import's writes are conditional claims. Read, not run.
+- **`LiveRows` on a deposed primary.** On a real cluster with a writable deposed primary first in the URL, a bulk import resolved its destination on the promoted
+  server. Its claims precede its reads, and fail on a deposed primary.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
   tested](bug-postgres-server-settings-stall-commits.md).
 - **Not tried:** a second cluster of this version can claim the schemas of a running cluster of an earlier one, which record no owner. Its upgrade

@@ -1,8 +1,7 @@
 package io.spatefs.admin.backup;
 
-import io.spatefs.admin.task.TaskForker;
-import com.google.protobuf.ByteString;
 import io.spatefs.admin.storage.CutRows;
+import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.wire.PartitionHeader;
