@@ -6,8 +6,10 @@
 
 **Cause.** The kernel copies a cached append into the page at its own size. The writeback of that page took those bytes for stores.
 
-**Fix.** `O_SYNC` appenders are direct. For those that stay cached, `CachedAppends` omits the last append's bytes from writebacks until their pages are read again. A writeback can also precede the WRITE, and cannot wait for it, because the kernel sends the WRITE only after the page's writeback. The mount therefore remembers what such stores have overwritten, and restores it when an append with the same bytes and offset arrives.
+**Fix.** `O_SYNC` appenders are direct. For those that stay cached, `CachedAppends` omits the last append's bytes from writebacks until they are read or written again. A writeback can also precede the WRITE, and cannot wait for it, because the kernel sends the WRITE only after the page's writeback. The mount therefore remembers what such stores have overwritten, and restores it when an append with the same bytes and offset arrives.
+
+**Failed attempt.** At first only a READ ended that, but a write of a whole page makes it valid too, and later stores of the append's bytes were lost (the tester of the mount's fixes).
 
 **What remains.** In that order the wrong bytes can be visible until the next publication, and stay if it is the first append since `fcntl` set the flag. No test forces that order.
 
-**Test.** `test_store_beside_cached_append_keeps_other_append`, a race, failed in 1 of 3 runs before the fix.
+**Test.** `test_store_beside_cached_append_keeps_other_append`, a race, failed in 1 of 3 runs before the fix. `test_mapping_restores_bytes_of_cached_append_after_write` failed with the first attempt.

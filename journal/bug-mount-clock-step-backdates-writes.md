@@ -8,6 +8,6 @@
 
 **Fix.** It advances by the monotonic clock, and by the wall clock's forward steps, since a suspension stops only the former.
 
-**Test.** `WriteClockTest.advancesAfterWallClockStepsBack`. The old class had no monotonic source, so the test could not run against it.
+**Test.** `WriteClockTest.advancesAfterWallClockStepsBack`. The old class had no monotonic source, so the test was seen to fail with the new one changed to follow backward steps.
 
 **Runs.** See [the mount's runs](leads-mount.md#runs).

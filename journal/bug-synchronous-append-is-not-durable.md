@@ -8,6 +8,8 @@
 
 **Fix.** The last WRITE of such a call publishes before its reply. [The caller's arguments](mount-call-arguments.md) tell which that is: another follows if the call has more bytes, the request has 256 pages, and `RLIMIT_FSIZE` is not reached. Without them each WRITE publishes, which splits a call of over 1 MiB. Such an opener's appender therefore uses the page cache, after which the kernel does send an FSYNC, unless the file has a cached reader.
 
+**What remains.** The mode is fixed at the open, so a traceable opener's `io_submit` or io_uring append of over 1 MiB can be split. Caching all such appenders misled the readers of ordinary programs, which is worse.
+
 **Failed attempts.** At first every synchronous appender was cached, and then those without an earlier cached reader. The kernel copies the append into a page at its stale size before the mount hears of it. Testers showed misplaced bytes and zeros in readers (also `synchronous-append-is-read-at-wrong-offset`), [a lost append](bug-mapped-store-overwrites-other-append.md) and [a deadlock](bug-synchronous-append-deadlocks-with-rename.md).
 
 **Cost.** After an error in a later request, `fuse_direct_io` returns the count of the earlier ones. A call of several requests therefore waits for the end of an outage. If its publication fails otherwise, the count is short, the whole call is discarded, and the descriptor fails from then on. A call whose buffer is unmapped exactly after a full request returns a short count up to 500 ms before its publication.

@@ -22,7 +22,7 @@ final class CachedAppends {
 
   private Bytes lastAppend = new Bytes(0, ByteBuffer.allocate(0));
 
-  /** The part of it whose pages have not been read again. */
+  /** The part of it that may still be in the pages. */
   private final RangeSet<Long> cachedRanges = TreeRangeSet.create();
 
   /** The stores that may belong to an append whose WRITE has yet to arrive. */
@@ -71,7 +71,8 @@ final class CachedAppends {
         new Overwrite(Bytes.copyOf(offset, stored), readBytes(file, offset, stored.limit())));
   }
 
-  void recordRead(long offset, long length) {
+  /** Records that a READ or a later write has replaced these bytes of the pages. */
+  void recordReplacement(long offset, long length) {
     cachedRanges.remove(Range.closedOpen(offset, offset + length));
   }
 

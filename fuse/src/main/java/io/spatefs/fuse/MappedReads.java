@@ -16,12 +16,13 @@ import java.util.OptionalLong;
  * them. See journal/bug-read-into-mapping-loses-pages.md.
  */
 record MappedReads(MountState mount, ProcessHandles processes) {
-  /** {@code bytes} are the reply to a direct READ at {@code offset}. */
-  void storeReply(CallingThread thread, long offset, ByteBuffer bytes) throws IOException {
+  /** {@code bytes} are the reply to a direct READ of the file {@code id} at {@code offset}. */
+  void storeReply(CallingThread thread, long id, long offset, ByteBuffer bytes) throws IOException {
     if (!bytes.hasRemaining() || !mount.mappedWrites.hasMappableFiles()) {
       return;
     }
-    CallArguments call = CallArguments.read(thread).filter(CallArguments::isRead).orElse(null);
+    CallArguments call =
+        CallArguments.read(thread).filter(known -> known.isReadOf(id)).orElse(null);
     List<SharedMapping> mappings = call == null ? List.of() : processes.listSharedMappings(thread);
     if (call == null || mappings.isEmpty()) {
       return;

@@ -72,7 +72,15 @@ final class MappedWrites {
     MappableFile file = files.get(inode);
     if (file != null) {
       file.copies.recordBytes(bytes, offset);
-      file.appends.recordRead(offset, bytes.capacity());
+      file.appends.recordReplacement(offset, bytes.capacity());
+    }
+  }
+
+  /** Records a write at an offset. The caller holds the inode's monitor. */
+  void recordWrite(Inode inode, long offset, long length) {
+    MappableFile file = files.get(inode);
+    if (file != null) {
+      file.appends.recordReplacement(offset, length);
     }
   }
 

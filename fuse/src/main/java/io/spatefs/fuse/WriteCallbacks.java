@@ -46,7 +46,8 @@ final class WriteCallbacks {
     // The request omits RWF_APPEND and RWF_NOAPPEND.
     Optional<CallArguments> call =
         mayAppend || descriptor.isAppending()
-            ? CallArguments.read(request.getThread()).filter(CallArguments::isWrite)
+            ? CallArguments.read(request.getThread())
+                .filter(known -> known.isWriteOf(id, descriptor.isSynchronous()))
             : Optional.empty();
     if (call.isEmpty() && descriptor.isAppending() && !mayAppend) {
       // It has RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
@@ -87,6 +88,7 @@ final class WriteCallbacks {
         mount.openFiles.editFile(writer, thread, edit);
       }
       inode.kernelSize.raiseSize(range.upperEndpoint());
+      mount.mappedWrites.recordWrite(inode, offset, range.upperEndpoint() - offset);
       // A direct write reaches no page, not even one that its own thread has read.
       missed.addAll(
           inode.bufferedWrites.recordWrite(

@@ -24,17 +24,20 @@ import java.util.concurrent.locks.LockSupport;
 public record CallArguments(CallingThread thread, int number, List<Long> values) {
   private static final int READ = 0;
   private static final int WRITE = 1;
+  private static final int OPEN = 2;
   private static final int PREAD = 17;
   private static final int PWRITE = 18;
   private static final int READV = 19;
   private static final int WRITEV = 20;
   private static final int RENAME = 82;
+  private static final int OPENAT = 257;
   private static final int RENAMEAT = 264;
   private static final int PREADV = 295;
   private static final int PWRITEV = 296;
   private static final int RENAMEAT2 = 316;
   private static final int PREADV2 = 327;
   private static final int PWRITEV2 = 328;
+  private static final Set<Integer> OPENS = Set.of(OPEN, OPENAT);
   private static final Set<Integer> READS = Set.of(READ, PREAD, READV, PREADV, PREADV2);
   private static final Set<Integer> WRITES = Set.of(WRITE, PWRITE, WRITEV, PWRITEV, PWRITEV2);
   private static final Set<Integer> SCALAR_TRANSFERS = Set.of(READ, WRITE, PREAD, PWRITE);
@@ -85,8 +88,30 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
     return READS.contains(number);
   }
 
-  public boolean isWrite() {
-    return WRITES.contains(number);
+  /**
+   * Returns whether this is a read of the entry {@code id}, and not of a file system on top of it.
+   */
+  public boolean isReadOf(long id) {
+    return isRead() && hasDescriptorOf(id);
+  }
+
+  /** Like {@link #isReadOf}. The descriptor is checked only if the other arguments matter. */
+  public boolean isWriteOf(long id, boolean synchronous) {
+    return WRITES.contains(number) && ((number != PWRITEV2 && !synchronous) || hasDescriptorOf(id));
+  }
+
+  /** Returns whether this is an open by a 64-bit program, whose other calls are understood too. */
+  public boolean isOpen() {
+    return OPENS.contains(number);
+  }
+
+  private boolean hasDescriptorOf(long id) {
+    return readDescriptorField("ino:")
+        .equals(Optional.of(Long.toUnsignedString(InodeNumbers.fromEntryId(id))));
+  }
+
+  private Optional<String> readDescriptorField(String label) {
+    return thread.readField("fdinfo/" + values.getFirst().intValue(), label);
   }
 
   /** Returns whether a write appends, through a descriptor that has {@code O_APPEND} or not. */
@@ -98,9 +123,7 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
   /** Returns the offset at which a read has started. A descriptor's changes only afterwards. */
   public OptionalLong findReadOffset() {
     return number == READ || number == READV || values.get(3) < 0
-        ? thread.readField("fdinfo/" + values.getFirst().intValue(), "pos:").stream()
-            .mapToLong(Long::parseLong)
-            .findFirst()
+        ? readDescriptorField("pos:").stream().mapToLong(Long::parseLong).findFirst()
         : OptionalLong.of(values.get(3));
   }
 
