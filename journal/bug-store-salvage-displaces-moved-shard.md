@@ -8,6 +8,9 @@
 
 **Fix.** The command refuses while a node is silent that is in `store.addresses`, in any replica's configuration, or among the voters that another node has seen and the survivor has not.
 
+**A regression.** The first version also required nodes that were retired before the survivor joined, as the tester of this fix showed with `salvage-refused-for-retired-node`.
+A new disk now adopts the voters that its peers have seen. `OldDiskTest.salvageNeedsNoNodeThatWasRetiredBeforeTheSurvivorJoined` failed without that.
+
 **Cost.** An empty node must run in place of every lost one, also of other shards.
 
 **Test.** `OldDiskTest.oldDiskAndTwoEmptyReplicasDoNotFoundTheShardAgain` now tries that salvage, which succeeded before the fix.

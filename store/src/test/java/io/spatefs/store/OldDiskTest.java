@@ -166,6 +166,23 @@ class OldDiskTest {
   }
 
   @Test
+  void salvageNeedsNoNodeThatWasRetiredBeforeTheSurvivorJoined() throws IOException {
+    for (int node = 1; node <= 2; node++) {
+      cluster.startInProcess(node + 2);
+      new ReplicaMover(cluster.getAdmin(), _ -> {})
+          .replaceNode(cluster.getAddress(node), cluster.getAddress(node + 2));
+      cluster.stopNodes(node);
+    }
+    cluster.stopNodes(0, 3, 4);
+    DurableFiles.deleteDirectory(cluster.getDataDirectory(0).resolve("shard-0"));
+    DurableFiles.deleteDirectory(cluster.getDataDirectory(3).resolve("shard-0"));
+    cluster.startInProcess(0, 3, 4);
+    cluster.reconnectAdmin(4);
+    cluster.waitUntil(status -> status.needsSalvage() && status.unreachableAddresses().isEmpty());
+    assertThat(cluster.getAdmin().salvageShards(cluster.getAddress(4))).containsExactly(0);
+  }
+
+  @Test
   void salvageOfTwoDeletedReplicasReturnsOnceTheShardHasALeader() throws IOException {
     CommitLoad load = new CommitLoad(cluster);
     load.verifyReplicas();

@@ -208,6 +208,10 @@ public final class NodeSupervisor implements AutoCloseable {
                   .build());
     }
     if (cluster.isPresent()) {
+      // A salvage takes a voter that this disk does not know for one that joined after it.
+      for (StoreNodeStatus node : status.nodes().values()) {
+        context.directory().recordVoterAddresses(node.getIdentity().getVoterAddressesList());
+      }
       context.directory().joinCluster(cluster.get());
       replicas.openStoredReplicas();
     }
