@@ -12,12 +12,17 @@ It also happened during the promotion of a listed one whose control file still h
 **Fix.** `StandbyRegistry` is a table in the database, so all nodes share it. For each timeline it has the listed hosts that have followed the primary, and the names of the synchronous standbys.
 Every commit needs all of them, until an operator empties the table. Standbys can share a name, so a row has their number. That rises only once all have flushed a new write, because the row of a broken connection can remain in `pg_stat_replication`.
 
+**A gap in the first version.** The tester of this fix showed it with `postgres-unlisted-standby-masks-promoted-one`: an unlisted standby at the same address stood in for a listed asynchronous one.
+The table now also has the name of every standby at a listed address, so none can replace another. By reading, that also covers a logical subscriber at that address, and a former primary that rejoined unseen.
+The unlisted case of `promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits` failed without it.
+
 **Rejected on paper.** Requiring every name of `synchronous_standby_names` fails for `*`, and for lists that name all servers. Refusing while an unlisted standby streams ends with its promotion.
 A count without names takes a standby that returns for the one that left.
 
 **Cost.** Unless the failover is fenced, a stopped standby stops commits although another runs, and retiring one takes an SQL statement. Each batch has two more queries.
+A claim is a commit, so a namenode that dies meanwhile has no successor, as that tester's `postgres-stopped-standby-stops-reads` shows. By reading, the row of a broken connection stops commits until `wal_sender_timeout`.
 
-**What no rule can cover.** A standby that no node could see: a cascaded one, an asynchronous one that is not in the URL or never answers, or one that came and went while no node ran. Its promotion looks like that of a clone for a test, or like nothing at all.
+**What no rule can cover.** A standby that no node could see: a cascaded one, an asynchronous one that is not in the URL, or that never answers and connects from another address, or one that came and went while no node ran. Its promotion looks like that of a clone for a test, or like nothing at all.
 The manual requires that such a standby is promoted only after the primary has stopped. A cut does not wait for a stopped standby, which would prevent backups when they matter most.
 It can be outdated only if the promoted host refuses the node that takes it, and accepts another.
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
@@ -147,9 +148,9 @@ class PostgresFailoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted(boolean sameName)
-      throws IOException {
+  @CsvSource({"false, false", "true, true"})
+  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted(
+      boolean sameName, boolean restarted) throws IOException {
     postgres.createStandby(SECOND_STANDBY, PRIMARY);
     if (sameName) {
       postgres.changeConnection(SECOND_STANDBY, "application_name=server" + STANDBY);
@@ -161,9 +162,13 @@ class PostgresFailoverTest {
     }
     try (TestCluster cluster = startCluster(postgres.getUrl().replaceAll(",[^/]*", ""))) {
       cluster.getStore().claim(0, 0, 1);
-      cluster.stopNodes(0);
+      if (restarted) {
+        cluster.stopNodes(0);
+      }
       postgres.promoteStandby();
-      cluster.startInProcess(1);
+      if (restarted) {
+        cluster.startInProcess(1);
+      }
       var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
       PostgresFaultTest.assertRefused(cluster, commit, "commits are refused");
       postgres.executeSql(PRIMARY, REMOVE_STANDBYS_SQL);
@@ -171,11 +176,15 @@ class PostgresFailoverTest {
     }
   }
 
-  @Test
-  void promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits(boolean otherListed)
+      throws IOException {
     postgres.createStandby(SECOND_STANDBY, PRIMARY);
     postgres.changeSetting("synchronous_standby_names", "server" + SECOND_STANDBY);
-    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+    // An unlisted standby at the same address must not stand in for the promoted one.
+    String url = otherListed ? postgres.getUrl() : postgres.getUrl().replaceAll(",[^,]*/", "/");
+    try (TestCluster cluster = startCluster(url)) {
       cluster.getStore().claim(0, 0, 1);
       cluster.stopNodes(0);
       postgres.promoteStandby();

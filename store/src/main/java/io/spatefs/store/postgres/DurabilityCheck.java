@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -205,23 +204,18 @@ record DurabilityCheck(
       return;
     }
     for (PostgresHost host : silentHosts) {
-      Set<InetAddress> addresses = host.resolveAddresses();
+      Set<InetAddress> addresses = host.getAddresses();
       // The primary knows only the address of a standby, which several hosts may share.
       long hostCount =
           Stream.concat(silentHosts.stream(), survey.listHosts(Role.STANDBY).stream())
               .filter(
                   other ->
-                      other.equals(host)
-                          || !Collections.disjoint(addresses, other.resolveAddresses()))
+                      other.equals(host) || !Collections.disjoint(addresses, other.getAddresses()))
               .count();
-      String addressList =
-          addresses.stream()
-              .map(address -> address.getHostAddress().replaceAll("%.*", ""))
-              .collect(Collectors.joining(","));
       if (!awaitRow(
           connection,
-          "SELECT FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('{%s}'::inet[]) HAVING count(*) >= %s"
-              .formatted(addressList, hostCount),
+          "SELECT FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('%s'::inet[]) HAVING count(*) >= %s"
+              .formatted(PostgresHost.formatAddresses(Stream.of(host)), hostCount),
           lsn)) {
         throw new NotDurableException(
             "the PostgreSQL host "

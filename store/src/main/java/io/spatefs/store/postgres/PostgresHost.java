@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -95,6 +96,7 @@ final class PostgresHost implements AutoCloseable {
   private @Nullable CompletableFuture<State> queuedProbe;
   private @Nullable Connection probeConnection;
   private volatile @Nullable State lastState;
+  private volatile Set<InetAddress> addresses = Set.of();
   private volatile Progress progress = new Progress(0, 0);
 
   PostgresHost(Settings settings, String url) {
@@ -142,8 +144,20 @@ final class PostgresHost implements AutoCloseable {
     return progress;
   }
 
-  /** Returns none if the name cannot be resolved. */
-  Set<InetAddress> resolveAddresses() {
+  /** Returns those of the last attempt to connect, or none if the name could not be resolved. */
+  Set<InetAddress> getAddresses() {
+    return addresses;
+  }
+
+  /** Returns the addresses of {@code hosts} as the text of an SQL array. */
+  static String formatAddresses(Stream<PostgresHost> hosts) {
+    return hosts
+        .flatMap(host -> host.addresses.stream())
+        .map(address -> address.getHostAddress().replaceAll("%.*", ""))
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private Set<InetAddress> resolveAddresses() {
     try {
       return Set.copyOf(List.of(InetAddress.getAllByName(dataSource.getServerNames()[0])));
     } catch (UnknownHostException _) {
@@ -186,6 +200,7 @@ final class PostgresHost implements AutoCloseable {
     boolean reused = probeConnection != null;
     try {
       if (probeConnection == null) {
+        addresses = resolveAddresses();
         probeConnection = probeSource.getConnection();
       }
       try (PreparedStatement query = probeConnection.prepareStatement(PRIMARY_SQL);

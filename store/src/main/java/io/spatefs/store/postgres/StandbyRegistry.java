@@ -19,8 +19,9 @@ import java.util.stream.Collectors;
  * A table of the standbys that have followed a primary. One that has left looks the same whether it
  * was stopped or promoted, so only an operator removes its row.
  *
- * <p>A row is an {@code application_name} with the number of synchronous standbys that have used it
- * together, or a host of the URL with the number 0.
+ * <p>A row is an {@code application_name} with the number of standbys that have used it together,
+ * and are synchronous or have the address of a listed host. Or it is a host of the URL with the
+ * number 0.
  */
 record StandbyRegistry(String tableName) {
   private static final String CREATE_SQL =
@@ -35,7 +36,9 @@ record StandbyRegistry(String tableName) {
         SELECT name, standby_count AS recorded, 0 AS streaming, 0 AS flushed FROM $table
         WHERE timeline = ?
         UNION ALL
-        SELECT r.application_name, NULL, (r.sync_state <> 'async' AND r.state = 'streaming')::int,
+        SELECT r.application_name, NULL,
+          (r.state = 'streaming'
+            AND (r.sync_state <> 'async' OR r.client_addr = ANY (?::inet[])) IS TRUE)::int,
           (r.flush_lsn >= ?::pg_lsn)::int
         FROM pg_stat_replication r, pg_stat_get_activity(r.pid) a
         WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL) standbys
@@ -79,7 +82,7 @@ record StandbyRegistry(String tableName) {
     return followers;
   }
 
-  /** Throws unless every recorded or connected synchronous standby flushes {@code commitLsn}. */
+  /** Throws unless every standby that is recorded, or now has to be, flushes {@code commitLsn}. */
   void awaitStandbys(Connection connection, Survey survey, String commitLsn) throws SQLException {
     String lsn = commitLsn;
     Map<String, Counts> standbys = readCounts(connection, survey, lsn);
@@ -98,7 +101,7 @@ record StandbyRegistry(String tableName) {
     while (standbys.values().stream().anyMatch(Counts::isLagging)) {
       if (!DurabilityCheck.sleepBeforePoll(startNanos)) {
         throw new DurabilityCheck.NotDurableException(
-            "the synchronous PostgreSQL standbys %s have not flushed the last commit, and may have been promoted; bring them back, %s"
+            "the PostgreSQL standbys %s have not flushed the last commit, and may have been promoted; bring them back, %s"
                 .formatted(
                     Maps.filterValues(standbys, Counts::isLagging).keySet(), describeRemoval()));
       }
@@ -123,7 +126,11 @@ record StandbyRegistry(String tableName) {
     try (PreparedStatement query =
         connection.prepareStatement(READ_SQL.replace("$table", tableName))) {
       query.setString(1, formatTimeline(survey));
-      query.setString(2, lsn);
+      query.setString(
+          2,
+          PostgresHost.formatAddresses(
+              survey.states().keySet().stream().filter(host -> !host.equals(survey.primary()))));
+      query.setString(3, lsn);
       try (ResultSet row = query.executeQuery()) {
         while (row.next()) {
           standbys.put(
