@@ -2,7 +2,7 @@
 
 **Found by** the namenode's tester and the tester who checked histories, with `directory-mtime-lost-after-namenode-kill` and `split-directory-time-advances-without-change`.
 
-**Symptom.** A namenode's crash after a rename replaced an mtime that had been set later. An aborted step advanced its directory's time, an mtime set during a rename hid that rename, and a split directory's time ran on for 250 ms (K14).
+**Symptom.** A namenode's crash after a rename replaced an mtime that had been set later. An aborted step advanced its directory's time, an mtime set during a rename hid that rename, and a split directory's time ran on for 250 ms.
 
 **Cause.** An intent stamped its directory when it went in doubt, and again when it was recovered. Split directories reported a time ahead so that one fragment could answer alone.
 

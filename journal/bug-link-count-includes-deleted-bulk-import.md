@@ -1,6 +1,6 @@
 # Link counts included the names of a deleted tree from a bulk import
 
-**Found by** the author of the fix for K13, by reading.
+**Found by** the author of the fix for link counts, by reading.
 
 **Cause.** A recursive delete waits for the reclamation of links only below a directory with `may_have_links`, which a bulk import did not set.
 

@@ -1,6 +1,6 @@
 # Link counts included the names of a deleted tree (partly fixed)
 
-**Found by** a reading of the code (K13), and shown by the tester who checked histories, with `link-count-includes-deleted-tree`.
+**Found by** a reading of the code, and shown by the tester who checked histories, with `link-count-includes-deleted-tree`.
 
 **Symptom.** A file had 201 links after the delete of the tree with 200 of them had returned.
 

@@ -1,4 +1,4 @@
-# Thousands of sessions on one runtime did not recover (K24)
+# Thousands of sessions on one runtime did not recover
 
 **Found by** the independent audit: the full-size `FaultIT` failed with 6,000 sessions on one loop.
 

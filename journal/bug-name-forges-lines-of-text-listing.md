@@ -1,6 +1,6 @@
 # A file name could forge entries of a text listing
 
-**Found by** a reading of the code (K22). A name with a tab and a line feed added entries with any owner, such as a link that belongs to root.
+**Found by** a reading of the code. A name with a tab and a line feed added entries with any owner, such as a link that belongs to root.
 
 **Cause.** Such a name and two entries give the same text, so no parser can tell them apart.
 

@@ -1,6 +1,6 @@
 # A paused backup or fsck stopped all collection, and pins had no bound (partly fixed)
 
-**Found by** earlier load tests and a reading of the code (K27).
+**Found by** earlier load tests and a reading of the code.
 
 **Cause.** One file lock stood for all blobs. The collector kept every pin in a map.
 

@@ -1,4 +1,4 @@
-# A paused namenode used its stale cache (K6)
+# A paused namenode used its stale cache
 
 **Found by** the platform's tester for reads, and the core's reviewer for writes.
 

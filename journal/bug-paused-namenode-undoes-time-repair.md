@@ -6,7 +6,8 @@
 
 **Fix.** A coordinator grants nothing to an instance whose time is over 250 ms ahead of its own, and takes neither its time nor its routing table. It sends an id of
 its start instead. The instance asks the store's leader for the root's header, exits if that has a later repair, and otherwise returns the id with its renewals.
-No coordinator runs during a repair, so a read after the request sees every repair. An instance that is paused in its first 500 ms has not read its initial epoch, and is not recognized.
+No coordinator runs during a repair, so a read after the request sees every repair. An instance that is paused before its first read of the store, 500 ms after its start, is not recognized:
+`namenodeThatIsPausedBeforeItsFirstStoreReadDoesNotUndoARepair` is the expected failure.
 Reading it at the start was withdrawn: it only narrows that window, and the shifted schedule made `aFailingRenameFromAStickyDirectoryDoesNotStarve` miss its marginal bound.
 
 **Mistake.** The first version still counted such an instance's wall clock, but not the median that it reported. A sole coordinator with a slow clock then revived

@@ -1,7 +1,7 @@
 # A restore revived revoked tokens
 
 **Found by** the tester of the operator's tools, with `restore-ignores-revocations-after-no-secret-backup`. After `backup --no-secret`, every known
-revocation was ignored. That revocations after the backup are lost with the original's secret file was known (K20).
+revocation was ignored. That revocations after the backup are lost with the original's secret file was known.
 
 **Cause.** `SecretRestore` returned early without saved keys, and only warned about a missing original.
 

@@ -1,6 +1,6 @@
 # A restored cluster deleted the original's blobs
 
-**Found by** the tester of the operator's tools, with `restore-of-format-1-shares-content-directory`. It was known from reading (K7). The tester also
+**Found by** the tester of the operator's tools, with `restore-of-format-1-shares-content-directory`. It was known from reading. The tester also
 noted that two machines' local clusters have equal loopback addresses.
 
 **Cause.** Neither a backup nor a content directory of 0.1 names its cluster, so the directory counted as unused. Any shared store address counted as

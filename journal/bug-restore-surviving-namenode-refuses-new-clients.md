@@ -6,4 +6,5 @@
 
 **Fix.** The id is forgotten when a lease generation ends, which every restore causes.
 
-**Test.** `RestoreFenceScenarioTest` failed before the fix, and passes with it.
+**Test.** `RestoreFenceScenarioTest` failed before the fix, and passes with it. The script passed once. In another run its first `cluster up`, before any
+restore, had only one of two namenodes after 122 s. The logs were lost, and five more starts succeeded.

@@ -1,6 +1,6 @@
 # `fs rewrite` hid a lost extent from fsck (partly fixed)
 
-**Found by** a reading of the code (K9).
+**Found by** a reading of the code.
 
 **Cause.** A lost extent leaves a surplus in its source's reference count. When the last real extent went, the count was 1, which is not stored.
 

@@ -1,4 +1,4 @@
-# `status` ignored a full content directory (K28)
+# `status` ignored a full content directory
 
 **Found by** a reading of the documented limits.
 

@@ -1,6 +1,6 @@
 # A chmod makes a source without a checksum unreadable (partly fixed)
 
-**Found by** the tester of the operator's tools, with `unchecksummed-source-unreadable-after-chmod`. It was a documented limit (K3).
+**Found by** the tester of the operator's tools, with `unchecksummed-source-unreadable-after-chmod`. It was a documented limit.
 
 **Cause.** A chmod and an edit whose mtime was restored leave equal attributes: the same size, inode and mtime, and a new ctime. Without a checksum
 nothing tells them apart, and serving the second would be a wrong answer.

@@ -1,6 +1,6 @@
 # The uploader of a blob of format 1 could alter it (partly fixed)
 
-**Found by** a reading of the code (K22).
+**Found by** a reading of the code.
 
 **Cause.** The uploader's account owns the blob, and version 0.1 recorded no checksum.
 

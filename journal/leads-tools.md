@@ -2,18 +2,18 @@
 
 - **Fixed, each with a test that failed first.** `repair-time` missed staged publications and incomplete pin sets (`StoredTimesTest`). A running
   namenode that survived it restored the future time (`TimeRepairScenarioTest`). A restore leaked the extent pages of a file that was being renamed
-  (`BackupContentsTest`). An edit in the tick of a source's verification was served (K18, `AdoptedSourceChangeTest`).
+  (`BackupContentsTest`). An edit in the tick of a source's verification was served (`AdoptedSourceChangeTest`).
 - **The surviving namenode.** The first attempt had a restarted coordinator end any unknown instance whose time was ahead of all clocks. It was
   withdrawn before it ran: after a plain restart of all coordinators that time must be adopted, or file times go back. Only the store knows of a
   repair, so an instance without a lease now polls the root's header. For one that is paused throughout, see bug-paused-namenode-undoes-time-repair.md.
-- **Overlapping ids of two restores (K18)** harm no client any more, because none outlives a restore. Ids above 2^53 are valid 64-bit integers in
+- **Overlapping ids of two restores** harm no client any more, because none outlives a restore. Ids above 2^53 are valid 64-bit integers in
   every interface. Read, not run.
-- **K9 and K22** have files of their own: bug-rewrite-hides-lost-extent.md, bug-name-forges-lines-of-text-listing.md and bug-uploader-alters-blob-of-format-1.md.
+- **Lost extents, forged lines and blobs of format 1** have files of their own: bug-rewrite-hides-lost-extent.md, bug-name-forges-lines-of-text-listing.md and bug-uploader-alters-blob-of-format-1.md.
 - **Files of an unfinished bulk import are not reported.** They have no path yet. A backup copies their blobs, the import can be resumed in the restored store, and fsck
   then names a missing one (`BulkImportTest.backupOfAnUnfinishedCopyCanBeResumedAndFsckThenReportsItsFiles`). No bug.
 - **A gateway that outlives a restore.** On a real cluster, an upload in progress and the next request got 503 and had no effect, and later ones the restored state.
   No bug; `RestoreFenceIT` now covers it.
-- **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** True by reading, and not run or fixed: only id counters are compared.
+- **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** Open, because only id counters are compared; `refusesARolledBackStoreThatLacksOnlyAChmod` is the expected failure.
   Apart from a salvage, that needs old copies of a majority of disks, or an old PostgreSQL database. Any counter or time in the headers catches up once that store is written to.
 - **`LiveRows` on a deposed primary.** On a real cluster with a writable deposed primary first in the URL, a bulk import resolved its destination on the promoted
   server. Its claims precede its reads, and fail on a deposed primary.

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
@@ -20,6 +21,7 @@ import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCommand;
 import io.spatefs.store.StoreCut;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.Closeable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -103,6 +105,34 @@ class BackupRetentionTest {
     source.assertClean();
     source.runCommand(new BackupCommand(), directory.resolve("new-backup"));
     source.runCommand(new BackupCommand(), directory.resolve("new-backup"));
+  }
+
+  @Test
+  @ExpectedFailure("only the id counters tell an earlier state of a store from a later one")
+  void refusesARolledBackStoreThatLacksOnlyAChmod() throws Exception {
+    List<String> addresses = source.loadSettings().getAddresses(Setting.STORE_ADDRESSES);
+    Path current = directory.resolve("source");
+    Path earlier = directory.resolve("earlier");
+    source.close();
+    assertThat(
+            new ProcessBuilder("cp", "-a", current.toString(), earlier.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    source = new TestStore(current, addresses);
+    try (StoreAdmin admin = new StoreAdmin(source.loadSettings());
+        PartitionLoader loader = PartitionLoader.open(admin, Partitioning.ROOT_PARTITION)) {
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodeEntryKey(RecordKeys.ROOT_PARENT_ID, new byte[0]),
+          RecordKeys.DEFAULT_ROOT.toBuilder().setMode(0755).build().toByteString());
+      loader.commitHeader(loader.getHeader());
+    }
+    source.runCommand(new BackupCommand(), backup);
+    source.close();
+    source = new TestStore(earlier, addresses);
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
+        .hasMessageContaining("lacks writes");
   }
 
   @Test

@@ -138,7 +138,10 @@ class OverloadScenarioTest {
     startNanos[worker] = scenario.scheduler.getNanos();
     client.startOperation(
         createFile(SpatePath.ROOT.resolve(worker + "-" + startNanos[worker])),
-        _ -> createRepeatedly(scenario, client, startNanos, worker));
+        reply -> {
+          assertThat(reply.getStatus()).isEqualTo(Status.OK);
+          createRepeatedly(scenario, client, startNanos, worker);
+        });
   }
 
   /** Returns a list that receives the intervals between each instance's renewals. */

@@ -19,6 +19,7 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -334,6 +335,24 @@ class RecursiveDeleteScenarioTest {
     assertThat(statuses).containsExactly(Status.PERMISSION_DENIED);
     changeOwner(file, "alice");
     assertThat(deleteTree()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  @ExpectedFailure("each owner change of any linked file restarts the check of so many links")
+  void deletesManyOwnLinksWhileAnUnrelatedLinkedFileChangesOwner() {
+    runSuccessfully(alice, Requests.mkdir(TOP, 0777));
+    linkIntoStickyDirectory();
+    addOwnedLinks(20_000);
+    SpatePath unrelated = SpatePath.parse("/unrelated");
+    runSuccessfully(superuser, Scenario.createFile(unrelated));
+    runSuccessfully(superuser, Requests.link(unrelated, SpatePath.parse("/unrelated-link")));
+    scenario.scheduler.runFor(10 * Scheduler.SECOND);
+    alice.startOperation(Requests.delete(TOP, true), _ -> {});
+    long endNanos = scenario.scheduler.getNanos() + 3 * Scheduler.SECOND;
+    for (int index = 0; scenario.scheduler.getNanos() < endNanos; index++) {
+      changeOwner(unrelated, "owner" + index % 2);
+    }
+    assertThat(scenario.getStatStatus(TOP)).isEqualTo(Status.NOT_FOUND);
   }
 
   private boolean hasRootWatchId() {

@@ -19,6 +19,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,17 +89,31 @@ class TimeRepairScenarioTest {
 
   @Test
   void namenodeThatSurvivesARepairExitsAndDoesNotUndoIt() {
-    assertRepairHolds(0);
+    assertRepairHolds(0, () -> {});
   }
 
   @Test
   void namenodeThatIsPausedDuringARepairDoesNotUndoIt() {
-    assertRepairHolds(5 * Scheduler.SECOND);
+    assertRepairHolds(5 * Scheduler.SECOND, () -> {});
   }
 
-  private void assertRepairHolds(long pauseNanos) {
+  @Test
+  @ExpectedFailure("it takes the repaired store's time epoch for that of its start")
+  void namenodeThatIsPausedBeforeItsFirstStoreReadDoesNotUndoARepair() {
+    assertRepairHolds(
+        5 * Scheduler.SECOND,
+        () -> {
+          List<SimulatedProcess> earlier = List.copyOf(scenario.cluster.getNamenodes());
+          earlier.getFirst().crash();
+          scenario.waitUntil(() -> !earlier.containsAll(scenario.cluster.getNamenodes()));
+          scenario.scheduler.runFor(200 * Scheduler.MILLISECOND);
+        });
+  }
+
+  private void assertRepairHolds(long pauseNanos, Runnable beforeRepair) {
     advanceFleetTime(YEAR_MICROS);
     runSuccessfully(scenario.first, createFile(FILE));
+    beforeRepair.run();
     List<SimulatedProcess> stopped = new ArrayList<>(scenario.cluster.getNamenodes());
     SimulatedProcess survivor = stopped.removeLast();
 
