@@ -6,6 +6,8 @@
 
 **Fix.** It rereads `store.addresses` before each start. If the file is unusable, the previous value stays.
 
-**Cost.** Two small reads for each start.
+**A gap in that fix**, found by its tester with `spare-keeps-replaced-store-addresses`: a suspended spare resumed with the old addresses, took all partitions and served none. The invoker now also rereads before a resumption, and a change ends all suspended spares, also across its own restart.
 
-**Test.** The last step of `ClusterCommandIT.failedRestartsLeaveNoProcessAndKeepData`.
+**Cost.** A small read for each start and resumption. The first instance after a change starts cold.
+
+**Tests.** `InvokerTest.spareWithOldStoreAddressesIsNotResumed` fails with the reread removed. The last step of `ClusterCommandIT.failedRestartsLeaveNoProcessAndKeepData` covers the command.

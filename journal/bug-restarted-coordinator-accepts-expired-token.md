@@ -14,6 +14,6 @@
 
 **After a start of all servers** two disagreeing clocks give no evidence. Until a majority of clocks has agreed once, a coordinator's grants carry the distance to the faster clock as a margin. A token that expires within it is neither accepted nor refused. So one clock that is far ahead now stops the holders of tokens until the third coordinator answers or the clock is corrected; that case cannot be told from one that is far behind. `wrongClockDecidesOnNoTokenAfterAStartOfAllServersButOneCoordinator` and `AuthenticationTest.judgesOnlyTheTokensOnWhichTwoClocksAgree` fail without the margin.
 
-**A regression of that margin**, found by the tester of the fleet's fixes: a restart forgot that the clocks had agreed, so restarting both running coordinators blocked all tokens although the namenodes knew the median. Heartbeats and renewals now carry that fact with their lower bound. `restartsOfBothRunningCoordinatorsDelayNoToken` failed before.
+**A regression of that margin**, found by the tester of the fleet's fixes with `restarted-coordinators-block-valid-tokens`: a restart forgot that the clocks had agreed, so restarting both running coordinators blocked all tokens although the namenodes knew the median. Heartbeats and renewals now carry that fact with their lower bound. `restartsOfBothRunningCoordinatorsDelayNoToken` failed before. The script passed 1 of 1 runs.
 
 **Tests.** Seen failing before: `OutlyingClockScenarioTest.coordinatorThatRestartsWithASlowClockRevivesNoToken` (three coordinators, and a sole one), `fastClockIsIgnoredWhileAnotherCoordinatorIsDown`, `fastClockOfALoneCoordinatorAccumulatesNoLead`, and `AuthenticationTest.serverWithoutAMedianClockNeitherAcceptsNorRefusesAToken`. Each script passed 3 of 3 runs.

@@ -113,6 +113,7 @@ final class InstanceProcesses {
 
   /** {@code exitCallback} runs on another thread, once the process can never run again. */
   void startProcess(StartRequest request, Runnable exitCallback) throws IOException {
+    updateSettings();
     long instanceId = request.getInstanceId();
     int port =
         ports.findFreePort(
@@ -142,6 +143,15 @@ final class InstanceProcesses {
         port);
   }
 
+  /** A running instance follows the store's membership, but a suspended one cannot. */
+  private void updateSettings() throws IOException {
+    if (command.updateSettings()) {
+      for (long instanceId : suspendedBytes.keySet()) {
+        signalProcess(instanceId, InstanceSignal.KILL);
+      }
+    }
+  }
+
   /** Returns false if {@code instanceId} is not a running process of this invoker. */
   boolean signalProcess(long instanceId, InstanceSignal signal) throws IOException {
     Entry entry = entries.get(instanceId);
@@ -160,6 +170,7 @@ final class InstanceProcesses {
         yield signalProcess(instanceId, InstanceSignal.STOP);
       }
       case RESUME -> {
+        updateSettings();
         boolean delivered = signalProcess(instanceId, InstanceSignal.CONT);
         exits.setPolled(entry.pid, true);
         suspendedBytes.remove(instanceId);

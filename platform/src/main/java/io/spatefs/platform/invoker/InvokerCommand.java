@@ -1,7 +1,6 @@
 package io.spatefs.platform.invoker;
 
 import io.spatefs.protocol.config.ConfigOptions;
-import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.PrivateFiles;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,41 +40,19 @@ public final class InvokerCommand implements Callable<Integer> {
     Path configFile =
         PrivateFiles.createDirectory(directory).toAbsolutePath().resolve("namenode.properties");
     restrictExistingFiles(settings);
+    NamenodeConfig namenodeConfig = new NamenodeConfig(configFile, settings, config::loadSettings);
     NamenodeCommand command =
-        new NamenodeCommand(settings, configFile, NettyRuntime.mayUseTls(settings, address));
+        new NamenodeCommand(
+            settings, configFile, namenodeConfig, NettyRuntime.mayUseTls(settings, address));
     try (NettyRuntime runtime = NettyRuntime.createServer(settings);
-        Invoker invoker =
-            new Invoker(
-                runtime,
-                runtime,
-                settings,
-                address,
-                directory,
-                (request, instanceAddress) -> {
-                  updateStoreAddresses(settings, configFile);
-                  return command.buildArguments(request, instanceAddress);
-                })) {
-      // A copy, because it includes the --set overrides.
-      settings.store(configFile);
+        Invoker invoker = new Invoker(runtime, runtime, settings, address, directory, command)) {
+      namenodeConfig.write();
       runtime.runAndWait(invoker::start);
       command.startTraining();
       Runtime.getRuntime().addShutdownHook(new Thread(invoker::close));
       Thread.currentThread().join();
     }
     return 0;
-  }
-
-  /** The store's nodes may all have been replaced since this process read its configuration. */
-  private void updateStoreAddresses(Settings settings, Path namenodeConfigFile) {
-    try {
-      String addresses = config.loadSettings().getString(Setting.STORE_ADDRESSES);
-      if (!addresses.equals(Settings.load(namenodeConfigFile).getString(Setting.STORE_ADDRESSES))) {
-        settings.with(Setting.STORE_ADDRESSES, addresses).store(namenodeConfigFile);
-      }
-    } catch (ConfigurationException | IOException e) {
-      LoggerFactory.getLogger(InvokerCommand.class)
-          .warn("Keeping the previous store.addresses: {}", e.getMessage());
-    }
   }
 
   /** Version 0.1.0 left these readable. Their directories may hold other programs' files. */

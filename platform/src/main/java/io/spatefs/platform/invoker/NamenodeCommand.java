@@ -5,6 +5,7 @@ import io.spatefs.protocol.config.ConfigurationException;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.StartRequest;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,11 +27,13 @@ final class NamenodeCommand implements InstanceCommand {
   private static final String NO_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
   private final Path configFile;
+  private final NamenodeConfig config;
   private final boolean trainingEnabled;
   private final List<String> jvmCommand = new ArrayList<>();
   private final Optional<AotCache> aotCache;
 
-  NamenodeCommand(Settings settings, Path configFile, boolean usesTls) {
+  NamenodeCommand(Settings settings, Path configFile, NamenodeConfig config, boolean usesTls) {
+    this.config = config;
     this.configFile = configFile;
     String classPath = System.getProperty("java.class.path");
     jvmCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -134,6 +137,11 @@ final class NamenodeCommand implements InstanceCommand {
   /** Creates the AOT cache in the background. Instances start without it until it exists. */
   void startTraining() {
     aotCache.ifPresent(AotCache::startTraining);
+  }
+
+  @Override
+  public boolean updateSettings() throws IOException {
+    return config.update();
   }
 
   @Override

@@ -17,9 +17,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -179,6 +181,53 @@ class InvokerTest {
     assertThat(signalInstance(1, InstanceSignal.RESUME)).isTrue();
     waitUntil(() -> pool.listInstances().stream().noneMatch(InstanceProcess::getSuspended));
     assertThat(statusFile).content().doesNotContain("(stopped)");
+  }
+
+  @ParameterizedTest(name = "invokerRestarts={0}")
+  @ValueSource(booleans = {false, true})
+  void spareWithOldStoreAddressesIsNotResumed(boolean invokerRestarts) throws Exception {
+    Path instanceDirectory = Files.createDirectory(directory.resolve("instances"));
+    Path file = instanceDirectory.resolve("namenode.properties");
+    Settings oldSettings = settings.with(Setting.STORE_ADDRESSES, "old:1");
+    AtomicReference<Settings> current = new AtomicReference<>(oldSettings);
+    var config = new AtomicReference<>(new NamenodeConfig(file, oldSettings, current::get));
+    config.get().write();
+    var processes =
+        new InstanceProcesses(
+            instanceDirectory,
+            new PortRange(settings, getInvokerAddress()),
+            new InstanceCommand() {
+              @Override
+              public List<String> buildArguments(StartRequest request, String address) {
+                return SLEEP.buildArguments(request, address);
+              }
+
+              @Override
+              public boolean updateSettings() throws IOException {
+                return config.get().update();
+              }
+            });
+    try {
+      for (long id = 1; id <= 2; id++) {
+        processes.startProcess(StartRequest.newBuilder().setInstanceId(id).build(), () -> {});
+        started.add(ProcessHandle.of(processes.listProcesses().getLast().getPid()).orElseThrow());
+        processes.signalProcess(id, InstanceSignal.SUSPEND);
+      }
+      assertThat(processes.signalProcess(1, InstanceSignal.RESUME)).isTrue();
+      current.set(settings.with(Setting.STORE_ADDRESSES, "new:1"));
+      if (invokerRestarts) {
+        config.set(new NamenodeConfig(file, current.get(), current::get));
+        config.get().write();
+      }
+
+      processes.signalProcess(2, InstanceSignal.RESUME);
+
+      assertThat(started.getLast().onExit()).succeedsWithin(Duration.ofSeconds(10));
+      assertThat(started.getFirst().isAlive()).isTrue();
+      assertThat(Settings.load(file).getString(Setting.STORE_ADDRESSES)).isEqualTo("new:1");
+    } finally {
+      processes.close();
+    }
   }
 
   @Test
