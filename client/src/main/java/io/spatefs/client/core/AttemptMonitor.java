@@ -14,7 +14,11 @@ final class AttemptMonitor {
    */
   private static final long REROUTE_SILENCE_NANOS = 50_000_000;
 
-  private record UnansweredAttempt(Link link, long callId) {}
+  private record UnansweredAttempt(Link link, long callId) {
+    boolean isDiscarded() {
+      return link.hasDiscarded(callId);
+    }
+  }
 
   private final ClientCore core;
   private final Router router;
@@ -82,8 +86,18 @@ final class AttemptMonitor {
    * An attempt under the current id, other than the one in flight, may have executed or still can.
    */
   boolean isInDoubt() {
-    unansweredAttempts.removeIf(attempt -> attempt.link.hasDiscarded(attempt.callId));
-    return inDoubt || !unansweredAttempts.isEmpty();
+    return inDoubt || unansweredAttempts.stream().anyMatch(attempt -> !attempt.isDiscarded());
+  }
+
+  /** Must be called when the current id is no longer used. */
+  void forgetAttempts() {
+    unansweredAttempts.forEach(attempt -> attempt.link.unwatchAttempt(attempt.callId));
+    unansweredAttempts.clear();
+  }
+
+  boolean isLateReplyExpected() {
+    return unansweredAttempts.stream()
+        .anyMatch(attempt -> attempt.link.isClosing() && !attempt.isDiscarded());
   }
 
   /** Discards the attempts that wait for a handshake, and with them those of other calls. */
@@ -115,7 +129,7 @@ final class AttemptMonitor {
   void restart(int partition, boolean inDoubt, String reason) {
     this.partition = partition;
     this.inDoubt = inDoubt;
-    unansweredAttempts.clear();
+    forgetAttempts();
     failedLink = null;
     lastFailure = reason;
   }
@@ -241,7 +255,8 @@ final class AttemptMonitor {
 
   /** Ends the attempt in flight, if any, without its reply. */
   void abandonAttempt() {
-    if (link != null && !inDoubt) {
+    if (link != null && !inDoubt && !link.hasDiscarded(callId)) {
+      link.watchAttempt(callId);
       unansweredAttempts.add(new UnansweredAttempt(link, callId));
     }
     endAttempt(false);

@@ -248,7 +248,7 @@ public final class Call {
   }
 
   boolean isReplyExpected() {
-    return attempts.isReplyExpected();
+    return attempts.isReplyExpected() || attempts.isLateReplyExpected();
   }
 
   /** Ends the call with {@code status} if it certainly had no effect, else as unknown. */
@@ -265,6 +265,7 @@ public final class Call {
 
   private void complete(ClientReply reply) {
     core.removeCall(callId);
+    attempts.forgetAttempts();
     callId = 0;
     if (timeQuery != null) {
       timeQuery.abandon(Status.UNAVAILABLE, "the mutation has ended");

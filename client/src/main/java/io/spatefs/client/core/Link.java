@@ -4,6 +4,9 @@ import io.spatefs.protocol.runtime.Connection;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.RoutingRequest;
+import io.spatefs.protocol.wire.Status;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a server, and what is known about that server's health. */
@@ -25,6 +28,9 @@ final class Link implements Network.Handler {
 
   /** The server has announced that it ignores the calls from this id on. */
   private long firstIgnoredCallId = Long.MAX_VALUE;
+
+  /** Whether a late refusal has arrived, by the id of each attempt that a call has given up. */
+  private final Map<Long, Boolean> abandonedAttempts = new HashMap<>();
 
   private boolean answered;
   private boolean suspect;
@@ -58,10 +64,26 @@ final class Link implements Network.Handler {
 
   void closeWhenIdle() {
     draining = true;
-    if (pendingCallCount == 0 && !closed) {
+    if (pendingCallCount == 0
+        && !closed
+        && !(isClosing() && abandonedAttempts.containsValue(false))) {
       closed = true;
       connection.close();
     }
+  }
+
+  /** Lets {@link #hasDiscarded} count a late refusal of {@code callId}, until it is unwatched. */
+  void watchAttempt(long callId) {
+    abandonedAttempts.put(callId, false);
+  }
+
+  void unwatchAttempt(long callId) {
+    abandonedAttempts.remove(callId);
+  }
+
+  /** Returns whether the server has announced its close, and still answers earlier calls. */
+  boolean isClosing() {
+    return !closed && firstIgnoredCallId != Long.MAX_VALUE;
   }
 
   /** Closes the link if no request has left yet, so that none ever does. */
@@ -75,6 +97,7 @@ final class Link implements Network.Handler {
   /** Returns whether the request with {@code callId} has not been executed, and never will be. */
   boolean hasDiscarded(long callId) {
     return callId >= firstIgnoredCallId
+        || abandonedAttempts.getOrDefault(callId, false)
         || (closed && (!connection.isAuthenticated() || getRefusal() != null));
   }
 
@@ -135,6 +158,10 @@ final class Link implements Network.Handler {
       closeWhenIdle();
       core.expediteCheck();
       return;
+    }
+    if (!abandonedAttempts.isEmpty()
+        && envelope.getClientReply().getStatus() == Status.OVERLOADED) {
+      abandonedAttempts.replace(envelope.getReplyTo(), true);
     }
     lastActivityNanos = core.loop.getMonotonicNanos();
     answered = true;

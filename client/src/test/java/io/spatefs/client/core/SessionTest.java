@@ -425,6 +425,27 @@ class SessionTest {
     assertThat(outcomes).containsExactly(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "OVERLOADED, PERMISSION_DENIED",
+    "UNAVAILABLE, OUTCOME_UNKNOWN",
+    "OK, OUTCOME_UNKNOWN"
+  })
+  void onlyALateRefusalEndsTheDoubtAboutATimedOutAttempt(Status lateStatus, Status expected) {
+    Session session = openConnectedSession(ClientMode.DIRECT);
+    cluster.script = attempt -> {};
+    createFile(session);
+    while (cluster.attempts.size() < 2) {
+      cluster.advanceMillis(1);
+    }
+    cluster.expireToken();
+    getLastAttempt().reply(Status.OVERLOADED);
+    cluster.advanceMillis(300);
+    cluster.attempts.get(0).reply(lateStatus);
+    cluster.advanceMillis(5_000);
+    assertThat(outcomes).containsExactly(expected);
+  }
+
   @Test
   void mkdirsRestartsIfItsAncestorIsDeleted() {
     Iterator<ClientReply.Builder> replies =
