@@ -10,4 +10,4 @@
 
 **Cost.** A namenode whose read of the secret file hangs serves no token. A step of the median delays requests by up to 1 s.
 
-**Tests.** Both cases of `AuthenticationTest.tokenThatIsRevokedDuringAPauseIsInvalidAtItsEnd`, seen failing before.
+**Tests.** Both cases of `AuthenticationTest.tokenThatIsRevokedDuringAPauseIsInvalidAtItsEnd`, seen failing before. On a real cluster, four creates that waited at stopped namenodes were not accepted; that was not run without the fix.

@@ -23,6 +23,9 @@
 | A read-only handle takes an exclusive `fcntl` lock through the API | Read: locks are advisory, and `flock` gives a reader the same. No data depends on it |
 | The collector exits on an unchecked exception | Read: true. It deletes nothing then, and the status shows the backlog |
 | Starts that take over 20 s are killed in a loop | Read: only while no process may be added. No answer depends on it. Not changed |
+| A client with a revoked token gets unknown outcomes once its namenodes are killed | Since [the fix](bug-expired-token-gives-unknown-outcome.md), it was refused within 1 s in 2 of 2 runs |
+| A coordinator without invokers is the assigner for 5 s after a failover | Read: possible while no peer is eligible. It then yields |
+| The training of spares fails under load or faults | Not reproduced or traced. By the code it is then only cold; clusters share the recording under a file lock |
 | The chaos controller ignores an undelivered wake-up | Read: the assigner ends that instance after a minute |
 
 ## Checks that had been loosened
