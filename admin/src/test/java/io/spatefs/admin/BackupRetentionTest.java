@@ -8,11 +8,16 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.security.ClusterSecret;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.ExtentPage;
+import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PinSet;
 import io.spatefs.protocol.wire.Table;
@@ -133,6 +138,42 @@ class BackupRetentionTest {
     source = new TestStore(earlier, addresses);
     assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
         .hasMessageContaining("lacks writes");
+  }
+
+  @Test
+  void lostExtentIsNamedAndStaysAnErrorAfterARestore() throws Exception {
+    source.runCommand(
+        new ImportCommand(), "--bulk", "--tree", directory.resolve("tree"), "/adopted");
+    EntryRow top = Objects.requireNonNull(source.readNamespace().get("/adopted"));
+    EntryRow.Builder file =
+        Objects.requireNonNull(source.readNamespace().get("/adopted/file")).toBuilder();
+    List<Extent> children = List.of(ExtentMap.slice(file.getContent().getExtents(0), 0, 2));
+    PageReference page =
+        PageReference.newBuilder()
+            .setPartition(top.getChildPartition())
+            .setKey(ByteString.copyFrom(new byte[16]))
+            .build();
+    // The preview appended the lost extent to the reference of the previous page.
+    file.getContentBuilder()
+        .setExtents(0, ExtentPages.createParent(children, page).toBuilder().setLength(5));
+    try (StoreAdmin admin = new StoreAdmin(source.loadSettings());
+        PartitionLoader loader = PartitionLoader.open(admin, top.getChildPartition())) {
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodeEntryKey(top.getId(), "file".getBytes(StandardCharsets.UTF_8)),
+          file.build().toByteString());
+      loader.addRow(
+          Table.NAMESPACE,
+          RecordKeys.encodePageKey(page.getKey()),
+          ExtentPage.newBuilder().addAllExtents(children).build().toByteString());
+      loader.commitHeader(loader.getHeader());
+    }
+    String problem = "/adopted/file: the extent of the bytes [2, 5) is lost";
+    assertThat(source.runCommand(1, new BackupCommand(), backup)).contains(problem);
+    try (TestStore target = new TestStore(directory.resolve("target"))) {
+      assertThat(target.runCommand(1, new RestoreCommand(), backup)).contains(problem);
+      assertThatThrownBy(() -> target.readFile("/adopted/file")).hasMessageContaining("offset 2");
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StoredEntry;
 import io.spatefs.admin.content.UnreadableFiles;
+import io.spatefs.admin.fsck.FileCheck;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.wire.Mutation;
@@ -78,7 +79,7 @@ record Generation(Path directory, Manifest manifest) {
     LongAdder sizeOnlyCount = new LongAdder();
     try (UnreadableFiles unreadable = new UnreadableFiles();
         PageIndex pages = new PageIndex(this, threadCount)) {
-      var scanner = new FileScanner(threadCount, pages, task, unreadable::addFiles);
+      var scanner = new FileScanner(threadCount, pages, new FileCheck(task), unreadable::addFiles);
       readPartitions(
           threadCount,
           (_, _, rows) -> {

@@ -12,6 +12,7 @@ import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -19,6 +20,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.store.PartitionLoader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -121,11 +123,12 @@ final class SourceReplacements implements AutoCloseable {
   private @Nullable FileContent replaceSource(EntryRow file, StoredContents.PageLoader savedPages) {
     FileContent content = file.getContent();
     List<Extent> saved = new ArrayList<>();
+    List<Extent> lost = new ArrayList<>();
     List<Extent> detached = new ArrayList<>();
     ExtentMap counts = new ExtentMap(List.of());
     try {
       StoredContents.visitExtents(content.getReferenceCountsList(), savedPages, counts::put);
-      StoredContents.visitExtents(content.getExtentsList(), savedPages, saved::add);
+      flattenExtents(content.getExtentsList(), savedPages, saved, lost);
       StoredContents.visitExtents(content.getDetachedPagesList(), savedPages, detached::add);
     } catch (IOException _) {
       // A file that lacks a page stays as it is, for fsck to report.
@@ -144,6 +147,8 @@ final class SourceReplacements implements AutoCloseable {
     }
     List<Extent> extents =
         replaceExtents(saved, Messages.parse(ExtentPage.parser(), row).getExtentsList());
+    extents.addAll(lost);
+    extents.sort(Comparator.comparingLong(Extent::getFileOffset));
     // A count that disagrees with the saved extents stays, so that fsck still reports the damage.
     for (Extent item : countReferences(saved, detached)) {
       if (item.equals(counts.findNext(item.getFileOffset()))) {
@@ -156,6 +161,36 @@ final class SourceReplacements implements AutoCloseable {
         .addAllExtents(extents)
         .clearReferenceCounts()
         .addAllReferenceCounts(counts.toList())
+        .build();
+  }
+
+  /** Adds to {@code lost} each range by which a reference is longer than its page. */
+  private static void flattenExtents(
+      List<Extent> level, StoredContents.PageLoader pages, List<Extent> saved, List<Extent> lost)
+      throws IOException {
+    for (Extent extent : level) {
+      if (!extent.hasPage()) {
+        saved.add(extent);
+        continue;
+      }
+      List<Extent> children = pages.loadPage(extent.getPage()).getExtentsList();
+      flattenExtents(children, pages, saved, lost);
+      long childrenEnd = ExtentMap.getEnd(children.getLast());
+      if (childrenEnd < ExtentMap.getEnd(extent)) {
+        lost.add(createMissingExtent(childrenEnd, ExtentMap.getEnd(extent) - childrenEnd));
+      }
+    }
+  }
+
+  /** Names a blob that does not exist, so that a read fails where a hole would give zeros. */
+  private static Extent createMissingExtent(long offset, long length) {
+    ByteString key = encodeId(offset).concat(encodeId(length));
+    return Extent.newBuilder()
+        .setFileOffset(offset)
+        .setLength(length)
+        .setBlobKey(key)
+        .setSeal(
+            BlobSeal.newBuilder().setLength(length).setSecret(key).setChecksum(key.concat(key)))
         .build();
   }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Checks that a file's tree has lost no extent, and runs {@code storageCheck} on its blobs and
  * sources. See journal/lost-adopted-extents.md.
  */
-record FileCheck(FileScanner.StorageTask storageCheck) implements FileScanner.StorageTask {
+public record FileCheck(FileScanner.StorageTask storageCheck) implements FileScanner.StorageTask {
   @Override
   public void processStorage(long fileId, List<Extent> extents) throws IOException {
     storageCheck.processStorage(fileId, extents);
