@@ -26,5 +26,5 @@ A claim is a commit, so a namenode that dies meanwhile has no successor, as that
 The manual requires that such a standby is promoted only after the primary has stopped. A cut does not wait for a stopped standby, which would prevent backups when they matter most.
 It can be outdated only if the promoted host refuses the node that takes it, and accepts another.
 
-**Tests.** In `PostgresFailoverTest`, these failed before the fix with an acknowledged commit: `deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted`, `promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits` and `standbyWithAnOutdatedControlFileStopsCommitsInItsPromotion`.
+**Tests.** `postgres-unlisted-promotion-loses-commits` passes on a real cluster. In `PostgresFailoverTest`, these failed before the fix with an acknowledged commit: `deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted`, `promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits` and `standbyWithAnOutdatedControlFileStopsCommitsInItsPromotion`.
 `standbyThatStopsReceivingStopsCommits` had expected commits to resume when the standby stopped, and now expects that only after its removal.

@@ -15,7 +15,7 @@
   No bug; `RestoreFenceIT` now covers it.
 - **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** Open, because only id counters are compared; `refusesARolledBackStoreThatLacksOnlyAChmod` is the expected failure.
   Apart from a salvage, that needs old copies of a majority of disks, or an old PostgreSQL database. Any counter or time in the headers catches up once that store is written to.
-- **`LiveRows` on a deposed primary.** On a real cluster with a writable deposed primary first in the URL, a bulk import resolved its destination on the promoted
+- **`LiveRows` on a deposed primary.** In `postgres-bulk-import-reads-deposed-primary`, with a writable deposed primary first in the URL, a bulk import resolved its destination on the promoted
   server. Its claims precede its reads, and fail on a deposed primary.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
   tested](bug-postgres-server-settings-stall-commits.md).
