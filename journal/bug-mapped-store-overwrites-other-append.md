@@ -8,7 +8,7 @@
 
 **Fix.** `O_SYNC` appenders are direct. For those that stay cached, `CachedAppends` omits the last append's bytes from writebacks until they are read or written again. A writeback can also precede the WRITE, and cannot wait for it, because the kernel sends the WRITE only after the page's writeback. The mount therefore remembers what such stores have overwritten, and restores it when an append with the same bytes and offset arrives.
 
-**Failed attempt.** At first only a READ ended that, but a write of a whole page makes it valid too, and later stores of the append's bytes were lost (the tester of the mount's fixes).
+**Failed attempt.** At first only a READ ended that, but a write of a whole page makes it valid too, and later stores of the append's bytes were lost (the tester of the mount's fixes, `mapped-store-equal-to-last-append-is-lost`).
 
 **What remains.** In that order the wrong bytes can be visible until the next publication, and stay if it is the first append since `fcntl` set the flag. No test forces that order.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** Looking up every working directory, as the reviewer's prototype did: by its source, the kernel drops a name whose lookup is denied, and the mount's root is often `nobody`.
 
-**Second fix.** A directory that a process holds keeps its kernel entry, and a `rename` itself holds the lock that `__d_unalias` needs to move that. If [the caller's arguments](mount-call-arguments.md) show that a lookup is for the last name of a rename, the reply has a new node id, which the next lookup replaces. A parent in the path can have the same name, which gave `ESTALE` (the tester of the mount's fixes), so after a lookup below such a node the kernel's repetition gets the real id. The old name of a working directory is no longer dropped, which had made `getcwd` fail until the reply.
+**Second fix.** A directory that a process holds keeps its kernel entry, and a `rename` itself holds the lock that `__d_unalias` needs to move that. If [the caller's arguments](mount-call-arguments.md) show that a lookup is for the last name of a rename, the reply has a new node id, which the next lookup replaces. A parent in the path can have the same name, which gave `ESTALE` (the tester of the mount's fixes, `rename-below-alias-gives-estale`), so after a lookup below such a node the kernel's repetition gets the real id. A successful rename ends that (`rename-after-alias-traversal-gives-estale`). The old name of a working directory is no longer dropped, which had made `getcwd` fail until the reply.
 
 **What remains.** The `ESTALE` of a caller that cannot be traced. A lookup of the old name makes the kernel drop it, so `getcwd` then fails for up to a second.
 

@@ -20,7 +20,7 @@
 | Overwriting a deleted open file grows its blob | Not tried. |
 | `getcwd` gives `ENOENT` while a moved directory is looked up | [Fixed](bug-moved-directory-gives-estale.md). |
 | A mapping gets `SIGBUS` after a missed remote rename | Real by the code, not run, and kept. The mount cannot find the file, which others may have changed. Its reads give `ESTALE`, of which `SIGBUS` is the form in a page fault. Serving the old pages [lost committed rows](bug-lock-reads-stale-file-after-missed-rename.md). |
-| `mount_tools.py` came near its timeout | No hang: each system call costs two requests for each name of its path, and at a load average of 60 a request took 5 ms, so the script took over 100 s. Its independent tools now run concurrently, git copies no templates, and a command's timeout is 6 minutes. |
+| `mount_tools.py` came near its timeout | No hang: each system call costs two requests for each name of its path, and at a load average of 60 a request took 5 ms, so the script took over 100 s. Its independent tools now run concurrently, and git copies no templates. It still took 143 s, of the 180 s allowed, beside four other test runs on six cores, and once timed out there. |
 
 Two bugs cannot be fixed, and `known_bugs.py` shows each. `fuse_dir_operations` has no `flock`, so the kernel locks a directory without a request. And the reply to a WRITE has only a count, which the kernel adds to the offset that it chose before the request, so the offset after an append omits other mounts' appends.
 

@@ -2,16 +2,19 @@
 
 The mount's open bugs. MountIT runs each test alone, and expects it to fail."""
 
+import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import subprocess
+import tempfile
 import time
 
 from mount_appends import MEBIBYTE, RWF_NOAPPEND
 from mount_fixture import ROOT, run_tests
-from mount_page_cache import disable_readahead, map_shared, repeat_in_background
+from mount_page_cache import disable_readahead, libc, map_shared, repeat_in_background
 from mount_races import follow_appends_of_two_mounts
 from special_mounts import ThirdMountTest
 
@@ -43,6 +46,17 @@ class KnownBugTest(ThirdMountTest):
                     os.preadv(source, [mapping], 0)
             self.assertEqual((directory / "output").read_bytes().count(row), 1)
         appender = self.open_file(path, os.O_WRONLY | os.O_APPEND)
+        with self.subTest("large synchronous append"):
+            os.ftruncate(appender, 0)
+            sizes = {0}
+            with repeat_in_background(lambda: sizes.add(self.file.stat().st_size)):
+                os.pwritev(appender, [b"a" * 4 * MEBIBYTE], 0, os.RWF_DSYNC)
+            self.assertLessEqual(sizes, {0, 4 * MEBIBYTE})
+
+    def test_arguments_of_untraceable_process(self):
+        directory = self.start_mount_in_pid_namespace()
+        path = directory / "f"
+        appender = self.open_file(path, os.O_WRONLY | os.O_APPEND)
         with self.subTest("RWF_NOAPPEND"):
             os.pwritev(appender, [b"new"], 0, RWF_NOAPPEND)
             self.assertEqual(path.read_bytes(), b"new bytes")
@@ -51,18 +65,30 @@ class KnownBugTest(ThirdMountTest):
             for descriptor in [self.open_file(name, os.O_WRONLY) for name in (self.file, path)]:
                 os.pwritev(descriptor, [b"!"], 0, os.RWF_APPEND | os.RWF_DSYNC)
             self.assertEqual(path.read_bytes(), b"!!")
-        with self.subTest("large synchronous append"):
-            os.ftruncate(appender, 0)
-            sizes = {0}
-            with repeat_in_background(lambda: sizes.add(self.file.stat().st_size)):
-                os.pwritev(appender, [b"a" * 4 * MEBIBYTE], 0, os.RWF_DSYNC)
-            self.assertLessEqual(sizes, {0, 4 * MEBIBYTE})
         with self.subTest("rename of a held directory"):
             for name in "work/task", "done":
                 (directory / name).mkdir(parents=True)
             self.open_file(directory / "work/task", os.O_RDONLY)
             (self.first / "work/task").rename(self.first / "done/task")
             (directory / "done/task").rename(directory / "task")
+
+    def test_direct_read_of_local_file_into_mapping(self):
+        row = os.urandom(MEBIBYTE)
+        local = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))
+        local.write(row)
+        source, output = self.open_file(local.name, os.O_RDONLY | os.O_DIRECT), self.open_file(self.file, os.O_RDWR)
+        os.ftruncate(output, MEBIBYTE)
+        with map_shared(output, MEBIBYTE) as mapping:
+            disable_readahead(mapping)
+            with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
+                os.preadv(source, [mapping], 0)
+        self.assertEqual(self.file.read_bytes().count(row), 1)
+
+    def test_synchronous_append_of_partly_inaccessible_buffer(self):
+        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND | os.O_TRUNC | os.O_SYNC)
+        record = mmap.mmap(-1, 2 * MEBIBYTE)
+        libc.mprotect(ctypes.byref(ctypes.c_char.from_buffer(record, MEBIBYTE)), MEBIBYTE, 0)
+        self.assertEqual(os.write(appender, record), (self.second / "f").stat().st_size)
 
     def test_stale_pages_without_service(self):
         directory = self.start_mount(self.issue_mount_token("--superuser", "--lifetime=10s"))
@@ -76,13 +102,19 @@ class KnownBugTest(ThirdMountTest):
 
     def test_scope_of_lost_lock(self):
         directory = self.start_mount()
-        with open(directory / "lock", "w") as lock:
+        reader = self.open_file(directory / "f", os.O_RDWR)
+        with open(directory / "lock", "w") as lock, map_shared(reader, 3) as mapping:
             fcntl.flock(lock, fcntl.LOCK_EX)
             os.write(os.open(directory / "output", os.O_WRONLY | os.O_CREAT), b"!")
             self.mount.send_signal(signal.SIGSTOP)
             fcntl.flock(self.open_file(self.first / "lock", os.O_RDONLY), fcntl.LOCK_EX)
+            self.file.write_bytes(b"new bytes")
             self.mount.send_signal(signal.SIGCONT)
-        subprocess.run(["mkdir", directory / "unrelated"], check=True)
+            with self.subTest("the holder reads the next holder's bytes from the page cache"):
+                self.wait_until(lambda: bytes(mapping) == b"new")
+                self.assertRaises(OSError, os.pread, reader, 3, 0)
+        with self.subTest("an unrelated job fails"):
+            subprocess.run(["mkdir", directory / "unrelated"], check=True)
 
     def test_directory_flock(self):
         local, remote = self.open_on_both_mounts(".", os.O_RDONLY)

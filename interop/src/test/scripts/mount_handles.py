@@ -94,6 +94,16 @@ class HandleTest(MountTest):
         (self.first / "done/task/task").rename(self.first / "result")
         self.assertEqual(os.listdir(self.first / "done/task"), [])
 
+    def test_held_moved_directory_can_be_renamed_after_its_namesake(self):
+        require_tracing()
+        for name in "work/task", "done":
+            (self.first / name).mkdir(parents=True)
+        (self.first / "work/task/task").touch()
+        self.open_descriptor(self.first / "work/task")
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task/task").rename(self.first / "result")
+        (self.first / "done/task").rename(self.first / "next")
+
     def test_getcwd_succeeds_during_lookup_of_new_name(self):
         self.enter_directory("0/a")
         for index in range(5):

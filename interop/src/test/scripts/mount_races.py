@@ -123,6 +123,10 @@ class RaceTest(PageCacheTest):
         writers = self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC)
         follow_appends_of_two_mounts(self, self.open_on_both_mounts() + self.open_on_both_mounts(), writers)
 
+    def test_earlier_reader_follows_synchronous_appends_of_two_mounts(self):
+        readers = self.open_on_both_mounts(flags=os.O_RDONLY) + self.open_on_both_mounts(flags=os.O_RDONLY)
+        follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND | os.O_SYNC))
+
     def test_reader_follows_appends_whose_flag_fcntl_has_set(self):
         readers = self.open_on_both_mounts(flags=os.O_RDONLY) + self.open_on_both_mounts(flags=os.O_RDONLY)
         follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts(flags=os.O_WRONLY))

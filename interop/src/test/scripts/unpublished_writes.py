@@ -178,14 +178,16 @@ class UnpublishedWritesTest(MountTest):
             self.assertEqual(self.file.read_bytes(), b"old bytes+")
             os.truncate(self.file, 9)
 
-    def test_full_disk_fails_descriptor_of_partial_synchronous_append(self):
+    def test_full_disk_delays_synchronous_append_of_several_requests(self):
+        # An error would make the kernel return the count of the first request.
+        script = "import os; print(flush=True); print(os.pwritev(2, [b'!'] * 300, 0, os.RWF_DSYNC))"
         with open(self.file, "ab", buffering=0) as log:
             with fill_disk():
-                # The count omits only the last request, whose publication fails.
-                self.assertEqual(os.pwritev(log.fileno(), [b"!"] * 300, 0, os.RWF_DSYNC), 256)
-            self.assert_errno(errno.ENOSPC, os.fsync, log)
-            self.assert_errno(errno.ENOSPC, log.close)
-        self.assertEqual(self.file.read_bytes(), b"old bytes")
+                writer = subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, stderr=log, bufsize=0)
+                writer.stdout.readline()
+                self.assertRaises(subprocess.TimeoutExpired, writer.wait, 1)
+            self.assertEqual(writer.communicate()[0], b"300\n")
+            self.assertEqual((self.second / "f").stat().st_size, 309)
 
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:

@@ -218,6 +218,10 @@ final class InodeTable {
   }
 
   synchronized void recordRename(FileSnapshot renamed, Link source, Link destination) {
+    // This call needs no repetition.
+    for (Link link : List.of(source, destination)) {
+      listLineage(link.parent()).forEach(parent -> traversedIds.remove(parent.getId()));
+    }
     Inode inode = inodes.get(renamed.attributes().getId());
     if (inode != null) {
       inode.linkVersion = ++version;

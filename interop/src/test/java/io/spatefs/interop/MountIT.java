@@ -159,7 +159,8 @@ class MountIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"directory_flock", "offset_after_append"})
+  @ValueSource(
+      strings = {"directory_flock", "offset_after_append", "rename_into_held_former_descendant"})
   @ExpectedFailure("the kernel decides these calls by what it knows of one mount")
   void coordinatesCallAcrossMounts(String testName) throws IOException {
     runKnownBug(testName);
@@ -170,7 +171,8 @@ class MountIT {
       strings = {
         "mapped_store_of_cached_value",
         "reader_of_fcntl_appends",
-        "rename_into_held_former_descendant"
+        "direct_read_of_local_file_into_mapping",
+        "synchronous_append_of_partly_inaccessible_buffer"
       })
   @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
   void matchesLocalFileSystem(String testName) throws IOException {
@@ -188,6 +190,14 @@ class MountIT {
   void failsExactlyTheAffectedCalls(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
     runKnownBug(testName);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "only the caller's arguments have the flags of a write and the names of a rename")
+  void servesCallerThatCannotBeTraced() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("arguments_of_untraceable_process");
   }
 
   @Test

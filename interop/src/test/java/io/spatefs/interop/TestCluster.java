@@ -28,7 +28,7 @@ public final class TestCluster {
   static final Path SCRIPTS = REPOSITORY.resolve("interop/src/test/scripts");
 
   static final String SPATE = REPOSITORY.resolve("bin/spate").toString();
-  private static final long COMMAND_TIMEOUT_MINUTES = 6;
+  private static final long COMMAND_TIMEOUT_MINUTES = 3;
   private static TestCluster shared;
 
   private final Path directory;

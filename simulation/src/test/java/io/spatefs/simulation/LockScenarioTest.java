@@ -91,7 +91,8 @@ class LockScenarioTest {
       waiting.getLockBuilder().setOwnerId(offset + 1L).setStart(offset).setEnd(offset);
       runLockRequest(scenario.second, LockRequests.setLock(handle, waiting));
     }
-    setLock(holderId, FileLock.Mode.UNLOCKED);
+    held.getLockBuilder().setMode(FileLock.Mode.UNLOCKED);
+    runLockRequest(scenario.second, LockRequests.setLock(handle, held));
     LockRequest.Builder repeated = createLock(holderId);
     repeated.getLockBuilder().setStart(1).setEnd(1);
 
