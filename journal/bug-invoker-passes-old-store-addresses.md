@@ -10,4 +10,4 @@
 
 **Cost.** A small read for each start and resumption. The first instance after a change starts cold.
 
-**Tests.** `InvokerTest.spareWithOldStoreAddressesIsNotResumed` fails with the reread removed. The last step of `ClusterCommandIT.failedRestartsLeaveNoProcessAndKeepData` covers the command.
+**Tests.** `InvokerTest.spareWithOldStoreAddressesIsNotResumed` fails with the reread removed. The last step of `ClusterCommandIT.failedRestartsLeaveNoProcessAndKeepData` covers the command. The script passed once; another run, on starved cores, timed out in its set-up.

@@ -12,7 +12,7 @@
 
 **Cost.** In a tie, a clock that runs slow is followed. Coordinators that cannot reach each other lose up to 5% of the time until they can.
 
-**After a start of all servers** two disagreeing clocks give no evidence. Until a majority of clocks has agreed once, a coordinator's grants carry the distance to the faster clock as a margin. A token that expires within it is neither accepted nor refused. So one clock that is far ahead now stops the holders of tokens until the third coordinator answers or the clock is corrected; that case cannot be told from one that is far behind. `wrongClockDecidesOnNoTokenAfterAStartOfAllServersButOneCoordinator` and `AuthenticationTest.judgesOnlyTheTokensOnWhichTwoClocksAgree` fail without the margin.
+**After a start of all servers** two disagreeing clocks give no evidence. Until a majority of clocks has agreed once, a coordinator's grants carry the distance to the faster clock as a margin. A token that expires within it is neither accepted nor refused. So one clock that is far ahead now stops the holders of tokens until the third coordinator answers or the clock is corrected; that case cannot be told from one that is far behind. `wrongClockDecidesOnNoTokenAfterAStartOfAllServersButOneCoordinator` and `AuthenticationTest.judgesOnlyTheTokensOnWhichTwoClocksAgree` fail without the margin. On a real cluster with two coordinators, an expired token waited, and was refused once the third ran.
 
 **A regression of that margin**, found by the tester of the fleet's fixes with `restarted-coordinators-block-valid-tokens`: a restart forgot that the clocks had agreed, so restarting both running coordinators blocked all tokens although the namenodes knew the median. Heartbeats and renewals now carry that fact with their lower bound. `restartsOfBothRunningCoordinatorsDelayNoToken` failed before. The script passed 1 of 1 runs.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One frame per connection and rotation.
 
-**Test.** `AuthenticationTest.closesConnectionToAServerThatHasOnlyARetiredKey`, which fails with the fix reverted.
+**Test.** `AuthenticationTest.closesConnectionToAServerThatHasOnlyARetiredKey`, which fails with the fix reverted. The script passed 1 of 1 runs.
