@@ -10,4 +10,4 @@
 
 **What remains.** If a mapping outlives the last descriptor, the kernel sends no FLUSH before the release.
 
-**Test.** `test_nonblocking_lock_waits_for_slow_release` failed before the fix. `LockScenarioTest.announcedReleaseLastsUntilLockIsSetAgain` covers the namenode.
+**Test.** `test_nonblocking_lock_waits_for_slow_release` failed before the fix. `LockScenarioTest.announcedReleaseLastsUntilLockIsSetAgain` covers the namenode, and fails with its earlier timeout.

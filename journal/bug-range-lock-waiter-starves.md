@@ -10,4 +10,4 @@
 
 **Cost.** Three commits a second for each reservation.
 
-**Test.** `LockScenarioTest.keepsFreeRangeForItsLongestWaiter`. As an expected failure it had released only the first byte, so no fix could pass it; it now releases both. `keepsFreeRangeFromHolderOfAnotherRange` covers the exemption.
+**Test.** `LockScenarioTest.keepsFreeRangeForItsLongestWaiter`. As an expected failure it had released only the first byte, so no fix could pass it; it now releases both. `keepsFreeRangeFromHolderOfAnotherRange` covers the exemption. Both fail with a limit of one reservation and the exemption restored.

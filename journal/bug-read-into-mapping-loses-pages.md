@@ -12,7 +12,7 @@
 
 **Cost.** While the mount has an `O_RDWR` descriptor, a direct read also reads the caller's table of mappings.
 
-**Failed attempt.** The fix first took a READ for a stacked file system as the caller's own (`read-of-erofs-image-overwrites-mapping`). It now checks the call's descriptor.
+**Failed attempt.** The fix first took a READ for a stacked file system as the caller's own (`read-of-erofs-image-overwrites-mapping`). It now checks the call's descriptor; that script was not rerun.
 
 **What remains.** Callers that cannot be traced, and direct reads from another file system, of which the mount gets no request (`known_bugs.py`). The fix is one more cause of their loss, if a traced read fills another part of the same page at the same time: the tester of the mount's fixes counted 99 wrong results in 1,350 such operations, against 1 in 5,671 with 453971e3. That is kept, because sparing partly filled pages would restore the loss for every program that reads unaligned rows from the mount alone.
 

@@ -12,7 +12,7 @@
 | An open file shows a false end when a refresh meets a GETATTR | Not reproduced in 491 reads of a byte that another mount had just synced, beside an `fstat` loop. |
 | `sendfile` returns zeros from a truncated log | None in 611,905 calls after [the fix](bug-truncated-log-reads-zeros.md). |
 | A large mapped array passes the limit of a publication's parts | Not run. It needs 4 million separate ranges between two publications, which are 500 ms apart. |
-| The frozen-lock case of `MountIT` hung twice | The cause was not found: the old mount passed it 24 of 24 times under load. Two possible causes are gone. The search for a lost lock's holders read every process's `/proc/PID/stat` under the session's monitor, which blocks during an `execve`. And an unchecked exception dropped an unlock for ever. |
+| The frozen-lock case of `MountIT` hung twice | The cause was not found: the old mount passed it 24 of 24 times under load. Two possible causes are gone. The search for a lost lock's holders read every process's `/proc/PID/stat` under the session's monitor, which blocks during an `execve`. And an unchecked exception dropped an unlock for ever. It passed both later runs. A new test did hang like it, because a child that it started during the pause closed an inherited descriptor of the paused mount; no such descriptor was found in this case. |
 | A lock request that does not wait gets `EAGAIN` after the holder's `close` | [Fixed](bug-nonblocking-lock-fails-after-close.md). |
 | With an expired token, a mutation gives `EIO` and not `EACCES` | [Fixed in the client](bug-expired-token-gives-unknown-outcome.md). The test requires `EACCES` again. |
 | With `--directory-cache-timeout`, a valid rename gave `EINVAL` | Real, and open. It needs no option: the destination is a descriptor or working directory that another client has just moved out of the source. The kernel finds the source among the destination's cached ancestors, and sends no RENAME. A destination that is named by its path is looked up, and works. `test_rename_into_held_former_descendant` is expected to fail. A new node id for the source would avoid the check, but the mount would have to locate every held directory in each lookup of a rename; that was not built. |
