@@ -1,5 +1,6 @@
 package io.spatefs.integration;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +9,6 @@ import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.client.content.FileContents;
 import io.spatefs.client.content.OpenFile;
-import io.spatefs.client.content.SourceOpener;
-import io.spatefs.gateway.Gateway;
 import io.spatefs.platform.local.ClusterOptions;
 import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
@@ -17,8 +16,6 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.LockSessionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -41,13 +38,7 @@ class RestoreFenceIT {
     try (LocalCluster cluster = FreshCluster.start("restore-fence", options);
         SpateClient survivor = SpateClient.connect(cluster.loadSettings());
         FileContents contents = new FileContents(survivor, cluster.loadSettings());
-        Gateway gateway =
-            new Gateway(
-                Settings.load(cluster.getClientConfig()),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                null,
-                "http",
-                _ -> SourceOpener.DIRECT)) {
+        GatewayProcess gateway = new GatewayProcess(cluster)) {
       OpenFile log = contents.create("/log", 0644, false);
       long sessionId =
           survivor
@@ -92,12 +83,29 @@ class RestoreFenceIT {
     }
   }
 
-  private static int fetchStatusCode(LocalCluster cluster, Gateway gateway, String path)
+  /** A gateway needs the JVM options of the launcher. */
+  private static final class GatewayProcess implements AutoCloseable {
+    private final Process process;
+    final String rootUrl;
+
+    GatewayProcess(LocalCluster cluster) throws IOException {
+      process =
+          Cli.buildCommand(cluster, "gateway", "--listen=127.0.0.1:0")
+              .redirectError(cluster.getDirectory().resolve("gateway.log").toFile())
+              .start();
+      rootUrl = requireNonNull(process.inputReader().readLine()).replace("serving ", "");
+    }
+
+    @Override
+    public void close() {
+      process.destroyForcibly();
+    }
+  }
+
+  private static int fetchStatusCode(LocalCluster cluster, GatewayProcess gateway, String path)
       throws IOException, InterruptedException {
     Path tokenFile = Settings.load(cluster.getClientConfig()).getPath(Setting.TOKEN_FILE);
-    URI uri =
-        URI.create(
-            "http://127.0.0.1:%d/webhdfs/v1%s?op=GETFILESTATUS".formatted(gateway.getPort(), path));
+    URI uri = URI.create(gateway.rootUrl + path + "?op=GETFILESTATUS");
     try (HttpClient http = HttpClient.newHttpClient()) {
       return http.send(
               HttpRequest.newBuilder(uri)
