@@ -107,7 +107,10 @@ public enum Setting {
       "namenode.split.rate",
       "500",
       "New names per second, over 4 s, at which a directory is split; 0 for never."),
-  MAX_PENDING_OPERATIONS("namenode.pending.max", "20000", "Bound of unanswered operations."),
+  MAX_PENDING_OPERATIONS(
+      "namenode.pending.max",
+      "20000",
+      "Unanswered operations at which a namenode refuses new mutations. For one that is 6 s old it is half as much again, and for reads twice as much."),
   MAX_CLIENT_CONNECTIONS("namenode.connections.max", "16000", "Bound of client connections."),
   STORE_READ_BUDGET(
       "namenode.store.reads.max", "200000", "No effect: the store paces its readers."),
