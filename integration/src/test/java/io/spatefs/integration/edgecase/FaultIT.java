@@ -194,7 +194,9 @@ class FaultIT extends NamespaceFixture {
     do {
       directory = root + "/a/" + index++;
       first.mkdirs(directory);
-    } while (findOwner(directory).equals(renamingNamenode));
+      // After a handoff, even a directory in the group of root would have another owner.
+    } while (first.stat(directory).getChildPartition() == first.stat(root).getChildPartition()
+        || findOwner(directory).equals(renamingNamenode));
     first.create(directory + "/f");
     ClientRequest stat = raw.assignId(Requests.stat(SpatePath.parse(directory + "/f")));
     assertThat(raw.sendUntilFinal(stat).getStatus()).isEqualTo(Status.OK);

@@ -120,7 +120,10 @@ public final class OperationExecutor {
       } else {
         Task<?> task = ready.removeFirst();
         task.markDequeued();
-        run(task);
+        // If it was wounded while it was ready, it would retake its locks ahead of the winner.
+        if (!task.getTransaction().deferRun()) {
+          run(task);
+        }
       }
     }
   }

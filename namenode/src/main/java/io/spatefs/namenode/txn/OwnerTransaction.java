@@ -77,6 +77,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   private @Nullable List<CachedEntry> unlockedCallVersions;
   private @Nullable Runnable commitAction;
   private @Nullable Waiter waiter;
+  private @Nullable Waiter woundWaiter;
   private long[] ids = LongArrays.EMPTY_ARRAY;
   private int usedIdCount;
   private long timeMicros;
@@ -337,6 +338,19 @@ public final class OwnerTransaction implements Transaction, Reader {
     releaseLocks();
     // Repeated wounds mean that the winner needs longer, for example to fetch the rest of its path.
     resumeAfterRandomDelay(1 << Math.clamp(woundCount++ - 1L, 0, 6));
+    woundWaiter = waiter;
+  }
+
+  /**
+   * Returns true if the delay after a wound has yet to end, which will wake the transaction.
+   * Writers that wait for its next run then go ahead.
+   */
+  public boolean deferRun() {
+    if (woundWaiter == null || woundWaiter.isDone()) {
+      return false;
+    }
+    endRun();
+    return true;
   }
 
   @Override

@@ -42,6 +42,7 @@ public final class SimulatedProcess implements EventLoop {
   private long wakeNanos;
   private long clockReadNanos;
   private boolean iterationPending;
+  private int iterationTimerCount;
   private boolean alive = true;
   private boolean suspended;
   private boolean tokenExpired;
@@ -158,6 +159,10 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
+    // Virtual time stands still during a task, so a livelock in one would never reach a time limit.
+    if (++iterationTimerCount > MAX_TASKS_PER_ITERATION) {
+      throw new AssertionError(name + " set " + iterationTimerCount + " timers in one iteration");
+    }
     ScheduledTask timer = new ScheduledTask(task);
     armTimer(timer, getLocalNanos() + delay.toNanos());
     return timer;
@@ -302,6 +307,7 @@ public final class SimulatedProcess implements EventLoop {
       scheduler.schedule(wakeNanos - scheduler.getNanos(), this::runIteration);
       return;
     }
+    iterationTimerCount = 0;
     List<Runnable> ready = inputs;
     inputs = new ArrayList<>();
     Collections.shuffle(ready, scheduler.getRandom());

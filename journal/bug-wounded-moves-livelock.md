@@ -1,0 +1,13 @@
+# Directory moves in one partition wounded each other without end
+
+**Found by** a run of 10,000 simulator seeds at 18799de2, which never ended. Seed 7769 had filled 16 GB with timers.
+
+**How it showed.** After a takeover, one namenode reran the same directory moves for 48 minutes without leaving its task.
+
+**Cause.** A wounded transaction waits for a random delay, so that the winner can proceed. But one that was already in the ready queue ran anyway, ahead of the winner, and took its lock again. Three moves of each other's ancestors, woken by one read, kept each other in the queue.
+
+**Fix.** The executor skips a transaction until the delay after its wound has ended. The simulator now fails a seed whose process sets a million timers in one iteration, instead of hanging.
+
+**Failed attempts.** The first guess was a move that waits for its own lock; refusing that changed nothing. Three scripted scenarios of random concurrent moves, one of them after takeovers, did not reproduce the order, and were dropped.
+
+**Test.** `spate simulate --seed 7769` at 18799de2 with the new check fails, and passes with the fix. A seed replays only on its commit, so no test in the build shows this bug. It was not shown on a real cluster.
