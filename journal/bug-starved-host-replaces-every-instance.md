@@ -12,4 +12,4 @@
 
 **Cost.** For a minute after most instances have lapsed once, an unstable one is ejected at its fifth lapse, not its second.
 
-**Tests.** `FleetTest.lapsesThatMostInstancesShareEjectNone`, seen failing before. The first instance that lapses twice before most others do once is still replaced, so `HugeDirectoryIT`, which is about memory, now has a lease of 2 s. `SparePoolIT` keeps the default, and can still fail on a starved machine.
+**Tests.** `FleetTest.lapsesThatMostInstancesShareEjectNone`, seen failing before. The first instance that lapses twice before most others do once is still replaced, so `HugeDirectoryIT` and `SparePoolIT`, which compare pids, can still fail on a starved machine.
