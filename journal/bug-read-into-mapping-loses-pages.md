@@ -10,7 +10,7 @@
 
 **Second fix.** The reads that are still direct lost pages too, as the tester of the mount's fixes showed. No exclusion can help: the kernel pins the pages before it sends the READ, and `open` and `mmap` drop pages without a request. `MappedReads` finds the destination in [the caller's arguments](mount-call-arguments.md). If that is a shared mapping of a file on this mount, it drops those pages, writes the bytes to the file, and drops the pages again before the reply.
 
-**Cost.** While the mount has an `O_RDWR` descriptor, a direct read also reads the caller's table of mappings.
+**Cost.** While the mount has an `O_RDWR` descriptor, a direct read also parses the caller's `/proc/PID/maps`. An `O_RDWR | O_APPEND` file, such as Python's `a+`, meets both conditions by itself. On a loaded machine a tester measured 0.57 ms for each read, and 17 ms with 5,000 mappings, against 0.2 to 0.3 ms with 453971e3. The cost is kept, since that table tells whether the destination is a shared mapping.
 
 **Failed attempt.** The fix first took a READ for a stacked file system as the caller's own (`read-of-erofs-image-overwrites-mapping`). It now checks the call's descriptor; that script was not rerun.
 

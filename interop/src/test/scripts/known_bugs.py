@@ -125,6 +125,25 @@ class KnownBugTest(ThirdMountTest):
         readers = self.open_on_both_mounts() + self.open_on_both_mounts()
         follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts())
 
+    def test_mv_into_held_moved_directory(self):
+        def rename_unrelated_file():
+            self.file.rename(self.first / "other/f")
+            (self.first / "other/f").rename(self.file)
+            time.sleep(0.02)
+
+        for name in "work", "done", "other":
+            (self.first / name).mkdir()
+        with repeat_in_background(rename_unrelated_file):
+            index, deadline = 0, time.monotonic() + 3
+            while time.monotonic() < deadline:
+                index += 1
+                (self.first / f"work/{index}").mkdir()
+                (self.first / f"result{index}/data").mkdir(parents=True)
+                self.open_file(self.first / f"work/{index}", os.O_RDONLY)
+                (self.second / f"work/{index}").rename(self.second / f"done/{index}")
+                subprocess.run(["mv", self.first / f"result{index}", self.first / f"done/{index}"])
+                self.assertNotIn("data", os.listdir(self.second / f"done/{index}"))
+
     def test_rename_into_held_former_descendant(self):
         (self.first / "parent/child").mkdir(parents=True)
         child = self.open_file(self.first / "parent/child", os.O_RDONLY)

@@ -171,6 +171,7 @@ class MountIT {
       strings = {
         "mapped_store_of_cached_value",
         "reader_of_fcntl_appends",
+        "mv_into_held_moved_directory",
         "direct_read_of_local_file_into_mapping",
         "synchronous_append_of_partly_inaccessible_buffer"
       })
