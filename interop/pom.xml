@@ -13,6 +13,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <!-- No option of a later JDK, so that -Djvm can name Java 17. -->
     <argLine>-Xmx3g</argLine>
+    <!-- Two test JVMs on 32 cores; each has its own cluster. -->
+    <forkCount>0.07C</forkCount>
   </properties>
 
   <dependencies>

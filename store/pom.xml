@@ -8,6 +8,11 @@
   </parent>
   <artifactId>spate-store</artifactId>
 
+  <properties>
+    <!-- One test JVM per ten cores. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spatefs</groupId>

@@ -18,6 +18,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -297,7 +298,7 @@ class BackupContentsTest {
   }
 
   private String runFsckInTwoShares() throws Exception {
-    String merge = "--merge=" + TestStore.findFreeAddresses(1).getFirst();
+    String merge = "--merge=" + TestPorts.findFreeAddresses(1).getFirst();
     try (var executor = Executors.newSingleThreadExecutor()) {
       var second =
           executor.submit(() -> source.runCommand(new FsckCommand(), "--shard=1/2", merge));

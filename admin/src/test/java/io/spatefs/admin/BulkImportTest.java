@@ -31,6 +31,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.synthetic.SyntheticNamespace;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -132,7 +133,7 @@ class BulkImportTest {
         index -> () -> runImport("--synthetic", specification, "--shard", index + "/3", "/shares"));
     assertImported(specification, "/shares");
 
-    String address = TestStore.findFreeAddresses(1).getFirst();
+    String address = TestPorts.findFreeAddresses(1).getFirst();
     List<String> outputs =
         runShares(
             index ->

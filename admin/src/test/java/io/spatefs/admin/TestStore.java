@@ -24,14 +24,12 @@ import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCut;
 import io.spatefs.store.StoreNode;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.testing.TestPorts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -46,7 +44,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
@@ -58,11 +55,12 @@ final class TestStore implements AutoCloseable {
   private final List<StoreNode> nodes = new ArrayList<>();
 
   TestStore(Path directory) throws IOException {
-    this(directory, findFreeAddresses(3));
+    this(directory, TestPorts.findFreeAddresses(3));
   }
 
   TestStore(Path directory, List<String> addresses) throws IOException {
-    List<String> unusedAddresses = findFreeAddresses(addresses.size() + 1);
+    List<String> unusedAddresses =
+        new ArrayList<>(TestPorts.findFreeAddresses(addresses.size() + 1));
     unusedAddresses.removeAll(addresses);
     Path secretFile = Files.createDirectories(directory).resolve("secret");
     if (!Files.exists(secretFile)) {
@@ -83,20 +81,6 @@ final class TestStore implements AutoCloseable {
     for (String address : addresses) {
       nodes.add(
           StoreNode.start(loadSettings(), address, directory.resolve("store-" + nodes.size())));
-    }
-  }
-
-  static List<String> findFreeAddresses(int count) throws IOException {
-    try (var socket =
-        new ServerSocket(
-            ThreadLocalRandom.current().nextInt(20_000, 32_000),
-            1,
-            InetAddress.getLoopbackAddress())) {
-      List<String> addresses = count == 1 ? new ArrayList<>() : findFreeAddresses(count - 1);
-      addresses.add("127.0.0.1:" + socket.getLocalPort());
-      return addresses;
-    } catch (BindException _) {
-      return findFreeAddresses(count);
     }
   }
 

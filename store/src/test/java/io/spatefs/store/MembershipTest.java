@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.StoreMember;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -193,7 +194,7 @@ class MembershipTest {
 
   @Test
   void restartedNodeRecoversWhileItsLinkToOnePeerIsDown() throws IOException {
-    List<String> addresses = new ArrayList<>(TestCluster.findFreeAddresses(3));
+    List<String> addresses = new ArrayList<>(TestPorts.findFreeAddresses(3));
     addresses.set(1, addresses.get(1).replace("127.0.0.1", "localhost"));
     cluster =
         new TestCluster(

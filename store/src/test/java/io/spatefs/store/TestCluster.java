@@ -15,22 +15,17 @@ import io.spatefs.protocol.wire.StoreMessage;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreRequest;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -65,7 +60,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Configures {@code nodeCount} nodes, and reserves addresses for a few more. Starts none. */
   TestCluster(Path directory, int nodeCount, String... settingLines) throws IOException {
-    this(directory, findFreeAddresses(nodeCount + SPARE_NODE_COUNT), nodeCount, settingLines);
+    this(
+        directory,
+        TestPorts.findFreeAddresses(nodeCount + SPARE_NODE_COUNT),
+        nodeCount,
+        settingLines);
   }
 
   /** Configures the first {@code nodeCount} of {@code addresses}. */
@@ -84,23 +83,6 @@ final class TestCluster implements AutoCloseable {
     runtime = NettyRuntime.createOperator(settings);
     admin = new StoreAdmin(settings);
     store = createStore(settings);
-  }
-
-  /** Avoids ephemeral ports, which an outbound connection could take while a node is down. */
-  static List<String> findFreeAddresses(int count) throws IOException {
-    Set<String> addresses = new LinkedHashSet<>();
-    while (addresses.size() < count) {
-      try (var socket =
-          new ServerSocket(
-              ThreadLocalRandom.current().nextInt(20_000, 32_000),
-              1,
-              InetAddress.getLoopbackAddress())) {
-        addresses.add("127.0.0.1:" + socket.getLocalPort());
-      } catch (BindException e) {
-        // Try another port.
-      }
-    }
-    return List.copyOf(addresses);
   }
 
   void reconnectAdmin(int node) {

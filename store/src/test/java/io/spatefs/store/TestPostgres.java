@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -33,7 +34,7 @@ public final class TestPostgres implements AutoCloseable {
   private static final boolean NEEDS_OTHER_USER = System.getProperty("user.name").equals("root");
 
   private final Path directory = Files.createTempDirectory("spate-postgres-");
-  private final List<String> addresses = TestCluster.findFreeAddresses(3);
+  private final List<String> addresses = TestPorts.findFreeAddresses(3);
 
   public TestPostgres() throws IOException {
     try {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.testing.ExpectedFailure;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ class UnhealthyNodeTest {
 
   @BeforeEach
   void startCluster() throws IOException {
-    List<String> addresses = new ArrayList<>(TestCluster.findFreeAddresses(3));
+    List<String> addresses = new ArrayList<>(TestPorts.findFreeAddresses(3));
     addresses.set(0, addresses.getFirst().replace("127.0.0.1", "localhost"));
     cluster =
         new TestCluster(
