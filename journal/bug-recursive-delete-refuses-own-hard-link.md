@@ -10,6 +10,6 @@
 
 **Alternatives and mistakes.** The first version skipped the second read past 4,096 links, and the tester got a chown past it. The second denied the delete past 20,000. Using the root for every such delete would be one rule less, but any steady chown of linked files could then starve a small delete too. A counter in each partition would need a new kind of row.
 
-**Cost.** A delete past the limit visits twice, and invalidates the root once, as does the next chown of a linked file. It cannot finish while a superuser keeps changing the owners of linked files; `deletesManyOwnLinksWhileAnUnrelatedLinkedFileChangesOwner` is the expected failure.
+**Cost.** A delete past the limit visits twice, and invalidates the root once, as does the next chown of a linked file. Steady chowns [starved it](bug-chowns-starve-recursive-delete.md) at first.
 
 **Test.** Four tests of `RecursiveDeleteScenarioTest` failed before the fix. `deletesAnyNumberOfOwnLinksUnderAStickyBitAndNoticesAnOwnerChange` also fails if the chown leaves the id. The scripts pass on a real cluster.

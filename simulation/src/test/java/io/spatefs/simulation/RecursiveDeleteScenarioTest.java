@@ -19,7 +19,6 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
-import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -338,7 +337,6 @@ class RecursiveDeleteScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("each owner change of any linked file restarts the check of so many links")
   void deletesManyOwnLinksWhileAnUnrelatedLinkedFileChangesOwner() {
     runSuccessfully(alice, Requests.mkdir(TOP, 0777));
     linkIntoStickyDirectory();

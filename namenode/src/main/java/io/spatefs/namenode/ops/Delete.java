@@ -40,7 +40,7 @@ final class Delete extends UnlinkingOperation {
           path,
           location.directory(),
           entry,
-          () -> OwnerWatch.requireWatchId(transaction));
+          hold -> OwnerWatch.requireWatchId(transaction, hold));
     }
 
     location.removeEntry(transaction.getWrites());

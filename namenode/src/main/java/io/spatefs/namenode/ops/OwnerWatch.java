@@ -9,6 +9,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
+import java.time.Duration;
 
 /**
  * The watch id of the root, which stays the same only while no inode changes its owner (D4). One
@@ -16,16 +17,19 @@ import io.spatefs.protocol.wire.Status;
  * rarely has to write the root.
  */
 final class OwnerWatch {
+  /** Lets the chown that has removed the id decide before a delete sets it again. */
+  private static final Duration UNWATCHED_HOLD = Duration.ofMillis(100);
+
   private OwnerWatch() {}
 
-  /** Returns the watch id as of this run, which is not 0. */
-  static long requireWatchId(Transaction transaction) {
-    return awaitState(transaction, true);
+  /** Returns the watch id as of this run, which is not 0. A new one stays for {@code hold}. */
+  static long requireWatchId(Transaction transaction, Duration hold) {
+    return awaitState(transaction, true, hold);
   }
 
   /** Returns once this run may change the owner of an inode. */
   static void prepareOwnerChange(Transaction transaction) {
-    awaitState(transaction, false);
+    awaitState(transaction, false, UNWATCHED_HOLD);
   }
 
   /** Runs {@code watch_inode_owners} in the root's partition. */
@@ -41,7 +45,7 @@ final class OwnerWatch {
     return PartitionReply.newBuilder().setStatus(Status.OK);
   }
 
-  private static long awaitState(Transaction transaction, boolean watched) {
+  private static long awaitState(Transaction transaction, boolean watched, Duration hold) {
     long watchId = transaction.resolveDirectory(Principal.SERVER, SpatePath.ROOT).getWatchId();
     if ((watchId != 0) == watched) {
       return watchId;
@@ -50,6 +54,7 @@ final class OwnerWatch {
         PartitionRequest.newBuilder()
             .setPartition(Partitioning.ROOT_PARTITION)
             .setWatchInodeOwners(watched)
+            .setHoldMillis((int) hold.toMillis())
             .build();
     transaction.callWithoutLocks(request);
     // Another operation has reverted the change.

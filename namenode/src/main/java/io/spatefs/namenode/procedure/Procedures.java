@@ -41,6 +41,7 @@ public final class Procedures {
   private final AuditLog auditLog;
   private final DeduplicationTable outcomes;
   private final SharingRequests sharing;
+  private final OwnerWatchUpdates ownerWatchUpdates;
   private final RestoreFence restoreFence = new RestoreFence();
 
   public Procedures(
@@ -57,6 +58,7 @@ public final class Procedures {
     this.auditLog = auditLog;
     this.outcomes = new DeduplicationTable(environment);
     this.sharing = new SharingRequests(instanceId, environment.clock());
+    this.ownerWatchUpdates = new OwnerWatchUpdates(environment.loop());
   }
 
   /** Starts to delete the expired outcomes of idle partitions. */
@@ -129,6 +131,8 @@ public final class Procedures {
           case RESOLVE -> transaction -> resolveIntent(transaction, request);
           case QUERY_OUTCOME -> transaction -> answerQuery(transaction, request.getTransactionId());
           case UPDATE_WATCH, ANNOUNCE_CHANGE -> new UpdateWatch(watches, request);
+          case WATCH_INODE_OWNERS ->
+              transaction -> ownerWatchUpdates.updateWatchId(transaction, request);
           case INSPECT_DIRECTORY ->
               transaction -> RemovalRequests.inspectDirectory(transaction, request);
           case CONFIRM_DIRECTORY ->

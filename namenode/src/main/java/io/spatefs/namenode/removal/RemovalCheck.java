@@ -7,6 +7,7 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.ObstacleProof;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.SubtreeChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,9 @@ public final class RemovalCheck {
 
   private static final int MAX_MOVE_COUNT = 100_000;
 
+  /** A chown of a linked file waits for this long at most, well below {@code client.deadline}. */
+  private static final Duration MAX_ROOT_WATCH_HOLD = Duration.ofSeconds(10);
+
   private final EventLoop loop;
   private final PeerClient peers;
   private final RemovalRules rules;
@@ -44,6 +48,11 @@ public final class RemovalCheck {
   private boolean awaitsFirstRound = true;
   private boolean movesForgotten;
   private long visitedRootWatchId;
+  private long visitStartNanos;
+
+  /** Fixed once computed, because an equal request must find the earlier reply. */
+  private @Nullable Duration rootWatchHold;
+
   long lastUseNanos;
 
   /** Proofs whose replies no delete has consumed. An abandoned one ends with the idle check. */
@@ -55,6 +64,7 @@ public final class RemovalCheck {
     this.rules = rules;
     this.onProgress = onProgress;
     this.visit = new SubtreeVisit(loop, peers, rules, onProgress);
+    this.visitStartNanos = loop.getMonotonicNanos();
   }
 
   /** Returns whether the subtree is removable, and stays so until the next announcement. */
@@ -74,6 +84,15 @@ public final class RemovalCheck {
   /** Returns whether the links are too many for {@link #listOwnedLinks} to have them all. */
   public boolean hasUnlistedLinks() {
     return visit.hasUnlistedLinks();
+  }
+
+  /** Returns the time to allow for repeating the visit that has passed: twice its duration. */
+  public Duration getRootWatchHold() {
+    if (rootWatchHold == null) {
+      long visitNanos = loop.getMonotonicNanos() - visitStartNanos;
+      rootWatchHold = Duration.ofNanos(Math.min(2 * visitNanos, MAX_ROOT_WATCH_HOLD.toNanos()));
+    }
+    return rootWatchHold;
   }
 
   /** Starts the visit again unless it began after the root got {@code rootWatchId} (D4). */
@@ -197,6 +216,8 @@ public final class RemovalCheck {
   private void restart() {
     visit.cancel();
     visit = new SubtreeVisit(loop, peers, rules, onProgress);
+    visitStartNanos = loop.getMonotonicNanos();
+    rootWatchHold = null;
     awaitsFirstRound = true;
     movesForgotten = false;
     suspects.clear();

@@ -42,8 +42,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -668,7 +668,7 @@ public final class OwnerTransaction implements Transaction, Reader {
       SpatePath path,
       EntryRow parent,
       EntryRow entry,
-      LongSupplier rootWatchId) {
+      ToLongFunction<Duration> rootWatchId) {
     if (subtreePermission == null) {
       subtreePermission = new SubtreePermission(services.watches(), this);
     }

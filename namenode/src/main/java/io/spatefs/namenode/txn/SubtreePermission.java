@@ -15,7 +15,8 @@ import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.PartitionReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
-import java.util.function.LongSupplier;
+import java.time.Duration;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One recursive delete's use of the {@link RemovalCheck} that it shares with others. */
@@ -46,7 +47,7 @@ final class SubtreePermission {
       SpatePath path,
       EntryRow parent,
       EntryRow entry,
-      LongSupplier rootWatchId) {
+      ToLongFunction<Duration> rootWatchId) {
     while (true) {
       if (proof != null && proof.isAbout(parent, entry)) {
         requireRefuted(proof, new RemovalRules(remover));
@@ -77,9 +78,9 @@ final class SubtreePermission {
    * Returns false, and resumes {@code check}, if a linked file may no longer be {@code remover}'s.
    */
   private boolean verifyLinkOwners(
-      RemovalCheck check, Principal remover, LongSupplier rootWatchId) {
+      RemovalCheck check, Principal remover, ToLongFunction<Duration> rootWatchId) {
     if (check.hasUnlistedLinks()) {
-      check.requireVisitUnder(rootWatchId.getAsLong());
+      check.requireVisitUnder(rootWatchId.applyAsLong(check.getRootWatchHold()));
       return check.hasPassed();
     }
     transaction.forEachInParallel(

@@ -17,11 +17,12 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,10 +212,15 @@ public interface Transaction {
 
   /**
    * Returns if {@code remover} may remove all that is below {@code entry}, which is at {@code
-   * path}. {@code rootWatchId} is called only if the check needs that id (D4).
+   * path}. {@code rootWatchId} is called only if the check needs that id, with the time for which a
+   * new one must stay (D4).
    */
   void requireRemovableSubtree(
-      Principal remover, SpatePath path, EntryRow parent, EntryRow entry, LongSupplier rootWatchId);
+      Principal remover,
+      SpatePath path,
+      EntryRow parent,
+      EntryRow entry,
+      ToLongFunction<Duration> rootWatchId);
 
   /** Delays the reply until the store has confirmed that this owner has not been replaced (L7). */
   void requireLatestEpoch();

@@ -24,6 +24,7 @@ import io.spatefs.protocol.wire.Read;
 import io.spatefs.protocol.wire.ReadResult;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Step;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,8 +33,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** One partition in a sorted map, on which operations run one at a time and never wait. */
 final class InMemoryNamespace {
@@ -288,7 +289,7 @@ final class InMemoryNamespace {
         SpatePath path,
         EntryRow parent,
         EntryRow entry,
-        LongSupplier rootWatchId) {
+        ToLongFunction<Duration> rootWatchId) {
       throw new OperationException(Status.UNAVAILABLE, "the subtree needs a visit");
     }
 
