@@ -15,7 +15,7 @@ That first fix left four holes, of which the simulator showed the first three as
 | A directory of an earlier version has no flag | New directories store the flag as false, so an absent one means "may have links". No row is migrated |
 | A new owner answered a retry before it had read the delete's record | It refuses the retry until it has read all records |
 | The links waited behind all other reclamations, so a backlog used up the 10 s | Flagged directories have their own queue, window and rate |
-| An owner that began a handoff between the commit and the reply dropped the record, and replied at once (read; no test) | A partition that has stopped serving asks for a retry |
+| An owner that began a handoff between the commit and the reply dropped the record, and replied at once | A partition that has stopped serving asks for a retry. `handoffBetweenTheCommitAndTheReplyDoesNotEndTheWait` fails without that |
 
 **What stays open.** A count is too high between the commit and the reply, and after the reply if the flagged directories take over 10 s. An expected failure shows the second case.
 An inode does not know its names, and a directory does not know its parent. So an exact count needs one of these, none of which was built:

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.protocol.Messages;
+import io.spatefs.protocol.Partitioning;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.LeaseId;
@@ -21,6 +23,8 @@ import io.spatefs.simulation.runtime.SimulatedProcess;
 import io.spatefs.simulation.runtime.SimulatedStore;
 import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +96,28 @@ class LinkCountScenarioTest {
     scenario.getOwner(SpatePath.ROOT).crash();
 
     assertThat(outcome.get().getStatus()).isEqualTo(Status.OK);
+    assertThat(readLinkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void handoffBetweenTheCommitAndTheReplyDoesNotEndTheWait() {
+    createLinks(TREE);
+    scenario.scheduler.runFor(Scheduler.SECOND);
+    scenario.startRootHandoff(_ -> {});
+    Scenario.Intercepted handoff =
+        scenario.interceptNext(envelope -> envelope.getPeer().hasHandoffRequest());
+    blockReclamation();
+    List<ClientReply> replies = new ArrayList<>();
+    scenario.first.startOperation(Requests.delete(TREE, true), replies::add);
+    scenario.waitUntil(() -> !isTreeStored());
+
+    handoff.deliverMessage();
+    scenario.scheduler.runFor(Scheduler.SECOND / 10);
+
+    assertThat(replies).isEmpty();
+    scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
+    scenario.waitUntil(() -> !replies.isEmpty());
+    assertThat(replies.getFirst().getStatus()).isEqualTo(Status.OK);
     assertThat(readLinkCount()).isEqualTo(1);
   }
 
@@ -216,6 +242,15 @@ class LinkCountScenarioTest {
               }
             });
     store.applyWrite(replica -> replica.applyCommit(commit.build()));
+  }
+
+  private boolean isTreeStored() {
+    return scenario
+        .cluster
+        .getStore()
+        .getContents()
+        .copyRows(Partitioning.ROOT_PARTITION, Table.NAMESPACE)
+        .containsKey(RecordKeys.encodeEntryKey(RecordKeys.ROOT_ID, TREE.getNameBytes(0)));
   }
 
   private void blockReclamation() {

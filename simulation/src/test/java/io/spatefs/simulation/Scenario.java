@@ -16,7 +16,10 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Envelope;
+import io.spatefs.protocol.wire.HandoffRequest;
 import io.spatefs.protocol.wire.LeaseId;
+import io.spatefs.protocol.wire.PartitionState;
+import io.spatefs.protocol.wire.PeerMessage;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Table;
 import io.spatefs.simulation.cluster.ClusterOptions;
@@ -33,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -169,6 +173,27 @@ final class Scenario {
     new RpcClient(process, cluster.getNetwork().attachProcess(process))
         .call(address, request, Duration.ofMinutes(1), replies::add);
     return awaitElement(replies);
+  }
+
+  /** Asks the root's owner for its partition from a new process, and returns that process. */
+  SimulatedProcess startRootHandoff(Consumer<Envelope> callback) {
+    PartitionState state = cluster.getStore().getContents().getState(Partitioning.ROOT_PARTITION);
+    SimulatedProcess successor = cluster.createProcess("successor", Principal.SERVER);
+    // No coordinator has this version, as after a restart of all of them.
+    var request =
+        HandoffRequest.newBuilder()
+            .setOwnerInstanceId(state.getOwner().getInstanceId())
+            .setSuccessorAddress("successor:1")
+            .setRoutingVersion(Long.MAX_VALUE)
+            .addPartitions(Partitioning.ROOT_PARTITION)
+            .addEpochs(state.getEpoch());
+    new RpcClient(successor, cluster.getNetwork().attachProcess(successor))
+        .call(
+            state.getOwner().getAddress(),
+            Envelope.newBuilder().setPeer(PeerMessage.newBuilder().setHandoffRequest(request)),
+            Duration.ofSeconds(1),
+            callback::accept);
+    return successor;
   }
 
   private SimulatedPlatform.Instance getOwnerInstance(SpatePath directory) {
