@@ -1,4 +1,4 @@
-# Names that are not UTF-8 were listed out of byte order (partly fixed)
+# Names that are not UTF-8 were listed out of byte order
 
 **Found by** a reading of the manual, which promised byte order.
 
@@ -8,7 +8,8 @@
 
 **Fix.** Such a name can only come too early, so `ls` holds it back until its turn. It buffers only those names.
 
-**What stays open.** A page of the service is still in the order of the escaped names. Java, Hadoop and WebHDFS return those very names, so their listings are sorted by what they return, and `startAfter` compares the same form. The mount's `readdir` promises no order.
+**The other interfaces break no promise.** Every release has promised byte order for `spate fs ls`, and for the names that the client's listings return. A page of the service is in the order of the escaped names. Java, Hadoop and WebHDFS return those very names, so their listings are sorted by what they return, and `startAfter` compares the same form. The mount's `readdir` promises no order.
+Any other order would break a program that merges sorted listings, or that searches one. These ways to change it were rejected too:
 
 | Option for the pages | Why not |
 |---|---|
@@ -16,4 +17,5 @@
 | Sort in the namenode | The names after a cursor are then in up to 255 ranges before it, one for each of its prefixes. Each can be as large as the directory, and all must be read at one instant, from every fragment |
 | Sort in the client's iterator | `list` would disagree with `listPage`, and the returned strings would look unsorted |
 
-**Test.** `FsCommandIT.lsPrintsNamesThatAreNotUtf8InByteOrder` failed before the fix. `ListingPageScenarioTest.listsNamesThatAreNotUtf8InByteOrder` is an expected failure.
+**Test.** `FsCommandIT.lsPrintsNamesThatAreNotUtf8InByteOrder` failed before the fix. `ListingPageScenarioTest.listsNamesThatAreNotUtf8InTheByteOrderOfTheReturnedNames` checks the pages and their cursor.
+It replaces an expected failure that required a page's names, as returned, to be out of byte order.

@@ -13,7 +13,6 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.simulation.cluster.ClusterOptions;
-import io.spatefs.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,20 +69,28 @@ class ListingPageScenarioTest {
     return Requests.createSymlink(path, "/target", options -> options.setNamespaceTarget(TARGET));
   }
 
+  /** A caller sees only the escaped names, so a page and its cursor follow their order. */
   @Test
-  @ExpectedFailure("a byte that is not valid UTF-8 sorts as its escape, before all valid ones")
-  void listsNamesThatAreNotUtf8InByteOrder() {
+  void listsNamesThatAreNotUtf8InTheByteOrderOfTheReturnedNames() {
     Scenario scenario = new Scenario(ClusterOptions.createDefault(1, 1));
     List<String> names =
-        List.of("cafe", FileNames.escape("café".getBytes(StandardCharsets.ISO_8859_1)));
-    names.forEach(
-        name -> runSuccessfully(scenario.first, createFile(SpatePath.ROOT.resolve(name))));
+        List.of("caf", "caf\0E8", "caf\0E9", "caf\0E9s", "caf\1", "cafe", "café", "caf\uffff");
+    assertThat(FileNames.escape("café".getBytes(StandardCharsets.ISO_8859_1))).isIn(names);
+    names
+        .reversed()
+        .forEach(name -> runSuccessfully(scenario.first, createFile(SpatePath.ROOT.resolve(name))));
 
-    ListingPage page =
-        Messages.parse(
-            ListingPage.parser(),
-            scenario.first.runOperation(Requests.list(SpatePath.ROOT, 10)).getPage());
+    List<ByteString> listed = new ArrayList<>();
+    for (ClientRequest.Builder request = Requests.list(SpatePath.ROOT, 2); request != null; ) {
+      ListingPage page =
+          Messages.parse(ListingPage.parser(), scenario.first.runOperation(request).getPage());
+      listed.addAll(page.getNamesList());
+      request = page.getHasMore() ? Requests.listAfter(SpatePath.ROOT, 2, page) : null;
+    }
 
-    assertThat(page.getNamesList()).map(ByteString::toStringUtf8).isEqualTo(names);
+    assertThat(listed)
+        .isSortedAccordingTo(ByteString.unsignedLexicographicalComparator())
+        .map(ByteString::toStringUtf8)
+        .isEqualTo(names);
   }
 }
