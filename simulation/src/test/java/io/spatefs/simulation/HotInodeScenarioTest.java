@@ -184,11 +184,16 @@ class HotInodeScenarioTest {
             createFile(existing))) {
       runSuccessfully(scenario.first, request);
     }
+    Supplier<Status> rename =
+        () -> alice.runOperation(Requests.rename(source, existing, false)).getStatus();
+    // The connection and the cold paths would take a third of the bound, without any contention.
+    assertThat(rename.get()).isEqualTo(Status.ALREADY_EXISTS);
     List<Status> statuses = startLinkStream(List.of(input), directories, 20_000);
 
-    assertThat(alice.runOperation(Requests.rename(source, existing, false)).getStatus())
-        .isEqualTo(Status.ALREADY_EXISTS);
+    assertThat(rename.get()).isEqualTo(Status.ALREADY_EXISTS);
 
+    // A second hold of the inode, after a first one that was too short, exceeds this.
+    assertThat(statuses).hasSizeLessThan(1_550);
     assertStreamRunningAndAwaitSuccess(statuses);
   }
 
