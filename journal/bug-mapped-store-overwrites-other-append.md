@@ -10,6 +10,8 @@
 
 **Failed attempt.** At first only a READ ended that, but a write of a whole page makes it valid too, and later stores of the append's bytes were lost (the tester of the mount's fixes, `mapped-store-equal-to-last-append-is-lost`).
 
-**What remains.** In that order the wrong bytes can be visible until the next publication, and stay if it is the first append since `fcntl` set the flag. No test forces that order.
+**Second fix.** The overwritten bytes were remembered only after a descriptor's first append, because `fcntl` sends no request. They now are also while a write is under way, which the kernel's GETXATTR of `security.capability` announces before it copies a byte. They take at most 16 MiB for each file; the earlier bound, 4,096 stores of up to 1 MiB, could exhaust the heap.
 
-**Test.** `test_store_beside_cached_append_keeps_other_append`, a race, failed in 1 of 3 runs before the fix. `test_mapping_restores_bytes_of_cached_append_after_write` failed with the first attempt.
+**What remains.** In that order the wrong bytes can be visible until the append is published. Until its WRITE arrives, they equal a store, which a `stat` must publish. `test_writeback_during_cached_append` is expected to fail.
+
+**Test.** `test_store_beside_cached_append_keeps_other_append`, a race, failed in 1 of 3 runs before the fix. `test_mapping_restores_bytes_of_cached_append_after_write` failed with the first attempt. `unusual_calls.py` forces the writeback to precede the WRITE, with `userfaultfd`: `test_writeback_during_cached_append_keeps_other_append` fails without the restoration, and `test_writeback_during_first_cached_append_keeps_other_append` failed before the second fix.

@@ -1,4 +1,4 @@
-# `mv` into a moved directory can replace it (open)
+# `mv` into a moved directory replaced it
 
 **Found by** the tester of the last fixes.
 
@@ -8,8 +8,14 @@
 
 **Failed attempt.** The [second node ids of a rename's lookups](bug-moved-directory-gives-estale.md) were suspected, and removed on trial. The script then replaced the directory in 13 of 214 rounds, and `rename` of a held directory gave `ESTALE` again, so they stay.
 
-**Why it is open.** The kernel takes the rename lock before it sends any request of that rename, and tries it after the reply to the lookup, so the mount cannot exclude the two. A second node id for every lookup of a moved directory would avoid the lock, but those ids have already caused two regressions. That was not built.
+**The `ESTALE` cannot be prevented.** The kernel takes the rename lock before it sends any request of that rename, and tries it after the reply to the lookup (`__d_unalias`), so the mount cannot exclude the two. Nor is it told of the failure.
 
-**Workaround.** `mv -t done/job result` never takes its target for the new name, and reports the `ESTALE`.
+**Fix.** The mount refuses the replacement. A `rename` onto a directory that a lookup has found under a new parent gives `EBUSY` while `/proc` shows a holder, which POSIX allows for a directory in use. One that is not empty still gives `ENOTEMPTY`. The rule needs no arguments of the caller and no timer.
 
-**Test.** `test_mv_into_held_moved_directory` is expected to fail. It stops after 3 s, so it often passes: it failed in 1 of 5 runs on a loaded machine.
+**Rejected.** A second node id for the `open` of `mv`. Programs that walk paths with `O_PATH` make the same call, and the next lookup would turn their descriptor or working directory into a deleted one.
+
+**Cost.** A deliberate replacement of such a directory fails until its holders have left; `rmdir` works. Only a `rename` onto a moved directory reads `/proc`.
+
+**What remains.** `cp -r` is misled in the same way, and copies the source's entries into the directory itself, with calls that are all valid. `mv` can still replace it if the holder is hidden from `/proc`, or ends between the `open` and the `rename`. `-t` avoids both.
+
+**Test.** `test_moved_directory_is_replaced_only_if_unused` failed before the fix. `test_mv_does_not_replace_held_moved_directory` is the race, which failed in 1 of 5 runs.

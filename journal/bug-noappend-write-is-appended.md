@@ -10,4 +10,4 @@
 
 **Without them.** An append's offset is the kernel's size, so one below every size that the kernel can have gets `EOPNOTSUPP`. Writing it there would overwrite data if that bound were ever wrong, and it was: a failed synchronous append left it too high (the tester of the mount's fixes). A failed WRITE now resets it. Any other request equals one without the flag (`known_bugs.py`).
 
-**Test.** `test_noappend_write_is_not_appended` and `test_rwf_append_keeps_other_append` failed before the fix. `special_mounts.py` has the refusal. The script passes 3 of 3.
+**Test.** `test_noappend_write_is_not_appended` and `test_rwf_append_keeps_other_append` failed before the fix, and `test_submitted_direct_write_obeys_append_flags` before the mount read the control block of an `io_submit`. `special_mounts.py` has the refusal. The script passes 3 of 3.

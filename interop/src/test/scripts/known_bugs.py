@@ -1,11 +1,9 @@
 """Usage: known_bugs.py MOUNT OTHER_MOUNT SPATE CONFIG
 
-The mount's open bugs. MountIT runs each test alone, and expects it to fail."""
+The mount's open bugs. MountKnownBugIT runs each test alone, and expects it to fail."""
 
-import ctypes
 import errno
 import fcntl
-import mmap
 import os
 import signal
 import subprocess
@@ -14,12 +12,13 @@ import time
 
 from mount_appends import MEBIBYTE, RWF_NOAPPEND
 from mount_fixture import ROOT, run_tests
-from mount_page_cache import disable_readahead, libc, map_shared, repeat_in_background
+from mount_page_cache import PAGE_BYTES, disable_readahead, map_shared, repeat_in_background
 from mount_races import follow_appends_of_two_mounts
 from special_mounts import ThirdMountTest
+from unusual_calls import CachedAppendTest, StalledWrite
 
 
-class KnownBugTest(ThirdMountTest):
+class KnownBugTest(ThirdMountTest, CachedAppendTest):
     def test_mapped_store_of_cached_value(self):
         descriptor, other = self.open_on_both_mounts()
         with map_shared(descriptor, 3) as mapping:
@@ -84,12 +83,6 @@ class KnownBugTest(ThirdMountTest):
                 os.preadv(source, [mapping], 0)
         self.assertEqual(self.file.read_bytes().count(row), 1)
 
-    def test_synchronous_append_of_partly_inaccessible_buffer(self):
-        appender = self.open_file(self.file, os.O_WRONLY | os.O_APPEND | os.O_TRUNC | os.O_SYNC)
-        record = mmap.mmap(-1, 2 * MEBIBYTE)
-        libc.mprotect(ctypes.byref(ctypes.c_char.from_buffer(record, MEBIBYTE)), MEBIBYTE, 0)
-        self.assertEqual(os.write(appender, record), (self.second / "f").stat().st_size)
-
     def test_stale_pages_without_service(self):
         directory = self.start_mount(self.issue_mount_token("--superuser", "--lifetime=10s"))
         descriptor = self.open_file(directory / "f", os.O_RDWR)
@@ -125,24 +118,24 @@ class KnownBugTest(ThirdMountTest):
         readers = self.open_on_both_mounts() + self.open_on_both_mounts()
         follow_appends_of_two_mounts(self, readers, self.open_on_both_mounts())
 
-    def test_mv_into_held_moved_directory(self):
-        def rename_unrelated_file():
-            self.file.rename(self.first / "other/f")
-            (self.first / "other/f").rename(self.file)
-            time.sleep(0.02)
+    def test_writeback_during_cached_append(self):
+        with self.write_back_during_append(self.open_cached_appender()):
+            self.file.stat()
+            self.assertEqual((self.second / "f").read_bytes(), b"new bytesremote")
 
-        for name in "work", "done", "other":
-            (self.first / name).mkdir()
-        with repeat_in_background(rename_unrelated_file):
-            index, deadline = 0, time.monotonic() + 3
-            while time.monotonic() < deadline:
-                index += 1
-                (self.first / f"work/{index}").mkdir()
-                (self.first / f"result{index}/data").mkdir(parents=True)
-                self.open_file(self.first / f"work/{index}", os.O_RDONLY)
-                (self.second / f"work/{index}").rename(self.second / f"done/{index}")
-                subprocess.run(["mv", self.first / f"result{index}", self.first / f"done/{index}"])
-                self.assertNotIn("data", os.listdir(self.second / f"done/{index}"))
+    def test_lock_lost_during_synchronous_append(self):
+        # Its close would fail.
+        appender = os.open(self.start_mount() / "f", os.O_WRONLY | os.O_APPEND | os.O_TRUNC | os.O_SYNC)
+        fcntl.flock(appender, fcntl.LOCK_EX)
+        # The mount reads the first page of the second request before it accepts the first.
+        with StalledWrite(appender, 0, 2 * MEBIBYTE) as append:
+            append.wait_for_fault()
+            append.fill_pages(MEBIBYTE + PAGE_BYTES)
+            append.wait_for_fault()
+            self.mount.send_signal(signal.SIGSTOP)
+            fcntl.flock(self.open_file(self.file, os.O_RDONLY), fcntl.LOCK_EX)
+            self.mount.send_signal(signal.SIGCONT)
+        self.assertEqual(0 if append.byte_count.exception() else append.byte_count.result(), self.file.stat().st_size)
 
     def test_rename_into_held_former_descendant(self):
         (self.first / "parent/child").mkdir(parents=True)

@@ -4,15 +4,17 @@ import concurrent.futures
 import ctypes
 import errno
 import fcntl
+import functools
 import mmap
 import os
 import resource
 import struct
 
 from mount_fixture import require_tracing, run_in_child, run_tests
-from mount_page_cache import PageCacheTest, libc, repeat_in_background
+from mount_page_cache import PageCacheTest, disable_readahead, get_address, libc, map_shared, repeat_in_background
 
-IO_SETUP, IO_GETEVENTS, IO_SUBMIT, IOCB_CMD_PWRITE = 206, 208, 209, 1
+IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 206, 208, 209
+IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 RWF_NOAPPEND = 0x20
 UNMAPPED_ADDRESS = 4096
 MEBIBYTE = 1 << 20
@@ -21,17 +23,20 @@ aio_context = ctypes.c_ulong()
 assert libc.syscall(IO_SETUP, 1, ctypes.byref(aio_context)) == 0, "io_setup failed"
 
 
-def submit_write(descriptor, address, length):
-    """Returns the result of one asynchronous write: a byte count, or a negated errno."""
-    control_block = struct.pack("16xHhIQQq16x", IOCB_CMD_PWRITE, 0, descriptor, address, length, 0)
+def submit_transfer(opcode, descriptor, address, length, flags=0):
+    """Returns the result of one asynchronous read or write at offset 0: a byte count, or a negated errno."""
+    control_block = struct.pack("12xIHhIQQq16x", flags, opcode, 0, descriptor, address, length, 0)
     count, event = ctypes.c_long(1), (ctypes.c_long * 4)()
     assert libc.syscall(IO_SUBMIT, aio_context, count, ctypes.byref(ctypes.c_char_p(control_block))) == 1
     assert libc.syscall(IO_GETEVENTS, aio_context, count, count, event, None) == 1
     return event[2]
 
 
-def write_asynchronously(descriptor, data):
-    assert submit_write(descriptor, ctypes.cast(data, ctypes.c_void_p).value, len(data)) == len(data)
+submit_write = functools.partial(submit_transfer, IOCB_CMD_PWRITE)
+
+
+def write_asynchronously(descriptor, data, flags=0):
+    assert submit_write(descriptor, ctypes.cast(data, ctypes.c_void_p).value, len(data), flags) == len(data)
 
 
 class AppendTest(PageCacheTest):
@@ -146,6 +151,45 @@ class AppendTest(PageCacheTest):
             self.assertEqual((self.second / "f").stat().st_size, MEBIBYTE)
 
         run_in_child(append_bytes)
+
+    def test_synchronous_append_that_ends_at_inaccessible_buffer_is_published(self):
+        for accessible_bytes in MEBIBYTE, 2 * MEBIBYTE:
+            record = mmap.mmap(-1, 3 * MEBIBYTE)
+            libc.mprotect(ctypes.c_void_p(get_address(record) + accessible_bytes), MEBIBYTE, 0)
+            self.assertEqual(os.write(self.open_appender(os.O_TRUNC | os.O_SYNC), record), accessible_bytes)
+            self.assertEqual((self.second / "f").stat().st_size, accessible_bytes)
+
+    def test_submitted_synchronous_append_is_published_once(self):
+        require_tracing()
+        record = mmap.mmap(-1, 3 * MEBIBYTE)
+        for flags in os.O_SYNC, os.O_SYNC | os.O_DIRECT:
+            appender, sizes = self.open_appender(os.O_TRUNC | flags), set()
+            with repeat_in_background(lambda: sizes.add((self.second / "f").stat().st_size)):
+                for count in range(1, 4):
+                    self.assertEqual(submit_write(appender, get_address(record), len(record)), len(record))
+                    self.assertEqual((self.second / "f").stat().st_size, count * len(record))
+            self.assertEqual({size % len(record) for size in sizes}, {0})
+
+    def test_submitted_direct_write_obeys_append_flags(self):
+        require_tracing()
+        for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_DIRECT):
+            write_asynchronously(descriptor, b"!", os.RWF_APPEND | os.RWF_DSYNC)
+        write_asynchronously(self.open_appender(), b"new", RWF_NOAPPEND | os.RWF_DSYNC)
+        self.assert_published(b"new bytes!!")
+
+    def test_submitted_read_into_mapping_survives_invalidation(self):
+        require_tracing()
+        row = os.urandom(MEBIBYTE)
+        (self.first / "input").write_bytes(row)
+        source = self.open_file(self.first / "input", os.O_RDONLY | os.O_DIRECT)
+        output = self.open_file(self.file, os.O_RDWR)
+        os.ftruncate(output, len(row))
+        with map_shared(output, len(row)) as mapping:
+            disable_readahead(mapping)
+            with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
+                self.assertEqual(submit_transfer(IOCB_CMD_PREAD, source, get_address(mapping), len(row)), len(row))
+        os.fsync(output)
+        self.assertEqual((self.second / "f").read_bytes().count(row), 1)
 
     def test_appends_succeed_during_truncating_opens(self):
         appender = self.open_appender()

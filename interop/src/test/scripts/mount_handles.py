@@ -6,6 +6,8 @@ import errno
 import mmap
 import os
 import pathlib
+import subprocess
+import time
 
 from mount_fixture import MountTest, require_tracing, run_as_mount_owner, run_tests
 from mount_page_cache import repeat_in_background
@@ -103,6 +105,49 @@ class HandleTest(MountTest):
         (self.second / "work/task").rename(self.second / "done/task")
         (self.first / "done/task/task").rename(self.first / "result")
         (self.first / "done/task").rename(self.first / "next")
+
+    def test_mv_does_not_replace_held_moved_directory(self):
+        def rename_unrelated_file():
+            self.file.rename(self.first / "other/f")
+            (self.first / "other/f").rename(self.file)
+            time.sleep(0.02)
+
+        for name in "work", "done", "other":
+            (self.first / name).mkdir()
+        with repeat_in_background(rename_unrelated_file):
+            index, deadline = 0, time.monotonic() + 3
+            while time.monotonic() < deadline:
+                index += 1
+                (self.first / f"work/{index}").mkdir()
+                (self.first / f"result{index}/data").mkdir(parents=True)
+                self.open_descriptor(self.first / f"work/{index}")
+                (self.second / f"work/{index}").rename(self.second / f"done/{index}")
+                command = ["mv", self.first / f"result{index}", self.first / f"done/{index}"]
+                subprocess.run(command, stderr=subprocess.DEVNULL)
+                self.assertNotIn("data", os.listdir(self.second / f"done/{index}"))
+
+    def test_moved_directory_is_replaced_only_if_unused(self):
+        for name in "work/task", "done", "result":
+            (self.first / name).mkdir(parents=True)
+        source, target = self.first / "result", self.first / "done/task"
+        descriptor = os.open(self.first / "work/task", os.O_RDONLY)
+        (self.second / "work/task").rename(self.second / "done/task")
+        target.stat()
+        self.assert_errno(errno.EBUSY, os.rename, source, target)
+        (target / "f").touch()
+        self.assert_errno(errno.ENOTEMPTY, os.rename, source, target)
+        (target / "f").unlink()
+        os.close(descriptor)
+        source.rename(target)
+
+    def test_old_name_of_held_directory_is_free_after_second_move(self):
+        for name in "work/task", "done", "result":
+            (self.first / name).mkdir(parents=True)
+        self.open_descriptor(self.first / "work/task")
+        (self.second / "work/task").rename(self.second / "done/task")
+        (self.first / "done/task").stat()
+        (self.second / "done/task").rename(self.second / "task")
+        (self.first / "result").rename(self.first / "done/task")
 
     def test_getcwd_succeeds_during_lookup_of_new_name(self):
         self.enter_directory("0/a")

@@ -30,9 +30,20 @@ def map_shared(descriptor, length):
         libc.munmap(address, length)
 
 
+def get_address(buffer):
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+
+
+def is_resident(mapping):
+    """Returns whether the first page is in the page cache."""
+    resident = ctypes.c_ubyte()
+    assert libc.mincore(ctypes.c_void_p(get_address(mapping)), 1, ctypes.byref(resident)) == 0
+    return resident.value & 1 == 1
+
+
 def disable_readahead(mapping):
     """A direct read then pins the first pages long before it sends its request."""
-    assert libc.madvise(ctypes.byref(ctypes.c_char.from_buffer(mapping)), len(mapping), mmap.MADV_RANDOM) == 0
+    assert libc.madvise(ctypes.c_void_p(get_address(mapping)), len(mapping), mmap.MADV_RANDOM) == 0
 
 
 @contextlib.contextmanager
@@ -177,9 +188,14 @@ class MappingTest(PageCacheTest):
         with map_shared(descriptor, 3) as mapping:
             mapping[:] = b"new"
             os.fsync(descriptor)
-            resident = ctypes.c_ubyte()
-            self.assertEqual(libc.mincore(ctypes.byref(ctypes.c_char.from_buffer(mapping)), 1, ctypes.byref(resident)), 0)
-            self.assertEqual(resident.value & 1, 1)
+            self.assertTrue(is_resident(mapping))
+
+    def test_direct_read_keeps_page_that_another_may_have_pinned(self):
+        (self.first / "input").write_bytes(b"new")
+        source = self.open_file(self.first / "input", os.O_RDONLY | os.O_DIRECT)
+        with map_shared(self.open_file(self.file, os.O_RDWR), 3) as mapping:
+            os.preadv(source, [mapping], 0)
+            self.assertEqual((is_resident(mapping), bytes(mapping)), (True, b"new"))
 
     def test_mapping_restores_bytes_of_cached_append(self):
         descriptor = self.open_file(self.file, os.O_RDWR)

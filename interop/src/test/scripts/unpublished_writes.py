@@ -178,16 +178,22 @@ class UnpublishedWritesTest(MountTest):
             self.assertEqual(self.file.read_bytes(), b"old bytes+")
             os.truncate(self.file, 9)
 
-    def test_full_disk_delays_synchronous_append_of_several_requests(self):
-        # An error would make the kernel return the count of the first request.
-        script = "import os; print(flush=True); print(os.pwritev(2, [b'!'] * 300, 0, os.RWF_DSYNC))"
+    def assert_full_disk_delays_append(self, buffers, expected_count):
+        """An error would make the kernel return the count of the first request."""
+        script = f"import os; print(flush=True); print(os.pwritev(2, {buffers}, 0, os.RWF_DSYNC))"
         with open(self.file, "ab", buffering=0) as log:
             with fill_disk():
                 writer = subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, stderr=log, bufsize=0)
                 writer.stdout.readline()
                 self.assertRaises(subprocess.TimeoutExpired, writer.wait, 1)
-            self.assertEqual(writer.communicate()[0], b"300\n")
-            self.assertEqual((self.second / "f").stat().st_size, 309)
+            self.assertEqual(writer.communicate()[0], b"%d\n" % expected_count)
+            self.assertEqual((self.second / "f").stat().st_size, 9 + expected_count)
+
+    def test_full_disk_delays_synchronous_append_of_several_requests(self):
+        self.assert_full_disk_delays_append("[b'!'] * 300", 300)
+
+    def test_full_disk_delays_synchronous_append_whose_second_request_fails(self):
+        self.assert_full_disk_delays_append("[b'!'] * 256 + [bytes(1 << 20)]", 256)
 
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:

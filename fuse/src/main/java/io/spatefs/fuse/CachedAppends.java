@@ -1,6 +1,5 @@
 package io.spatefs.fuse;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -8,6 +7,7 @@ import io.spatefs.client.content.OpenFile;
 import io.spatefs.fuse.PageCopies.Change;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -20,13 +20,18 @@ import java.util.Queue;
 final class CachedAppends {
   private static final int MAX_OVERWRITE_COUNT = 4096;
 
+  /** The first request of an append has at most 1 MiB. */
+  private static final int MAX_OVERWRITE_BYTES = 8 << 20;
+
   private Bytes lastAppend = new Bytes(0, ByteBuffer.allocate(0));
 
   /** The part of it that may still be in the pages. */
   private final RangeSet<Long> cachedRanges = TreeRangeSet.create();
 
   /** The stores that may belong to an append whose WRITE has yet to arrive. */
-  private final Queue<Overwrite> overwrites = EvictingQueue.create(MAX_OVERWRITE_COUNT);
+  private final Queue<Overwrite> overwrites = new ArrayDeque<>();
+
+  private long overwriteBytes;
 
   record Bytes(long offset, ByteBuffer buffer) {
     static Bytes copyOf(long offset, ByteBuffer source) {
@@ -61,14 +66,24 @@ final class CachedAppends {
         originals.addFirst(new Bytes(start, overwrite.previous.slice(start, end)));
       }
     }
-    overwrites.clear();
+    clearOverwrites();
     return originals;
+  }
+
+  /** For a WRITE, whose caller holds the kernel's lock, so that no other append is under way. */
+  void clearOverwrites() {
+    overwrites.clear();
+    overwriteBytes = 0;
   }
 
   /** Precedes the write of {@code stored} to {@code file}. */
   void recordOverwrite(OpenFile file, long offset, ByteBuffer stored) throws IOException {
     overwrites.add(
         new Overwrite(Bytes.copyOf(offset, stored), readBytes(file, offset, stored.limit())));
+    overwriteBytes += stored.limit();
+    while (overwrites.size() > MAX_OVERWRITE_COUNT || overwriteBytes > MAX_OVERWRITE_BYTES) {
+      overwriteBytes -= overwrites.remove().stored.buffer.limit();
+    }
   }
 
   /** Records that a READ or a later write has replaced these bytes of the pages. */

@@ -91,7 +91,9 @@ final class InodeTable {
 
   /** Counts a lookup whose request was sent when {@link #getVersion} was {@code startVersion}. */
   synchronized Inode addLookup(Link link, FileSnapshot snapshot, long startVersion) {
+    boolean moved = isKnownElsewhere(snapshot.attributes().getId(), link);
     Inode inode = inodes.computeIfAbsent(snapshot.attributes().getId(), _ -> new Inode(snapshot));
+    inode.movedRemotely |= moved;
     inode.lookupCount++;
     recordKernelLink(inode, link);
     if (inode.linkVersion <= startVersion) {
@@ -108,6 +110,12 @@ final class InodeTable {
     return inode != null
         && inode.isDirectory()
         && (known == null || known.parent().getId() != link.parent().getId());
+  }
+
+  /** Returns the directory that was last seen at {@code link}, if another client has moved it. */
+  synchronized @Nullable Inode findMovedDirectory(Link link) {
+    Inode directory = inodes.get(kernelLinks.inverse().get(link));
+    return directory != null && directory.movedRemotely ? directory : null;
   }
 
   /** Returns a new node id for {@code directory}, whose entry in the kernel stays where it is. */

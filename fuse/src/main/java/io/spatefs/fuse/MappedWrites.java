@@ -81,6 +81,7 @@ final class MappedWrites {
     MappableFile file = files.get(inode);
     if (file != null) {
       file.appends.recordReplacement(offset, length);
+      file.appends.clearOverwrites();
     }
   }
 
@@ -156,8 +157,10 @@ final class MappedWrites {
       synchronized (inode) {
         List<Change> changes =
             file.appends.removeLastAppend(file.copies.findChanges(pages, offset), pages, offset);
+        // Only its check of privileges announces the first append after fcntl(2) set the flag.
         boolean appending =
-            inode.findOpener(other -> other.appending && !other.directIo).isPresent();
+            inode.privilegeChecker != null
+                || inode.findOpener(other -> other.appending && !other.directIo).isPresent();
         Inode.FileEdit edit =
             target -> {
               for (Change change : changes) {

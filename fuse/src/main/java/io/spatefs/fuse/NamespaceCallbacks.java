@@ -1,5 +1,6 @@
 package io.spatefs.fuse;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.Requests;
 import io.spatefs.client.content.FileSnapshot;
@@ -15,6 +16,7 @@ import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.DeleteRequest;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ListingPage;
 import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.List;
@@ -142,6 +144,9 @@ final class NamespaceCallbacks {
     InodeTable.Link source = mount.createLink(parentId, name);
     InodeTable.Link destination = mount.createLink(newParentId, newName);
     Caller caller = mount.beginChange(request);
+    if (flags == 0) {
+      requireReplaceable(caller, destination);
+    }
     ClientReply reply =
         mount.locator.callWithPaths(
             caller,
@@ -164,6 +169,33 @@ final class NamespaceCallbacks {
     // it.
     mount.inodes.recordRename(FileSnapshot.decode(reply), source, destination);
     request.replySuccess();
+  }
+
+  /**
+   * Refuses to replace a directory that another client has moved and a process holds. Its lookup
+   * may have given {@code ESTALE}, which mv takes for "not a directory". See
+   * journal/bug-mv-into-moved-directory-replaces-it.md.
+   */
+  private void requireReplaceable(Caller caller, InodeTable.Link link) throws IOException {
+    Inode directory = mount.inodes.findMovedDirectory(link);
+    if (directory == null || !mount.processes.findAllHeldInodes().contains(directory.getId())) {
+      return;
+    }
+    try {
+      FileSnapshot current = mount.executeOnLink(caller, link, Requests::openForRead);
+      if (current.attributes().getId() != directory.getId()) {
+        return;
+      }
+    } catch (OperationFailedException e) {
+      if (e.getStatus() != Status.NOT_FOUND) {
+        throw e;
+      }
+      return;
+    }
+    ClientReply listing =
+        mount.executeOnInode(caller, directory, path -> Requests.list(path, 1, ByteString.EMPTY));
+    boolean empty = ListingPage.parseFrom(listing.getPage()).getNamesCount() == 0;
+    throw new ErrnoException(empty ? Errno.EBUSY : Errno.ENOTEMPTY);
   }
 
   /** The kernel has checked the type, but another client may have replaced the entry since. */

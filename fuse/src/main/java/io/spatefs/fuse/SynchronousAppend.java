@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One system call, whose last request the kernel does not mark. If it is direct, that request must
  * publish. Otherwise an FSYNC follows, for which the caller waits for the kernel's lock again.
  *
- * @param writeCount the thread's count of completed writes, which identifies the call
+ * @param writeCount the thread's count of completed writes, which identifies the call. That of
+ *     io_submit(2) does not change, so the inode forgets a call at its last request.
  */
 record SynchronousAppend(CallArguments arguments, OptionalLong writeCount, long startOffset) {
   /** Returns the call of the request at {@code offset}, which may be {@code previous}. */
@@ -30,13 +31,15 @@ record SynchronousAppend(CallArguments arguments, OptionalLong writeCount, long 
         || endOffset >= arguments.thread().readFileSizeLimit();
   }
 
-  /** Returns whether the kernel has ended a direct request only because it holds no more pages. */
+  /** Returns whether a direct request holds no more pages, and the kernel can pin the next one. */
   boolean continuesAfter(AppendGate.Part part) {
     return writeCount.isPresent()
+        && part.direct()
         && !part.last()
         && arguments.sliceBuffers(part.offset() - startOffset, part.length()).stream()
                 .mapToLong(Buffer::countPages)
                 .sum()
-            >= AppendGate.MAX_FRAGMENT_COUNT;
+            >= AppendGate.MAX_FRAGMENT_COUNT
+        && !arguments.isInaccessibleAt(part.offset() + part.length() - startOffset);
   }
 }

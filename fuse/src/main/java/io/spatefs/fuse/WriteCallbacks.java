@@ -31,37 +31,21 @@ final class WriteCallbacks {
       Request request, long id, MemorySegment bytes, long size, long offset, FileInfo descriptor)
       throws IOException {
     ByteBuffer source = bytes.reinterpret(size).asByteBuffer();
-    FileCallbacks.requireValidSize(offset + size);
     Descriptor writer = mount.openFiles.getDescriptor(descriptor);
     if (descriptor.isWriteback()) {
+      FileCallbacks.requireValidSize(offset + size);
       mount.mappedWrites.writePages(writer, source, offset);
       request.replyWrite(size);
       return;
     }
     writer.inode.privilegeChecker = null;
-    boolean mayAppend;
-    synchronized (writer.inode) {
-      mayAppend = writer.inode.kernelSize.mayAppendAt(offset);
-    }
-    // The request omits RWF_APPEND and RWF_NOAPPEND.
-    Optional<CallArguments> call =
-        mayAppend || descriptor.isAppending()
-            ? CallArguments.read(request.getThread())
-                .filter(known -> known.isWriteOf(id, descriptor.isSynchronous()))
-            : Optional.empty();
-    if (call.isEmpty() && descriptor.isAppending() && !mayAppend) {
-      // It has RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
-      throw new ErrnoException(Errno.EOPNOTSUPP);
-    }
+    boolean followsPart =
+        descriptor.isSynchronous()
+            && descriptor.isDirectRequest()
+            && writer.inode.hasSynchronousWrites(request.getThread());
     boolean counted = false;
     try {
-      if (call.map(known -> known.isAppend(descriptor.isAppending()))
-          .orElse(descriptor.isAppending())) {
-        writer.appending = true;
-        appendBytes(request.getThread(), writer, source, offset, descriptor, call);
-      } else {
-        writeBytes(request.getThread(), writer, source, offset, descriptor);
-      }
+      applyWrite(request.getThread(), writer, source, offset, descriptor);
       writer.inode.writeReplyCount.incrementAndGet();
       counted = request.replyWrite(size);
     } finally {
@@ -70,7 +54,41 @@ final class WriteCallbacks {
         synchronized (writer.inode) {
           writer.inode.kernelSize.lowerSize(0);
         }
+        writer.inode.synchronousAppend = null;
+        if (followsPart) {
+          // In place of the error, the kernel returns the count of the earlier requests.
+          OpenFiles.publishEarlierParts(writer);
+        }
       }
+    }
+  }
+
+  private void applyWrite(
+      CallingThread thread, Descriptor writer, ByteBuffer source, long offset, FileInfo descriptor)
+      throws IOException {
+    FileCallbacks.requireValidSize(offset + source.limit());
+    boolean mayAppend;
+    synchronized (writer.inode) {
+      mayAppend = writer.inode.kernelSize.mayAppendAt(offset);
+    }
+    // The request omits RWF_APPEND and RWF_NOAPPEND.
+    Optional<CallArguments> call =
+        mayAppend || descriptor.isAppending()
+            ? CallArguments.read(thread)
+                // A cached write may hold a page for which the caller's memory is locked.
+                .map(known -> descriptor.isDirectRequest() ? known.resolveSubmission() : known)
+                .filter(known -> known.isWriteOf(writer.inode.getId(), descriptor.isSynchronous()))
+            : Optional.empty();
+    if (call.isEmpty() && descriptor.isAppending() && !mayAppend) {
+      // It has RWF_NOAPPEND. A write at the offset would lose data if the bound erred.
+      throw new ErrnoException(Errno.EOPNOTSUPP);
+    }
+    if (call.map(known -> known.isAppend(descriptor.isAppending()))
+        .orElse(descriptor.isAppending())) {
+      writer.appending = true;
+      appendBytes(thread, writer, source, offset, descriptor, call);
+    } else {
+      writeBytes(thread, writer, source, offset, descriptor);
     }
   }
 
@@ -135,7 +153,6 @@ final class WriteCallbacks {
                 arguments ->
                     SynchronousAppend.identifyCall(arguments, offset, inode.synchronousAppend))
             .orElse(null);
-    inode.synchronousAppend = append;
 
     AppendGate.Part part =
         new AppendGate.Part(
@@ -148,6 +165,7 @@ final class WriteCallbacks {
             barrier);
     // Without the call's arguments, any request of a direct append may be its last.
     boolean lastPart = append == null || !append.continuesAfter(part);
+    inode.synchronousAppend = part.direct() && lastPart ? null : append;
     Inode.FileEdit edit =
         file -> {
           file.append(source);
@@ -155,7 +173,7 @@ final class WriteCallbacks {
               offset + part.length(), inode.findOpener(other -> other.resettingSize).isPresent());
         };
 
-    AtomicBoolean delayed = new AtomicBoolean();
+    AtomicBoolean joined = new AtomicBoolean();
     inode.appendGate.runAppend(
         part,
         prepareInvalidator(inode, part),
@@ -163,7 +181,7 @@ final class WriteCallbacks {
           AppendGate.Action editor =
               () -> mount.openFiles.appendBytes(writer, thread, continuation, edit);
           if (descriptor.isSynchronous() && part.direct()) {
-            delayed.set(!inode.publishPart(thread, continuation, lastPart, editor));
+            joined.set(inode.publishPart(thread, continuation, lastPart, editor));
           } else if (descriptor.isSynchronous() && thread.id() != 0) {
             // The kernel sends an FSYNC from this thread after the last part.
             inode.runSynchronousEdit(thread, continuation, editor);
@@ -172,7 +190,7 @@ final class WriteCallbacks {
           }
         });
     if (descriptor.isSynchronous() && part.direct() && lastPart) {
-      mount.openFiles.completeAppend(writer, thread, delayed.get());
+      mount.openFiles.completeAppend(writer, thread, joined.get());
     }
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -14,24 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs programs on mounts. The scripts hold the assertions. */
-class MountIT {
-  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
-
-  private TestCluster cluster;
-  private String userMount;
-
-  @BeforeEach
-  void mountNamespace() throws IOException {
-    cluster = TestCluster.getShared();
-    userMount = cluster.getMount("alice", cluster.getUserConfig("alice")).toString();
-  }
+/** Checks system calls and permissions on mounts. */
+class MountIT extends MountFixture {
 
   /** {@code -Dmount.scripts=GLOB} selects some of the scripts. */
   static List<String> listScripts() throws IOException {
@@ -41,7 +28,8 @@ class MountIT {
             TestCluster.SCRIPTS, System.getProperty("mount.scripts", "mount_*.py"))) {
       scripts.forEach(script -> names.add(script.getFileName().toString()));
     }
-    names.removeAll(List.of("mount_fixture.py", "mount_users.py", "mount_faults.py"));
+    names.removeAll(
+        List.of("mount_fixture.py", "mount_users.py", "mount_faults.py", "mount_tools.py"));
     Collections.sort(names);
     return names;
   }
@@ -101,6 +89,13 @@ class MountIT {
   }
 
   @Test
+  void servesUnusualCalls() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    assertThat(runPythonScript("unusual_calls.py", getTestMount("shared"), getOperatorMount()))
+        .contains("\nOK");
+  }
+
+  @Test
   void importKeepsRestrictionsBytesAndHoles() throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
     runPythonTests(
@@ -109,96 +104,6 @@ class MountIT {
         getOperatorMount(),
         TestCluster.SPATE,
         cluster.getOperatorConfig().toString());
-  }
-
-  @Test
-  void survivesKilledCallersAndStopsCleanly() throws IOException {
-    String disposable = getTestMount("disposable");
-    ProcessHandle mount =
-        ProcessHandle.current()
-            .children()
-            .filter(child -> child.info().commandLine().orElse("").endsWith(disposable))
-            .findFirst()
-            .orElseThrow();
-    List<String> storePids = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      Path processFile =
-          cluster.getOperatorConfig().resolveSibling("run/store-" + index + ".process");
-      storePids.add(Files.readAllLines(processFile).get(0));
-    }
-    runPythonTests(
-        "mount_faults.py",
-        disposable,
-        getOperatorMount(),
-        Long.toString(mount.pid()),
-        String.join(",", storePids));
-  }
-
-  @Test
-  void keepsAndAttributesUnpublishedWrites() throws IOException {
-    assumeTrue(IS_ROOT, "only root can mount a tmpfs");
-    runPythonTests(
-        "unpublished_writes.py",
-        Path.of(userMount).resolveSibling("small").toString(),
-        getOperatorMount(),
-        TestCluster.REPOSITORY.resolve("bin/spate").toString(),
-        cluster.getOperatorConfig().toString(),
-        cluster.getContentDirectory().toString(),
-        cluster.getAuditDirectory().toString());
-  }
-
-  @Test
-  void worksWithCachesPidNamespaceAndFewInodes() throws IOException {
-    assumeTrue(IS_ROOT, "only root can share a mount");
-    runPythonTests(
-        "special_mounts.py",
-        getTestMount("shared"),
-        getOperatorMount(),
-        TestCluster.SPATE,
-        cluster.getOperatorConfig().toString());
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"directory_flock", "offset_after_append", "rename_into_held_former_descendant"})
-  @ExpectedFailure("the kernel decides these calls by what it knows of one mount")
-  void coordinatesCallAcrossMounts(String testName) throws IOException {
-    runKnownBug(testName);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "mapped_store_of_cached_value",
-        "reader_of_fcntl_appends",
-        "mv_into_held_moved_directory",
-        "direct_read_of_local_file_into_mapping",
-        "synchronous_append_of_partly_inaccessible_buffer"
-      })
-  @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
-  void matchesLocalFileSystem(String testName) throws IOException {
-    runKnownBug(testName);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "calls_of_untraceable_process",
-        "stale_pages_without_service",
-        "scope_of_lost_lock"
-      })
-  @ExpectedFailure(value = "the mount cannot tell who relies on a page or a write", racy = true)
-  void failsExactlyTheAffectedCalls(String testName) throws IOException {
-    assumeTrue(IS_ROOT, "only root can share a mount");
-    runKnownBug(testName);
-  }
-
-  @Test
-  @ExpectedFailure(
-      "only the caller's arguments have the flags of a write and the names of a rename")
-  void servesCallerThatCannotBeTraced() throws IOException {
-    assumeTrue(IS_ROOT, "only root can share a mount");
-    runKnownBug("arguments_of_untraceable_process");
   }
 
   @Test
@@ -247,16 +152,6 @@ class MountIT {
         .hasMessageContaining("Permission denied");
   }
 
-  private void runKnownBug(String testName) throws IOException {
-    runPythonTests(
-        "known_bugs.py",
-        IS_ROOT ? getTestMount("shared") : userMount,
-        getOperatorMount(),
-        TestCluster.SPATE,
-        cluster.getOperatorConfig().toString(),
-        "KnownBugTest.test_" + testName);
-  }
-
   private String requestWebHdfs(String target) throws IOException {
     return TestCluster.runCommand(
         "curl",
@@ -264,25 +159,5 @@ class MountIT {
         "--oauth2-bearer",
         cluster.getToken("alice"),
         cluster.getGatewayUrl(0) + target);
-  }
-
-  /** Returns a mount that serves an ordinary user: a shared one if root runs the tests. */
-  private String getTestMount(String name) throws IOException {
-    Path config = IS_ROOT ? cluster.getOperatorConfig() : cluster.getUserConfig("alice");
-    return cluster.getMount(name, config).toString();
-  }
-
-  private String getOperatorMount() throws IOException {
-    return cluster.getMount("operator", cluster.getOperatorConfig()).toString();
-  }
-
-  private static void runPythonTests(String script, String... arguments) throws IOException {
-    // Every user can execute the system's interpreter, unlike one in root's home directory.
-    List<String> command =
-        new ArrayList<>(
-            List.of("/usr/bin/python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
-    Collections.addAll(command, arguments);
-    assertThat(TestCluster.runCommand(command.toArray(String[]::new)))
-        .containsPattern(IS_ROOT ? "\nOK\n$" : "\nOK( \\(skipped=\\d+\\))?\n$");
   }
 }

@@ -1,16 +1,15 @@
 package io.spatefs.fuse.libfuse;
 
+import static io.spatefs.fuse.libfuse.CallerMemory.getPageRemainder;
 import static io.spatefs.fuse.libfuse.FuseSession.PAGE_BYTES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import io.spatefs.protocol.FileNames;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -20,8 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * What a request omits about the system call that waits for it. The kernel shows it only to a
  * process that may trace the caller. See journal/mount-call-arguments.md.
+ *
+ * @param flags the {@code RWF_} flags of a write
  */
-public record CallArguments(CallingThread thread, int number, List<Long> values) {
+public record CallArguments(CallingThread thread, int number, List<Long> values, int flags) {
   private static final int READ = 0;
   private static final int WRITE = 1;
   private static final int OPEN = 2;
@@ -30,6 +31,7 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
   private static final int READV = 19;
   private static final int WRITEV = 20;
   private static final int RENAME = 82;
+  private static final int IO_SUBMIT = 209;
   private static final int OPENAT = 257;
   private static final int RENAMEAT = 264;
   private static final int PREADV = 295;
@@ -41,6 +43,18 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
   private static final Set<Integer> READS = Set.of(READ, PREAD, READV, PREADV, PREADV2);
   private static final Set<Integer> WRITES = Set.of(WRITE, PWRITE, WRITEV, PWRITEV, PWRITEV2);
   private static final Set<Integer> SCALAR_TRANSFERS = Set.of(READ, WRITE, PREAD, PWRITE);
+
+  /** The system calls that equal the opcodes of a {@code struct iocb}. */
+  private static final Map<Integer, Integer> NUMBERS_BY_OPCODE =
+      Map.of(0, PREAD, 1, PWRITE, 7, PREADV, 8, PWRITEV);
+
+  private static final int IOCB_FLAGS_OFFSET = 12;
+  private static final int IOCB_OPCODE_OFFSET = 16;
+  private static final int IOCB_DESCRIPTOR_OFFSET = 20;
+  private static final int IOCB_BUFFER_OFFSET = 24;
+  private static final int IOCB_LENGTH_OFFSET = 32;
+  private static final int IOCB_POSITION_OFFSET = 40;
+  private static final int IOCB_SIZE = 64;
 
   private static final int RWF_APPEND = 0x10;
   private static final int RWF_NOAPPEND = 0x20;
@@ -75,13 +89,40 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
     if (fields.size() != 9 || fields.getLast().equals("0x0")) {
       return Optional.empty();
     }
-    return Optional.of(
-        new CallArguments(
-            thread,
-            Integer.parseInt(fields.getFirst()),
-            fields.subList(1, 7).stream()
-                .map(field -> Long.parseUnsignedLong(field.substring(2), 16))
-                .toList()));
+    int number = Integer.parseInt(fields.getFirst());
+    List<Long> values =
+        fields.subList(1, 7).stream()
+            .map(field -> Long.parseUnsignedLong(field.substring(2), 16))
+            .toList();
+    int flags = number == PWRITEV2 ? values.get(5).intValue() : 0;
+    return Optional.of(new CallArguments(thread, number, values, flags));
+  }
+
+  /**
+   * Returns the read or write of an io_submit(2) that has one control block, and otherwise this
+   * call. With several, the completed ones may be reused, and nothing tells which is running.
+   */
+  public CallArguments resolveSubmission() {
+    if (number != IO_SUBMIT || values.get(1) != 1) {
+      return this;
+    }
+    ByteBuffer pointer = readMemory(values.get(2), Long.BYTES);
+    ByteBuffer block =
+        pointer.limit() < Long.BYTES ? pointer : readMemory(pointer.getLong(), IOCB_SIZE);
+    Integer equivalent =
+        block.limit() < IOCB_SIZE
+            ? null
+            : NUMBERS_BY_OPCODE.get((int) block.getShort(IOCB_OPCODE_OFFSET));
+    if (equivalent == null) {
+      return this;
+    }
+    List<Long> blockValues =
+        List.of(
+            (long) block.getInt(IOCB_DESCRIPTOR_OFFSET),
+            block.getLong(IOCB_BUFFER_OFFSET),
+            block.getLong(IOCB_LENGTH_OFFSET),
+            block.getLong(IOCB_POSITION_OFFSET));
+    return new CallArguments(thread, equivalent, blockValues, block.getInt(IOCB_FLAGS_OFFSET));
   }
 
   public boolean isRead() {
@@ -97,7 +138,7 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
 
   /** Like {@link #isReadOf}. The descriptor is checked only if the other arguments matter. */
   public boolean isWriteOf(long id, boolean synchronous) {
-    return WRITES.contains(number) && ((number != PWRITEV2 && !synchronous) || hasDescriptorOf(id));
+    return WRITES.contains(number) && ((flags == 0 && !synchronous) || hasDescriptorOf(id));
   }
 
   /** Returns whether this is an open by a 64-bit program, whose other calls are understood too. */
@@ -116,7 +157,6 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
 
   /** Returns whether a write appends, through a descriptor that has {@code O_APPEND} or not. */
   public boolean isAppend(boolean appendFlag) {
-    long flags = number == PWRITEV2 ? values.get(5) : 0;
     return (flags & RWF_APPEND) != 0 || (appendFlag && (flags & RWF_NOAPPEND) == 0);
   }
 
@@ -144,6 +184,16 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
       position += buffer.length();
     }
     return slices;
+  }
+
+  /** Returns whether the kernel cannot read the byte {@code index}, after the one before it. */
+  public boolean isInaccessibleAt(long index) {
+    List<Buffer> bytes = sliceBuffers(index - 1, 2);
+    return !bytes.isEmpty()
+        && CallerMemory.isInaccessible(
+            thread,
+            bytes.getFirst().address(),
+            bytes.getLast().address() + bytes.getLast().length() - 1);
   }
 
   /** Returns whether this is a rename whose source or destination ends in {@code name}. */
@@ -181,18 +231,7 @@ public record CallArguments(CallingThread thread, int number, List<Long> values)
     return text.substring(0, Math.max(0, text.indexOf(0)));
   }
 
-  private static int getPageRemainder(long address) {
-    return PAGE_BYTES - Math.floorMod(address, PAGE_BYTES);
-  }
-
   private ByteBuffer readMemory(long address, int length) {
-    ByteBuffer bytes = ByteBuffer.allocate(length).order(ByteOrder.nativeOrder());
-    try (FileChannel memory = FileChannel.open(thread.getProcFile("mem"))) {
-      memory.read(bytes, address);
-    } catch (IOException e) {
-      // The caller was killed.
-      bytes.clear();
-    }
-    return bytes.flip();
+    return CallerMemory.readBytes(thread, address, length);
   }
 }

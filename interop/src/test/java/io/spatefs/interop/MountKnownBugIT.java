@@ -1,0 +1,72 @@
+package io.spatefs.interop;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.spatefs.testing.ExpectedFailure;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The mount's open bugs. */
+class MountKnownBugIT extends MountFixture {
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"directory_flock", "offset_after_append", "rename_into_held_former_descendant"})
+  @ExpectedFailure("the kernel decides these calls by what it knows of one mount")
+  void coordinatesCallAcrossMounts(String testName) throws IOException {
+    runKnownBug(testName);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mapped_store_of_cached_value",
+        "reader_of_fcntl_appends",
+        "direct_read_of_local_file_into_mapping"
+      })
+  @ExpectedFailure(value = "the kernel's requests lack what the mount needs", racy = true)
+  void matchesLocalFileSystem(String testName) throws IOException {
+    runKnownBug(testName);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "calls_of_untraceable_process",
+        "stale_pages_without_service",
+        "scope_of_lost_lock"
+      })
+  @ExpectedFailure(value = "the mount cannot tell who relies on a page or a write", racy = true)
+  void failsExactlyTheAffectedCalls(String testName) throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug(testName);
+  }
+
+  @Test
+  @ExpectedFailure(
+      "only the caller's arguments have the flags of a write and the names of a rename")
+  void servesCallerThatCannotBeTraced() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("arguments_of_untraceable_process");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"writeback_during_cached_append", "lock_lost_during_synchronous_append"})
+  @ExpectedFailure("the kernel acts on a part of a call before the mount learns of the rest")
+  void keepsStalledAppendAtomic(String testName) throws IOException {
+    assumeTrue(IS_ROOT, "only root can stall a system call with userfaultfd");
+    runKnownBug(testName);
+  }
+
+  private void runKnownBug(String testName) throws IOException {
+    runPythonTests(
+        "known_bugs.py",
+        IS_ROOT ? getTestMount("shared") : userMount,
+        getOperatorMount(),
+        TestCluster.SPATE,
+        cluster.getOperatorConfig().toString(),
+        "KnownBugTest.test_" + testName);
+  }
+}
