@@ -13,8 +13,7 @@
   then names a missing one (`BulkImportTest.backupOfAnUnfinishedCopyCanBeResumedAndFsckThenReportsItsFiles`). No bug.
 - **A gateway that outlives a restore.** On a real cluster, an upload in progress and the next request got 503 and had no effect, and later ones the restored state.
   No bug; `RestoreFenceIT` now covers it.
-- **A backup accepts a rolled-back store that lacks only appends, renames or attribute changes.** Open, because only id counters are compared; `refusesARolledBackStoreThatLacksOnlyAChmod` is the expected failure.
-  Apart from a salvage, that needs old copies of a majority of disks, or an old PostgreSQL database. Any counter or time in the headers catches up once that store is written to.
+- **A backup of a rolled-back store** was real, and is [fixed](bug-backup-accepts-rolled-back-store.md).
 - **`LiveRows` on a deposed primary.** In `postgres-bulk-import-reads-deposed-primary`, with a writable deposed primary first in the URL, a bulk import resolved its destination on the promoted
   server. Its claims precede its reads, and fail on a deposed primary.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and

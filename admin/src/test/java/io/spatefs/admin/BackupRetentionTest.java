@@ -26,7 +26,6 @@ import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
 import io.spatefs.store.StoreCommand;
 import io.spatefs.store.StoreCut;
-import io.spatefs.testing.ExpectedFailure;
 import java.io.Closeable;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -113,7 +112,6 @@ class BackupRetentionTest {
   }
 
   @Test
-  @ExpectedFailure("only the id counters tell an earlier state of a store from a later one")
   void refusesARolledBackStoreThatLacksOnlyAChmod() throws Exception {
     List<String> addresses = source.loadSettings().getAddresses(Setting.STORE_ADDRESSES);
     Path current = directory.resolve("source");
@@ -138,6 +136,15 @@ class BackupRetentionTest {
     source = new TestStore(earlier, addresses);
     assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
         .hasMessageContaining("lacks writes");
+    // Neither later writes nor a damaged manifest hide the rollback.
+    source.runCommand(new ImportCommand(), "--bulk", "--tree", directory.resolve("tree"), "/later");
+    source.runCommand(new BackupCommand(), directory.resolve("new-backup"));
+    Files.writeString(backup.resolve("generation-000002/manifest.json"), "{");
+    assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
+        .hasMessageContaining("lacks writes");
+    source.close();
+    source = new TestStore(current, addresses);
+    source.runCommand(new BackupCommand(), backup);
   }
 
   @Test

@@ -147,7 +147,12 @@ public final class StoreAdmin implements AutoCloseable {
 
   /** Pins a state of the whole store that has every commit acknowledged before this call. */
   public StoreCut openCut() {
-    return StoreCut.open(this);
+    return StoreCut.open(this, false);
+  }
+
+  /** Like {@link #openCut}, and leaves a marker for {@link StoreCut#hasMarker} in every shard. */
+  public StoreCut openMarkedCut() {
+    return StoreCut.open(this, true);
   }
 
   /** Shares the cut that has {@code token}. Its creator must keep it open. */

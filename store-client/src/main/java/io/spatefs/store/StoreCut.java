@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreOperation.CutStep;
 import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.protocol.wire.Table;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
  * applied no commit since. So there was an instant at which every shard had its pinned state.
  */
 public final class StoreCut implements AutoCloseable {
-  /** Sorts after every key that Spate stores. */
+  /** Sorts after every key that Spate stores, except those of {@link CutMarkers}. */
   public static final ByteString END_KEY = ByteString.fromHex("ff".repeat(32));
 
   private static final int MAX_ATTEMPTS = 20;
@@ -36,13 +37,15 @@ public final class StoreCut implements AutoCloseable {
   private final ShardLayout layout;
   private final long[] cutIndexes;
   private final boolean attached;
+  private final long marker;
   private volatile boolean closed;
 
-  private StoreCut(StoreAdmin admin, long[] cutIndexes, boolean attached) {
+  private StoreCut(StoreAdmin admin, long[] cutIndexes, boolean attached, long marker) {
     this.admin = admin;
     this.layout = new ShardLayout(admin.getPartitionCount(), cutIndexes.length);
     this.cutIndexes = cutIndexes;
     this.attached = attached;
+    this.marker = marker;
   }
 
   static StoreCut attach(StoreAdmin admin, String token) {
@@ -52,7 +55,7 @@ public final class StoreCut implements AutoCloseable {
     }
     StoreCut cut =
         new StoreCut(
-            admin, Arrays.stream(token.split("-")).mapToLong(Long::parseLong).toArray(), true);
+            admin, Arrays.stream(token.split("-")).mapToLong(Long::parseLong).toArray(), true, 0);
     cut.scheduleRenewal();
     return cut;
   }
@@ -61,9 +64,11 @@ public final class StoreCut implements AutoCloseable {
     return admin.waitUntil(StoreStatus::isAvailable, AVAILABILITY_TIMEOUT).shards().size();
   }
 
-  static StoreCut open(StoreAdmin admin) {
+  static StoreCut open(StoreAdmin admin, boolean marked) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      StoreCut cut = new StoreCut(admin, new long[fetchShardCount(admin)], false);
+      // A failed attempt may leave its marker in a state that lacks commits of the next one.
+      long marker = marked ? new SecureRandom().nextLong() | 1 : 0;
+      StoreCut cut = new StoreCut(admin, new long[fetchShardCount(admin)], false, marker);
       // Renewing nothing connects to every leader first, which keeps the hold short.
       cut.submitStep(CutStep.RENEW).forEach(admin::awaitResult);
       List<CompletableFuture<StoreResult>> holds = cut.submitStep(CutStep.HOLD);
@@ -87,7 +92,7 @@ public final class StoreCut implements AutoCloseable {
         .mapToObj(
             shard ->
                 admin.submitOperation(
-                    createOperation(layout.getFirstPartition(shard)).setCutStep(step)))
+                    createOperation(layout.getFirstPartition(shard)).setCutStep(step).setCutMarker(step == CutStep.RESUME ? marker : 0)))
         .toList();
   }
 
@@ -113,6 +118,19 @@ public final class StoreCut implements AutoCloseable {
   /** Returns the text by which {@link StoreAdmin#attachCut} finds this cut in another process. */
   public String getToken() {
     return Arrays.stream(cutIndexes).mapToObj(Long::toString).collect(Collectors.joining("-"));
+  }
+
+  /** Returns the marker that this cut has left in every shard, or 0. */
+  public long getMarker() {
+    return marker;
+  }
+
+  /** Returns whether all shards have every commit of the cut that left {@code earlierMarker}. */
+  public boolean hasMarker(long earlierMarker) {
+    Read.Builder read = Read.newBuilder().setKey(CutMarkers.encodeKey(earlierMarker));
+    return IntStream.range(0, layout.shardCount())
+        .mapToObj(shard -> readRows(read.setPartition(layout.getFirstPartition(shard)).build()))
+        .allMatch(rows -> rows.getValuesCount() > 0);
   }
 
   public ShardLayout getLayout() {

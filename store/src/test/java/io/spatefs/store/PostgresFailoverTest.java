@@ -7,8 +7,10 @@ import static io.spatefs.store.TestPostgres.PRIMARY;
 import static io.spatefs.store.TestPostgres.SECOND_STANDBY;
 import static io.spatefs.store.TestPostgres.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.protocol.wire.Table;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -129,6 +131,20 @@ class PostgresFailoverTest {
           "no transaction stays open",
           () -> !postgres.executeSql("SELECT" + SESSIONS + " AND state LIKE 'idle in%'"));
       assertThat(problems).contains("no synchronous standby");
+    }
+  }
+
+  @Test
+  void cutLeavesItsMarkerWithoutAStandby() throws IOException {
+    try (TestCluster cluster = startCluster(postgres.getUrl())) {
+      cluster.getStore().claim(0, 0, 1);
+      postgres.stopServer(STANDBY);
+      try (StoreCut first = cluster.getAdmin().openMarkedCut();
+          StoreCut second = cluster.getAdmin().openMarkedCut()) {
+        assertThat(second.hasMarker(first.getMarker())).isTrue();
+        assertThat(first.hasMarker(second.getMarker())).isFalse();
+        second.scanTable(0, Table.NAMESPACE, (key, _) -> fail("a scan returns " + key));
+      }
     }
   }
 

@@ -115,7 +115,7 @@ public final class BackupCommand implements Callable<Integer> {
     SecretVersion secretVersion = SecretVersion.readFrom(settings.getPath(Setting.SECRET_FILE));
     ClusterSecret secret = ClusterSecret.read(settings.getPath(Setting.SECRET_FILE));
     try (StoreAdmin store = new StoreAdmin(settings);
-        StoreCut cut = store.openCut();
+        StoreCut cut = store.openMarkedCut();
         ProgressMeter progress = createProgressMeter("rows copied")) {
       RestoreMarker.requireAbsent(cut);
       if (!metadataOnly) {
@@ -124,7 +124,9 @@ public final class BackupCommand implements Callable<Integer> {
       ContentDirectory.limitSuspension(suspension, cut, threads.getThreadCount());
       StoreVersion storeVersion = StoreVersion.readFrom(cut, threads.getThreadCount());
       requireSameCluster(backup, secretVersion, storeVersion);
+      requireNoRollback(backup, cut);
       Path generationDirectory = backup.createGeneration();
+      Generation.writeCutMarker(generationDirectory, cut.getMarker());
       List<String> checksums =
           Generation.writeSegments(
               generationDirectory, cut, threads.getThreadCount(), progress::addCount);
@@ -170,6 +172,15 @@ public final class BackupCommand implements Callable<Integer> {
         "the backup in %s cannot be continued, because this store %s; choose another directory",
         directory,
         conflict);
+  }
+
+  /** Each generation has passed this check, so the latest marker stands for all of them. */
+  private void requireNoRollback(BackupDirectory backup, StoreCut cut) throws IOException {
+    Long marker = backup.findLatestCutMarker();
+    checkArgument(
+        marker == null || cut.hasMarker(marker),
+        "the backup in %s cannot be continued, because this store was rolled back, and lacks writes that the latest generation has; choose another directory",
+        directory);
   }
 
   private ScanResult copyContents(

@@ -133,6 +133,17 @@ record BackupDirectory(Path root) {
     return openGeneration(null);
   }
 
+  /** Returns the cut marker of the latest complete generation that has one. */
+  @Nullable Long findLatestCutMarker() throws IOException {
+    for (Path directory : listGenerations().descendingMap().values()) {
+      Long marker = Generation.findCutMarker(directory);
+      if (marker != null) {
+        return marker;
+      }
+    }
+    return null;
+  }
+
   /** Deletes what interrupted commands left, and returns the next generation's new directory. */
   Path createGeneration() throws IOException {
     for (Path directory : listNumberedDirectories().values()) {

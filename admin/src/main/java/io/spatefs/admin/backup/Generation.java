@@ -1,5 +1,6 @@
 package io.spatefs.admin.backup;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.FileScanner;
 import io.spatefs.admin.content.StoredEntry;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record Generation(Path directory, Manifest manifest) {
   private static final int PARTITIONS_PER_SEGMENT = 32;
   private static final String SECRET_PATH_NAME = "secret-path";
+  private static final String CUT_MARKER_NAME = "cut-marker";
 
   /** Writes all rows of {@code cut} to {@code directory}, and returns the segments' checksums. */
   static List<String> writeSegments(
@@ -57,6 +59,18 @@ record Generation(Path directory, Manifest manifest) {
       // The file is optional, so damage to it must not prevent a restore.
       return null;
     }
+  }
+
+  /** Records {@link StoreCut#getMarker}. It needs no manifest, so it outlasts damage to that. */
+  static void writeCutMarker(Path directory, long marker) throws IOException {
+    DurableFiles.replaceFile(directory.resolve(CUT_MARKER_NAME), Longs.toByteArray(marker));
+  }
+
+  /** Returns null for a generation of an earlier version, and if the file is truncated. */
+  static @Nullable Long findCutMarker(Path directory) throws IOException {
+    Path file = directory.resolve(CUT_MARKER_NAME);
+    byte[] bytes = BackupFiles.isPresent(file) ? Files.readAllBytes(file) : new byte[0];
+    return bytes.length == Long.BYTES ? Longs.fromByteArray(bytes) : null;
   }
 
   /** Verifies each segment, and passes its partitions to {@code visitor} on several threads. */

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a later state of a store from another store, and from an earlier state.
+ * Tells a store from another. The id counters also show some rollbacks, which matters only after a
+ * generation without a cut marker.
  *
  * @param clusterId empty until the first collector has run. A salvage appends a suffix
  * @param idCounts by partition. They never decrease, and so also identify a store without an id

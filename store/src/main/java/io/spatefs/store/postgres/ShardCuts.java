@@ -5,9 +5,12 @@ import static io.spatefs.store.postgres.PostgresServer.queryText;
 
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
+import io.spatefs.protocol.wire.Table;
+import io.spatefs.store.CutMarkers;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,6 +76,9 @@ final class ShardCuts {
         };
     if (operation.getCutStep() == StoreOperation.CutStep.HOLD && cutIndex == 0) {
       return null;
+    }
+    if (valid && operation.getCutMarker() != 0) {
+      insertMarker(connection, operation);
     }
     return valid ? StoreResult.newBuilder().setCutIndex(cutIndex) : createExpiredResult();
   }
@@ -168,6 +174,17 @@ final class ShardCuts {
     // A hold on a deposed primary has held nothing.
     schema.server().getDurabilityCheck().confirmCut(connection, schema, pin);
     return true;
+  }
+
+  /** A backup needs no standby. If a failover loses the marker, the next backup is refused. */
+  private void insertMarker(Connection connection, StoreOperation operation) throws SQLException {
+    byte[] key = CutMarkers.encodeKey(operation.getCutMarker()).toByteArray();
+    executeSql(
+        connection,
+        schema.qualifySql(
+            "SET LOCAL synchronous_commit = local; INSERT INTO $shard.rows VALUES (%s, %s, decode('%s', 'hex'), '') ON CONFLICT DO NOTHING"
+                .formatted(
+                    Table.NAMESPACE_VALUE, operation.getPartition(), HexFormat.of().formatHex(key))));
   }
 
   private void dropCut(Connection connection, long cutIndex) throws SQLException {

@@ -1,5 +1,6 @@
 package io.spatefs.store.replica;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.protocol.wire.Commit;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.protocol.wire.Read;
@@ -8,6 +9,7 @@ import io.spatefs.protocol.wire.StoreLogEntry;
 import io.spatefs.protocol.wire.StoreOperation;
 import io.spatefs.protocol.wire.StoreResult;
 import io.spatefs.protocol.wire.StoreSnapshot;
+import io.spatefs.store.CutMarkers;
 import io.spatefs.store.PartitionRules;
 import io.spatefs.store.PartitionRules.CommitAction;
 import io.spatefs.store.disk.RowDatabase;
@@ -142,6 +144,15 @@ final class ShardState implements AutoCloseable {
                 new AtomicLong(System.nanoTime())));
       }
       return readable;
+    }
+    // Before the lookup, because a replica that has not pinned the cut must get the same rows.
+    if (operation.getCutMarker() != 0) {
+      Commit.Builder commit = Commit.newBuilder().setPartition(operation.getPartition());
+      commit
+          .addMutationsBuilder()
+          .setKey(CutMarkers.encodeKey(operation.getCutMarker()))
+          .setValue(ByteString.EMPTY);
+      database.applyCommit(commit.build());
     }
     Cut cut = cuts.get(operation.getCutIndex());
     if (cut == null) {
