@@ -1,7 +1,10 @@
 package io.spatefs.protocol;
 
+import com.google.protobuf.ByteString;
+import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.PageReference;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Creates the items of the trees in {@code FileContent}. */
@@ -22,6 +25,24 @@ public final class ExtentPages {
                 .setDataBytes(ExtentMap.countDataBytes(children))
                 .setHasPlaintext(children.stream().anyMatch(ExtentMap::hasPlaintext))
                 .setSourceFree(children.stream().allMatch(ExtentPages::isSourceFree)))
+        .build();
+  }
+
+  /**
+   * Returns the extent for a range by which a reference is longer than its page; see
+   * journal/lost-adopted-extents.md. Its blob does not exist, so a read fails where a hole would
+   * give zeros.
+   */
+  public static Extent createMissingExtent(long start, long end) {
+    ByteString key =
+        ByteString.copyFrom(
+            ByteBuffer.allocate(ExtentMap.KEY_BYTES).putLong(start).putLong(end - start).array());
+    return Extent.newBuilder()
+        .setFileOffset(start)
+        .setLength(end - start)
+        .setBlobKey(key)
+        .setSeal(
+            BlobSeal.newBuilder().setLength(end - start).setSecret(key).setChecksum(key.concat(key)))
         .build();
   }
 

@@ -10,9 +10,9 @@ import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.client.content.DataRuns;
 import io.spatefs.client.content.StoredContents;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
-import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Extent;
 import io.spatefs.protocol.wire.ExtentPage;
@@ -177,21 +177,9 @@ final class SourceReplacements implements AutoCloseable {
       flattenExtents(children, pages, saved, lost);
       long childrenEnd = ExtentMap.getEnd(children.getLast());
       if (childrenEnd < ExtentMap.getEnd(extent)) {
-        lost.add(createMissingExtent(childrenEnd, ExtentMap.getEnd(extent) - childrenEnd));
+        lost.add(ExtentPages.createMissingExtent(childrenEnd, ExtentMap.getEnd(extent)));
       }
     }
-  }
-
-  /** Names a blob that does not exist, so that a read fails where a hole would give zeros. */
-  private static Extent createMissingExtent(long offset, long length) {
-    ByteString key = encodeId(offset).concat(encodeId(length));
-    return Extent.newBuilder()
-        .setFileOffset(offset)
-        .setLength(length)
-        .setBlobKey(key)
-        .setSeal(
-            BlobSeal.newBuilder().setLength(length).setSecret(key).setChecksum(key.concat(key)))
-        .build();
   }
 
   private static List<Extent> countReferences(List<Extent> extents, List<Extent> detached) {

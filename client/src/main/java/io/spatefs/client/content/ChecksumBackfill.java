@@ -107,13 +107,7 @@ public final class ChecksumBackfill {
   private void collectExtents(List<Extent> level, List<Extent> result) throws IOException {
     for (Extent extent : level) {
       if (extent.hasPage()) {
-        List<Extent> children = ContentCalls.readPage(client, extent.getPage()).getExtentsList();
-        // Rewriting such a page would turn the error of a read into zeros.
-        if (ExtentMap.getEnd(children.get(children.size() - 1)) < ExtentMap.getEnd(extent)) {
-          throw new ContentException(
-              ContentException.Kind.DAMAGED, "it has lost an extent; spate fsck names the file");
-        }
-        collectExtents(children, result);
+        collectExtents(ContentCalls.readPage(client, extent.getPage()).getExtentsList(), result);
       } else if (ExtentChecksums.mayLackChecksums(extent)) {
         result.add(extent);
       }

@@ -4,6 +4,7 @@ import static io.spatefs.protocol.ExtentPages.MAX_PAGE_EXTENTS;
 
 import com.google.common.math.IntMath;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.wire.Extent;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -28,6 +29,16 @@ final class ExtentTree {
       List<Extent> children = pages.consumePages(level);
       level.forEach(page -> items.removeRange(page.getFileOffset(), ExtentMap.getEnd(page)));
       children.forEach(items::put);
+      level.forEach(this::markLostRange);
+    }
+  }
+
+  /** Only the reference to the opened {@code page} records a range that the first preview lost. */
+  private void markLostRange(Extent page) {
+    long end = ExtentMap.getEnd(page);
+    long childrenEnd = ExtentMap.getEnd(Objects.requireNonNull(items.findNearest(end - 1)));
+    if (childrenEnd < end) {
+      items.put(ExtentPages.createMissingExtent(childrenEnd, end));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.wire.BlobSeal;
 import io.spatefs.protocol.wire.ContentEdit;
 import io.spatefs.protocol.wire.EntryRow;
@@ -212,6 +213,24 @@ class ContentChangeTest {
         .extracting(Extent::getReferenceCount)
         .containsExactly(1L);
     assertThat(storedSources).hasSize(1);
+  }
+
+  @Test
+  void writeToItsPageDoesNotTurnALostRangeIntoAHole() {
+    adoptSource(100);
+    for (int offset = 1; offset < 100; offset += 2) {
+      applyEdit(ContentEdit.newBuilder().addExtents(ExtentMap.createHole(offset, 1)));
+    }
+    // The preview appended the lost extent to the reference of the previous page.
+    EntryRow.Builder damaged = file.toBuilder();
+    Extent.Builder page = damaged.getContentBuilder().getExtentsBuilder(0);
+    long lostOffset = ExtentMap.getEnd(page.build());
+    page.setLength(page.getLength() + 1);
+    file = damaged.build();
+
+    applyEdit(ContentEdit.newBuilder().setMinSize(1).addExtents(createBlob(1)));
+    assertThat(flatten(file.getContent().getExtentsList(), new HashSet<>()))
+        .contains(ExtentPages.createMissingExtent(lostOffset, lostOffset + 1));
   }
 
   @Test
