@@ -3,6 +3,7 @@ package io.spatefs.admin.source;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.spatefs.client.content.DataSeeker;
 import java.lang.foreign.Arena;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +18,15 @@ public final class LocalHoles {
 
   private LocalHoles() {}
 
-  /** Implements {@link io.spatefs.client.content.DataSeeker}. */
+  /** The service that {@link DataSeeker#getInstalled} finds. */
+  public static final class Provider implements DataSeeker {
+    @Override
+    public long findData(int descriptor, long offset) {
+      return LocalHoles.findData(descriptor, offset);
+    }
+  }
+
+  /** Implements {@link DataSeeker}. */
   public static long findData(int descriptor, long offset) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());

@@ -35,12 +35,19 @@ final class SegmentVerifier {
   interface UnverifiedInput {
     void readFully(ByteBuffer destination, long offset) throws IOException;
 
+    /** Returns the start of a block up to which the bytes from {@code offset} on are zeros. */
+    default long skipHole(long offset) {
+      return offset;
+    }
+
     /** Visits the data runs in {@code [start, end)}. */
     default void visitRange(long start, long end, DataRuns.Visitor visitor) throws IOException {
       ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(DataRuns.BUFFER_BYTES, end - start));
-      for (long offset = start; offset < end; offset += buffer.limit()) {
+      boolean seeks = end - start > ExtentChecksums.MIN_SEGMENT_BYTES;
+      for (long offset = start; offset < end; ) {
         readFully(buffer.clear().limit((int) Math.min(buffer.capacity(), end - offset)), offset);
         ZeroBlocks.visitData(offset, buffer.flip(), visitor);
+        offset = seeks ? skipHole(offset + buffer.limit()) : offset + buffer.limit();
       }
     }
   }
@@ -100,13 +107,16 @@ final class SegmentVerifier {
         new SegmentHasher(
             start, end, Math.max(MIN_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, chunkLength)));
     SourceChecksum checksum = new SourceChecksum();
-    input.visitRange(
-        start,
-        end,
-        (offset, run) -> {
-          checksum.visitRun(offset, run);
-          hasher.visitRun(offset, run);
-        });
+    // The checksum of a segment of zeros implies those of its chunks.
+    if (!new SourceChecksum().computeValue().startsWith(segment.getValues())) {
+      input.visitRange(
+          start,
+          end,
+          (offset, run) -> {
+            checksum.visitRun(offset, run);
+            hasher.visitRun(offset, run);
+          });
+    }
     requireMatch(segment, checksum.computeValue());
     SegmentChecksums chunks = hasher.computeChecksums();
     // A copy, because a slice would keep all values of the extent reachable.

@@ -63,7 +63,17 @@ final class SourceReader implements ExtentReader {
     path = ExternalSources.getPath(source);
     verifier =
         new SegmentVerifier(
-            (destination, offset) -> readUnverified(offset, destination),
+            new SegmentVerifier.UnverifiedInput() {
+              @Override
+              public void readFully(ByteBuffer destination, long offset) throws IOException {
+                readUnverified(offset, destination);
+              }
+
+              @Override
+              public long skipHole(long offset) {
+                return Math.max(offset, findDataBlock(DataSeeker.getInstalled(), offset));
+              }
+            },
             () -> createChangedException(path, "its checksum differs"));
     channel = openChannel();
     try {
@@ -108,13 +118,11 @@ final class SourceReader implements ExtentReader {
   void visitData(DataSeeker seeker, DataRuns.Visitor visitor) throws IOException {
     boolean hasChecksum = !source.getChecksum().isEmpty();
     SourceChecksum checksum = new SourceChecksum();
-    int descriptorNumber = Integer.parseInt(String.valueOf(descriptor.getFileName()));
     long size = source.getSize();
     ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(DataRuns.BUFFER_BYTES, size));
-    for (long offset = seeker.findData(descriptorNumber, 0);
+    for (long offset = findDataBlock(seeker, 0);
         offset < size;
-        offset = seeker.findData(descriptorNumber, offset + buffer.limit())) {
-      offset -= offset % DataRuns.BLOCK_BYTES;
+        offset = findDataBlock(seeker, offset + buffer.limit())) {
       readUnverified(
           offset, buffer.clear().limit((int) Math.min(buffer.capacity(), size - offset)));
       ZeroBlocks.visitData(
@@ -133,10 +141,17 @@ final class SourceReader implements ExtentReader {
     }
   }
 
+  /** Returns the start of the block with the first data from {@code offset} on, or the size. */
+  private long findDataBlock(DataSeeker seeker, long offset) {
+    long start =
+        seeker.findData(Integer.parseInt(String.valueOf(descriptor.getFileName())), offset);
+    return start >= source.getSize() ? source.getSize() : start - start % DataRuns.BLOCK_BYTES;
+  }
+
   /** A link or a chmod changes the ctime, but so does a write whose mtime was restored. */
   private void verifyIfCtimeChanged() throws IOException {
     if (!source.getChecksum().isEmpty() && lastCtimeNanos != source.getCtimeNanos()) {
-      visitData(DataSeeker.NONE, (offset, run) -> {});
+      visitData(DataSeeker.getInstalled(), (offset, run) -> {});
     }
   }
 

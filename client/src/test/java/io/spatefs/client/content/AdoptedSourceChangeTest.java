@@ -11,6 +11,7 @@ import io.spatefs.protocol.wire.ExternalSource;
 import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class AdoptedSourceChangeTest {
@@ -78,6 +80,24 @@ class AdoptedSourceChangeTest {
     }
     assertThat(readRange(damaged.build(), 3 * segmentBytes - 5, bytes.length))
         .isEqualTo(Arrays.copyOfRange(bytes, 3 * segmentBytes - 5, bytes.length));
+  }
+
+  @Test
+  @Timeout(30)
+  void segmentOfZerosIsNotScannedButItsChunksAreVerified() throws IOException {
+    Path file = directory.resolve("source");
+    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.setLength(1L << 40);
+      output.write(1);
+    }
+    // The checksums lack that byte.
+    Extent whole =
+        ExternalSources.createChecksummedExtent(
+            ExternalSources.describeFile(file, false), (descriptor, offset) -> Long.MAX_VALUE);
+    for (long offset = 1L << 34; offset < whole.getLength(); offset += 1L << 34) {
+      assertThat(readRange(whole, offset, offset + 1)).containsExactly(0);
+    }
+    assertThatThrownBy(() -> readRange(whole, 0, 1)).hasMessageContaining("checksum differs");
   }
 
   private byte[] readRange(Extent whole, long start, long end) throws IOException {
