@@ -246,7 +246,24 @@ class ContentReclamationIT extends ContentsFixture {
   }
 
   @Test
-  @ExpectedFailure("a pin needs no permission, so any user can keep the blobs of any file")
+  @ExpectedFailure("a garbage record does not say whether its blobs are newer than a backup's cut")
+  void collectsBlobWrittenToAnOlderFileAfterBackupStarted() throws IOException {
+    alice.writeFile(path, new byte[0]);
+    long id = alice.client.stat(path).getId();
+    try (CollectionLock lock = CollectionLock.acquireShared(cluster.getContentDirectory())) {
+      int partitionCount = (int) (id % Partitioning.MAX_PARTITION_COUNT) + 1;
+      lock.limitToIds(Collections.nCopies(partitionCount, id / Partitioning.MAX_PARTITION_COUNT));
+      try (OpenFile file = alice.contents.openForWrite(path)) {
+        file.write(ByteBuffer.wrap(createBytes(10)), 0);
+      }
+      alice.contents.close();
+      alice.client.delete(path);
+      collectGarbage(Duration.ZERO);
+      assertThat(findBlobs(id)).isEmpty();
+    }
+  }
+
+  @Test
   void ignoresPinOfUserWhoCannotOpenTheFile() throws IOException {
     alice.writeFile(path, createBytes(10));
     setMode(0600);

@@ -10,6 +10,7 @@ import io.spatefs.protocol.wire.EntryLocator;
 import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.OpenForWriteRequest;
+import io.spatefs.protocol.wire.Pin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ final class ContentMaintenance {
   /** The clocks of two namenodes differ a little, which must not delay an expiry by a pass. */
   private static final long CLOCK_TOLERANCE_MICROS = 500_000;
 
-  private static final int MAX_EXACT_PIN_COUNT = 1 << 19;
+  /** A pin with a key counts twice. */
+  private static final int MAX_EXACT_PIN_COUNT = 1 << 20;
 
   private final SpateClient client;
   private final FileContents contents;
@@ -42,7 +44,7 @@ final class ContentMaintenance {
   /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
   record Pins(PinnedVersions versions, long completeMicros) {
     boolean holds(Garbage garbage) {
-      return versions.getMinVersion(garbage.getFileId()) < garbage.getVersion();
+      return versions.getMinVersion(garbage.getFileId() ^ garbage.getPinKey()) < garbage.getVersion();
     }
   }
 
@@ -110,7 +112,11 @@ final class ContentMaintenance {
         ContentReply page = client.execute(request).getContent();
         partitionCount = page.getPartitionCount();
         garbageFreePartitions.set(partition, page.getGarbageEmpty());
-        page.getPinsList().forEach(pin -> versions.addPin(pin.getFileId(), pin.getVersion()));
+        for (Pin pin : page.getPinsList()) {
+          // A record without a key is held by any pin of its file.
+          versions.addPin(pin.getFileId(), pin.getVersion());
+          versions.addPin(pin.getFileId() ^ pin.getPinKey(), pin.getVersion());
+        }
         completeMicros =
             page.getIncompleteSinceMicrosList().stream().reduce(completeMicros, Math::min);
         dueEntries.addAll(page.getMaintainedEntriesList());

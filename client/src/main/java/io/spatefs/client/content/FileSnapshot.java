@@ -72,6 +72,10 @@ public record FileSnapshot(Attributes attributes, ContentReply reply, EntryHandl
     return reply.getDataBytes();
   }
 
+  long getPinKey() {
+    return reply.getContent().getPinKey();
+  }
+
   boolean isConflict() {
     return reply.getResult() == ContentReply.Result.CONFLICT;
   }

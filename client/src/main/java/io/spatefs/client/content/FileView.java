@@ -22,12 +22,14 @@ final class FileView {
   private final FileBlobs blobs;
   private final Map<ByteString, ExtentPage> cachedPages = new LruMap<>(MAX_CACHED_PAGE_COUNT);
   private FileSnapshot base;
+  private boolean hasPinKey;
   private PendingEdit pendingEdit = new PendingEdit();
 
   FileView(FileContents contents, FileBlobs blobs, FileSnapshot base) {
     this.contents = contents;
     this.blobs = blobs;
     this.base = base;
+    hasPinKey = base.getPinKey() != 0;
     contents.getLeases().pinFile(this, base);
   }
 
@@ -53,8 +55,13 @@ final class FileView {
 
   /** Continues from {@code snapshot}, with the same unpublished changes. */
   void rebase(FileSnapshot snapshot) throws IOException {
-    base = snapshot;
     contents.getLeases().pinFile(this, snapshot);
+    // A shared mount can open a file with the reply to another user, who cannot read it.
+    if (!hasPinKey && snapshot.getPinKey() != 0) {
+      contents.getLeases().awaitPin(this);
+      hasPinKey = true;
+    }
+    base = snapshot;
     if (!snapshot.hasPages()) {
       blobs.retainReaders(snapshot.getExtents());
     }

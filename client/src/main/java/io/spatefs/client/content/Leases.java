@@ -87,6 +87,7 @@ final class Leases {
         Pin.newBuilder()
             .setFileId(snapshot.attributes().getId())
             .setVersion(snapshot.getVersion())
+            .setPinKey(snapshot.getPinKey())
             .build();
     groupsByFile.computeIfAbsent(file, key -> assignGroup(file, pin)).putPin(file, pin);
     scheduleRenewal();

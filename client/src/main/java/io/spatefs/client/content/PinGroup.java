@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The open files of one stored pin set. A file stays in its group, and a group in its partition, so
@@ -33,7 +32,7 @@ final class PinGroup {
 
   // Guarded by this.
   private final Map<Object, Pin> pinsByFile = new HashMap<>();
-  private Set<Object> storedFiles = Set.of();
+  private Map<Object, Pin> storedPins = Map.of();
   private boolean storedIncomplete;
   private boolean openedSinceCheck;
   private boolean changed;
@@ -56,7 +55,12 @@ final class PinGroup {
     if (pinsByFile.size() == MAX_PIN_COUNT && !pinsByFile.containsKey(file)) {
       return false;
     }
-    pinsByFile.put(file, pin);
+    // A reply to a user who cannot read the file has no key.
+    pinsByFile.merge(
+        file,
+        pin,
+        (previous, next) ->
+            next.getPinKey() == 0 ? next.toBuilder().setPinKey(previous.getPinKey()).build() : next);
     return true;
   }
 
@@ -111,9 +115,9 @@ final class PinGroup {
   boolean storePins() throws SpateException {
     synchronized (storeLock) {
       PinSet.Builder set = PinSet.newBuilder();
-      Set<Object> files;
+      Map<Object, Pin> pins;
       synchronized (this) {
-        files = Set.copyOf(pinsByFile.keySet());
+        pins = Map.copyOf(pinsByFile);
         pinsByFile.values().stream().distinct().forEach(set::addPins);
         if (burstOpenCount >= BURST_OPEN_COUNT && lastReplyMicros != 0) {
           set.setIncompleteSinceMicros(lastReplyMicros);
@@ -121,14 +125,14 @@ final class PinGroup {
         storedIncomplete &= set.hasIncompleteSinceMicros();
         changed = set.hasIncompleteSinceMicros();
       }
-      boolean needed = !files.isEmpty() || set.hasIncompleteSinceMicros();
+      boolean needed = !pins.isEmpty() || set.hasIncompleteSinceMicros();
       if (needed || mayBeStored) {
         mayBeStored = true;
         replaceStoredSet(set);
         mayBeStored = needed;
       }
       synchronized (this) {
-        storedFiles = files;
+        storedPins = pins;
         storedIncomplete = set.hasIncompleteSinceMicros();
       }
       return needed;
@@ -136,7 +140,9 @@ final class PinGroup {
   }
 
   private synchronized boolean isCovered(Object file) {
-    return storedIncomplete || storedFiles.contains(file);
+    Pin stored = storedPins.get(file);
+    return storedIncomplete
+        || (stored != null && stored.getPinKey() == pinsByFile.getOrDefault(file, stored).getPinKey());
   }
 
   private void replaceStoredSet(PinSet.Builder set) throws SpateException {

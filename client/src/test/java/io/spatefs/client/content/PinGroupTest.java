@@ -64,6 +64,17 @@ class PinGroupTest {
   }
 
   @Test
+  void storesAKeyThatArrivesAfterTheOpenAndKeepsIt() throws SpateException {
+    openFile(1);
+    Pin pin = Pin.newBuilder().setFileId(1).setPinKey(7).build();
+    group.putPin(1L, pin);
+    group.putPin(1L, pin.toBuilder().clearPinKey().build());
+    group.awaitStored(1L);
+
+    assertThat(storedSets.values()).flatMap(PinSet::getPinsList).containsExactly(pin);
+  }
+
+  @Test
   void keepsEachPinOfManyInOnePartition() throws SpateException {
     Leases leases = new Leases(this::executeRequest, Settings.DEFAULTS);
     int fileCount = 2 * PinGroup.MAX_PIN_COUNT + 1;

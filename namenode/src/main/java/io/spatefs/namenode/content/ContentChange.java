@@ -38,7 +38,7 @@ public final class ContentChange {
   public static Garbage.Builder collectAll(EntryRow file) {
     FileContent content = file.getContent();
     Garbage.Builder garbage =
-        Garbage.newBuilder().setFileId(file.getId()).setVersion(content.getVersion() + 1);
+        Garbage.newBuilder().setFileId(file.getId()).setVersion(content.getVersion() + 1).setPinKey(content.getPinKey());
     for (List<Extent> root :
         List.of(
             content.getExtentsList(),
@@ -73,6 +73,7 @@ public final class ContentChange {
         .clone()
         .setFileId(file.getId())
         .setVersion(file.getContent().getVersion())
+        .setPinKey(file.getContent().getPinKey())
         .addAllPages(pages.getConsumedPages());
   }
 

@@ -25,6 +25,7 @@ public final class ContentReplies {
           .getContentBuilder()
           .setVersion(content.getVersion())
           .setUnusedBytes(content.getUnusedBytes())
+          .setPinKey(readable ? content.getPinKey() : 0)
           .addAllExtents(readable ? restrictKeys(content.getExtentsList()) : List.of());
     }
     return reply;
@@ -39,6 +40,7 @@ public final class ContentReplies {
     ContentReply.Builder reply = createReply(file, writer.getReadable()).setLocator(locator);
     reply
         .getContentBuilder()
+        .setPinKey(file.getContent().getPinKey())
         .addWriters(writer.toBuilder().clearReservedKeys().addAllReservedKeys(addedKeys));
     return reply;
   }

@@ -64,7 +64,8 @@ final class Contents {
                 transaction.putImmutableRow(RecordKeys.encodePageKey(key), page.toByteString()));
     addGarbage(writes, change.buildGarbage());
     EntryRow.Builder file = change.getFile();
-    if (file.getContent().equals(FileContent.getDefaultInstance())) {
+    long pinKey = file.getContent().getPinKey();
+    if (file.getContent().equals(FileContent.newBuilder().setPinKey(pinKey).build())) {
       file.clearContent();
     }
     if (needsMaintenance(previous.getContent()) && !needsMaintenance(file.getContent())) {

@@ -1,5 +1,6 @@
 package io.spatefs.namenode.ops;
 
+import com.google.common.hash.Hashing;
 import io.spatefs.namenode.content.ContentReplies;
 import io.spatefs.namenode.content.ContentRequests;
 import io.spatefs.namenode.error.OperationException;
@@ -275,7 +276,9 @@ final class Create extends UnlinkingOperation {
           Writers.createWriter(file.getWriter(), true, nowMicros).toBuilder()
               .setTemporaryName(file.getTemporaryName())
               .build();
-      entry.getContentBuilder().addWriters(writer);
+      // The token is random and secret, and the key must not reveal it.
+      long pinKey = Hashing.sha256().hashBytes(writer.getToken().toByteArray()).asLong();
+      entry.getContentBuilder().addWriters(writer).setPinKey(pinKey);
       return ContentReplies.createWriterReply(
           entry, writer, writer.getReservedKeysList(), location.toLocator());
     }
