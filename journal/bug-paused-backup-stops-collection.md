@@ -8,12 +8,9 @@
 tests the byte of each record's file. This needs no clock and no write, so a read-only mount still works. Beyond 2^19 pinned files, the collector keeps the
 oldest version in each of 2^22 shared slots, so its memory is bounded and no pin is ignored.
 
-**Still open.**
-
-- A file that existed at the cut keeps all its later garbage too, because a record does not say when its blobs were written.
-- A pin needs no permission: `ContentReclamationIT.ignoresPinOfUserWhoCannotOpenTheFile` is the expected failure. It only holds space, which the same user can also fill,
-  because there are no quotas. The collector cannot check it, since access may be revoked after an open. A signature from the open would fail renewals once its key is retired,
-  and the collector would then delete an open file. Both were rejected on paper.
+**Still open.** A file that existed at the cut keeps all its later garbage too, because a record does not say when its blobs were written. `ContentReclamationIT.collectsBlobWrittenToAnOlderFileAfterBackupStarted`
+is the expected failure. A blob's mtime would tell, but its uploader and the file server's clock set that, and an error would delete a blob of the backup. A version in every extent would also need
+the cut's version of every file in the lock. [Pins](bug-any-user-pins-any-file.md) have a file of their own.
 
 **Rejected.** A timeout of the lock: a backup may take any time, and a wrong clock would fail it.
 

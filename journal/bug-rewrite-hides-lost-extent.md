@@ -6,7 +6,10 @@
 
 **Fix.** A count of 1 is stored if no extent or page of the file can still be in a source. fsck already reports any surplus.
 
-**Still open.** A copy, a file that was rewritten earlier, and one with a page from before `source_free`. Their rows equal those of a file with a punched hole:
-`FileCheckTest.reportsLostExtentAfterTheCountsWereRebuilt` has the same input as `acceptsSparseFileAndTruncatedLoss`.
+Any edit of the damaged page also turned the read error of the lost range into zeros, which a copy then took for data. The namenode now puts that range in a missing blob when it opens the page,
+as a restore does. So reads and copies keep failing, and fsck names the file, until the range is written or truncated.
 
-**Test.** `ContentChangeTest.rewriteKeepsTheSurplusReferenceOfALostExtent` fails without the fix, and passes with it.
+**Still open.** A file whose page an earlier version has rewritten, once it is copied or has lost its surplus count too. No fix is possible: the rows and the source equal those of a file with a punched hole, so any check that
+reports one reports the other. `FileCheckTest.reportsLostExtentAfterTheCountsWereRebuilt` has the same input as `acceptsSparseFileAndTruncatedLoss`. A copy has no link to the source at all.
+
+**Tests.** `ContentChangeTest.rewriteKeepsTheSurplusReferenceOfALostExtent` and `writeToItsPageDoesNotTurnALostRangeIntoAHole` fail without their fixes, and pass with them.

@@ -14,8 +14,7 @@ A tree of hashes needs a blob for each adopted file, with its collection and bac
 
 **Cost.** Up to 8 KiB in the entry of a source over 4 MiB, which the import hashes twice. A sequential read reads its bytes twice and hashes them three times.
 A process's first byte of a 100 GB source costs a read of 200 MB, and of all of it while a source of an earlier version has only one checksum.
-That lasts if the collector cannot read the source; `fs rewrite` ends it. Holes are read too, because the client runs on Java 17, which has no `SEEK_DATA`: the tester of this fix
-measured 5 to 9 s for a first small read in a sparse source of 1 TiB.
+That lasts if the collector cannot read the source; `fs rewrite` ends it. For holes, see bug-sparse-source-read-looks-hung.md.
 
 **Test.** `ContentIntegrityIT.detectsDamagedSourceWithUnchangedAttributes` failed before the fix and passed after it.
 `backup-copies-corrupt-adopted-source` passed 3 of 3 runs. `detectsDamagedSourceInPartialRead` was an expected failure, and now passes.

@@ -7,10 +7,12 @@ nothing tells them apart, and serving the second would be a wrong answer.
 
 **Fix.** `--skip-checksums` needs a read-only mount. The collector scans all entries, hashes each source whose ctime still matches before and after the read, and
 replaces its extents by the same ones with checksums. The edit needs the exact version, because a later one may have released an owned source.
-Files with a writer are left for the next scan. So is a file with a page that has lost an extent, because rewriting that page would turn a read error into zeros.
+Files with a writer are left for the next scan.
 
-**Still open.** A source whose ctime changes before the scan reaches it, or that the collector's account cannot read. No record of its bytes exists then, so no fix
-is possible. `AdoptedSourceChangeTest.sourceWithoutAChecksumStaysReadableAfterAChmod` is the expected failure.
+**Still open.** A source whose ctime changes before the scan reaches it, or that the collector's account cannot read. No fix is possible. Take one history with a chmod, and one with a write of
+equal length, a `touch` that restores the mtime, and the same chmod. Both leave the same entry and the same attributes: more recorded attributes, such as the mode, are equal too, and so is the
+inode's change counter after enough chmods. Only the bytes differ, of which nothing has a record. A reader that serves the first therefore serves wrong bytes in the second. The source itself is
+not harmed, and a new import adopts it again. `AdoptedSourceChangeTest.sourceWithoutAChecksumStaysReadableAfterAChmod` is the expected failure.
 
 **Rejected.** A checksum at the first read: a reader would vouch for bytes that others then trust, and most files are not read before a chmod. A flag for each
 scanned partition: a rename can carry a file into one, so the scan repeats instead.

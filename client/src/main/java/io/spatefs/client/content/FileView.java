@@ -55,15 +55,15 @@ final class FileView {
 
   /** Continues from {@code snapshot}, with the same unpublished changes. */
   void rebase(FileSnapshot snapshot) throws IOException {
+    base = snapshot;
     contents.getLeases().pinFile(this, snapshot);
+    if (!snapshot.hasPages()) {
+      blobs.retainReaders(snapshot.getExtents());
+    }
     // A shared mount can open a file with the reply to another user, who cannot read it.
     if (!hasPinKey && snapshot.getPinKey() != 0) {
       contents.getLeases().awaitPin(this);
       hasPinKey = true;
-    }
-    base = snapshot;
-    if (!snapshot.hasPages()) {
-      blobs.retainReaders(snapshot.getExtents());
     }
   }
 
