@@ -18,6 +18,7 @@ import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Extent;
+import io.spatefs.shaded.com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystem;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -115,6 +117,27 @@ class ContentDirectoryIT {
     truncateAsWriteOnlyUser();
     assertThat(readText("/write-only")).isEqualTo("public");
     assertThat(hasPlaintext("/write-only")).isFalse();
+  }
+
+  @Test
+  @Timeout(60)
+  void runningCollectorAddsChecksumsToFileOfFormat1() throws Exception {
+    while (!openSnapshot("/plain").reply().getContent().getExtents(0).hasChecksums()) {
+      Thread.sleep(50);
+    }
+    assertThat(readText("/plain")).isEqualTo("public secret");
+  }
+
+  @Test
+  void collectorDeletesTemporaryBlobOfKilledImport() throws IOException {
+    Path blob =
+        Files.createFile(
+            new DirectoryBlobStore(contentDirectory)
+                .getBlobPath(
+                    DirectoryBlobStore.TEMPORARY_FILE_ID,
+                    DirectoryBlobStore.createTemporaryKey(ByteString.copyFrom(new byte[12]))));
+    TestCluster.runSpate(config, "collector", "--once");
+    assertThat(blob).doesNotExist();
   }
 
   @Test
