@@ -42,7 +42,10 @@ public final class ExtentPages {
         .setLength(end - start)
         .setBlobKey(key)
         .setSeal(
-            BlobSeal.newBuilder().setLength(end - start).setSecret(key).setChecksum(key.concat(key)))
+            BlobSeal.newBuilder()
+                .setLength(end - start)
+                .setSecret(key)
+                .setChecksum(key.concat(key)))
         .build();
   }
 

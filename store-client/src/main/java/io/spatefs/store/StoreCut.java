@@ -92,7 +92,9 @@ public final class StoreCut implements AutoCloseable {
         .mapToObj(
             shard ->
                 admin.submitOperation(
-                    createOperation(layout.getFirstPartition(shard)).setCutStep(step).setCutMarker(step == CutStep.RESUME ? marker : 0)))
+                    createOperation(layout.getFirstPartition(shard))
+                        .setCutStep(step)
+                        .setCutMarker(step == CutStep.RESUME ? marker : 0)))
         .toList();
   }
 

@@ -7,8 +7,8 @@ import static io.spatefs.store.TestPostgres.PRIMARY;
 import static io.spatefs.store.TestPostgres.SECOND_STANDBY;
 import static io.spatefs.store.TestPostgres.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.spatefs.protocol.wire.Table;
 import java.io.IOException;

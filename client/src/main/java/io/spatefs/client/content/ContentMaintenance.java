@@ -44,7 +44,8 @@ final class ContentMaintenance {
   /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
   record Pins(PinnedVersions versions, long completeMicros) {
     boolean holds(Garbage garbage) {
-      return versions.getMinVersion(garbage.getFileId() ^ garbage.getPinKey()) < garbage.getVersion();
+      return versions.getMinVersion(garbage.getFileId() ^ garbage.getPinKey())
+          < garbage.getVersion();
     }
   }
 

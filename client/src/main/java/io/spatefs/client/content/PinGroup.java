@@ -60,7 +60,9 @@ final class PinGroup {
         file,
         pin,
         (previous, next) ->
-            next.getPinKey() == 0 ? next.toBuilder().setPinKey(previous.getPinKey()).build() : next);
+            next.getPinKey() == 0
+                ? next.toBuilder().setPinKey(previous.getPinKey()).build()
+                : next);
     return true;
   }
 
@@ -142,7 +144,8 @@ final class PinGroup {
   private synchronized boolean isCovered(Object file) {
     Pin stored = storedPins.get(file);
     return storedIncomplete
-        || (stored != null && stored.getPinKey() == pinsByFile.getOrDefault(file, stored).getPinKey());
+        || (stored != null
+            && stored.getPinKey() == pinsByFile.getOrDefault(file, stored).getPinKey());
   }
 
   private void replaceStoredSet(PinSet.Builder set) throws SpateException {

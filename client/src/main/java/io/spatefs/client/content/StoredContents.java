@@ -119,7 +119,8 @@ public final class StoredContents {
    */
   public static void verifyExtent(BlobStore store, long fileId, Extent extent) throws IOException {
     if (ExtentMap.isExternal(extent) && !extent.getSource().getChecksum().isEmpty()) {
-      ExternalSources.getData(extent.getSource(), DataSeeker.getInstalled()).visitRuns((offset, bytes) -> {});
+      ExternalSources.getData(extent.getSource(), DataSeeker.getInstalled())
+          .visitRuns((offset, bytes) -> {});
       return;
     }
     if (extent.hasChecksums()) {

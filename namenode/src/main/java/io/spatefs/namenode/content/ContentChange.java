@@ -38,7 +38,10 @@ public final class ContentChange {
   public static Garbage.Builder collectAll(EntryRow file) {
     FileContent content = file.getContent();
     Garbage.Builder garbage =
-        Garbage.newBuilder().setFileId(file.getId()).setVersion(content.getVersion() + 1).setPinKey(content.getPinKey());
+        Garbage.newBuilder()
+            .setFileId(file.getId())
+            .setVersion(content.getVersion() + 1)
+            .setPinKey(content.getPinKey());
     for (List<Extent> root :
         List.of(
             content.getExtentsList(),

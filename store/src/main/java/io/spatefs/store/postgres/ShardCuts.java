@@ -184,7 +184,9 @@ final class ShardCuts {
         schema.qualifySql(
             "SET LOCAL synchronous_commit = local; INSERT INTO $shard.rows VALUES (%s, %s, decode('%s', 'hex'), '') ON CONFLICT DO NOTHING"
                 .formatted(
-                    Table.NAMESPACE_VALUE, operation.getPartition(), HexFormat.of().formatHex(key))));
+                    Table.NAMESPACE_VALUE,
+                    operation.getPartition(),
+                    HexFormat.of().formatHex(key))));
   }
 
   private void dropCut(Connection connection, long cutIndex) throws SQLException {
