@@ -83,6 +83,12 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
                 os.preadv(source, [mapping], 0)
         self.assertEqual(self.file.read_bytes().count(row), 1)
 
+    def test_msync_beside_store_of_other_thread(self):
+        program = self.enterContext(tempfile.TemporaryDirectory()) + "/store"
+        source = os.path.join(os.path.dirname(__file__), "concurrent_stores.c")
+        subprocess.run(["gcc", "-pthread", "-o", program, source], check=True)
+        self.assertEqual(subprocess.run([program, self.file, self.second / "f"]).returncode, 0)
+
     def test_stale_pages_without_service(self):
         directory = self.start_mount(self.issue_mount_token("--superuser", "--lifetime=10s"))
         descriptor = self.open_file(directory / "f", os.O_RDWR)

@@ -15,7 +15,7 @@ import tempfile
 import time
 
 from mount_appends import MEBIBYTE, RWF_NOAPPEND, UNMAPPED_ADDRESS, submit_write
-from mount_fixture import ADA, ROOT, run_as, run_tests
+from mount_fixture import ADA, LAB, ROOT, run_as, run_tests
 from mount_page_cache import PageCacheTest, repeat_in_background
 
 SPATE, CONFIG = sys.argv[3:5]
@@ -39,12 +39,16 @@ class ThirdMountTest(PageCacheTest):
         prefix = ["unshare", "--pid", "--fork", "--kill-child"]
         return self.start_mount(prefix=prefix, java_options="-XX:-UsePerfData")
 
-    def issue_mount_token(self, *options):
-        """Returns the option of a mount that selects the new token."""
-        token = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
-        command = [SPATE, "token", "issue", "node", "--mount", *options, f"--output={token}", f"--config={CONFIG}"]
+    def issue_token(self, user, *options):
+        """Replaces the test's token, and returns the option of a mount that selects it."""
+        if not hasattr(self, "token"):
+            self.token = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()), "token")
+        command = [SPATE, "token", "issue", user, *options, f"--output={self.token}", f"--config={CONFIG}"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        return f"--set=token.file={token}"
+        return f"--set=token.file={self.token}"
+
+    def issue_mount_token(self, *options):
+        return self.issue_token("node", "--mount", *options)
 
 
 class SpecialMountTest(ThirdMountTest):
@@ -70,6 +74,15 @@ class SpecialMountTest(ThirdMountTest):
             (self.second / "home/work").rmdir()
             self.assertEqual(os.fstat(descriptor).st_nlink, 0)
             self.wait_until(lambda: not (home / "work").exists())
+
+    def test_private_mount_follows_groups_of_replaced_token(self):
+        os.chown(self.file, ROOT, LAB)
+        self.file.chmod(0o640)
+        path = self.start_mount(self.issue_token("ada", f"--groups={LAB}")) / "f"
+        self.assertEqual((path.read_bytes(), path.stat().st_gid), (b"old bytes", os.getgid()))
+        self.issue_token("ada", "--groups=ada")
+        self.wait_until(lambda: path.stat().st_gid == LAB)
+        self.assert_errno(errno.EACCES, path.read_bytes)
 
     def test_serves_appender_outside_pid_namespace(self):
         directory = self.start_mount_in_pid_namespace()

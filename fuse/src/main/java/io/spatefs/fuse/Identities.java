@@ -8,6 +8,7 @@ import io.spatefs.protocol.wire.ActingUser;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Decides whom a mount serves, and as which Spate user each request runs. */
@@ -15,24 +16,33 @@ final class Identities {
   final IdentityMap users;
   final IdentityMap groups;
 
-  private final Principal token;
+  /** The token's file may be replaced while the mount runs. */
+  private final Supplier<Principal> token;
+
   private final boolean shared;
+  private final Delegation initialDelegation;
 
   /** A mount is shared if root starts it with a token that can act for other users. */
-  Identities(Principal token, long processUid, long processGid) throws IOException {
+  Identities(Supplier<Principal> token, long processUid, long processGid) throws IOException {
     this.token = token;
-    shared = processUid == 0 && token.delegation() != Delegation.NONE;
-    if (!shared && token.delegation() != Delegation.NONE && !token.superuser()) {
+    Principal initial = token.get();
+    initialDelegation = initial.delegation();
+    shared = processUid == 0 && initialDelegation != Delegation.NONE;
+    if (!shared && initialDelegation != Delegation.NONE && !initial.superuser()) {
       throw new IOException("only root can mount with a mount token; the uid is " + processUid);
     }
     if (shared) {
-      users = new IdentityMap(AccountDatabase.USERS, Delegation.ROOT_NAME, 0);
-      groups = new IdentityMap(AccountDatabase.GROUPS, Delegation.ROOT_NAME, 0);
+      users = new IdentityMap(AccountDatabase.USERS, () -> Delegation.ROOT_NAME, 0);
+      groups = new IdentityMap(AccountDatabase.GROUPS, () -> Delegation.ROOT_NAME, 0);
     } else {
-      String group = token.groups().stream().findFirst().orElse(token.user());
-      users = new IdentityMap(AccountDatabase.USERS, token.user(), processUid);
-      groups = new IdentityMap(AccountDatabase.GROUPS, group, processGid);
+      users = new IdentityMap(AccountDatabase.USERS, () -> token.get().user(), processUid);
+      groups =
+          new IdentityMap(AccountDatabase.GROUPS, () -> getFirstGroup(token.get()), processGid);
     }
+  }
+
+  private static String getFirstGroup(Principal principal) {
+    return principal.groups().stream().findFirst().orElse(principal.user());
   }
 
   boolean isShared() {
@@ -41,12 +51,12 @@ final class Identities {
 
   /** Returns the identity of the mount's own requests. */
   Caller getMountCaller() {
-    return new Caller(new CallingThread(0, 0, 0), token, null);
+    return new Caller(new CallingThread(0, 0, 0), token.get(), null);
   }
 
   Caller identifyCaller(CallingThread thread) {
     if (!shared) {
-      return new Caller(thread, token, null);
+      return new Caller(thread, token.get(), null);
     }
     int uid = squashRoot(thread.uid());
     Optional<List<Integer>> supplementaryIds =
@@ -82,8 +92,15 @@ final class Identities {
         && thread.gid() != IdentityMap.NOBODY_ID;
   }
 
-  /** Maps the user and group root to nobody unless the token covers them, as NFS does. */
+  /**
+   * Maps the user and group root to nobody unless the token covers them, as NFS does. An open
+   * connection keeps the first token, with which it would refuse all of root's requests.
+   */
   private int squashRoot(int id) {
-    return id == 0 && token.delegation() != Delegation.ALL_USERS ? IdentityMap.NOBODY_ID : id;
+    return id == 0
+            && (initialDelegation != Delegation.ALL_USERS
+                || token.get().delegation() != Delegation.ALL_USERS)
+        ? IdentityMap.NOBODY_ID
+        : id;
   }
 }

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class IdentitiesTest {
@@ -28,17 +29,18 @@ class IdentitiesTest {
     Principal mount = secret.issueMountToken("node", true, lifetime).getPrincipal();
     Principal superuser = secret.issueToken("admin", List.of(), true, lifetime).getPrincipal();
     Principal user = secret.issueToken("ada", List.of(), false, lifetime).getPrincipal();
-    assertThat(new Identities(mount, 0, 0).isShared()).isTrue();
-    assertThat(new Identities(superuser, 0, 0).isShared()).isTrue();
-    assertThat(new Identities(superuser, 1000, 1000).isShared()).isFalse();
-    assertThat(new Identities(user, 0, 0).isShared()).isFalse();
-    assertThatThrownBy(() -> new Identities(mount, 1000, 1000)).hasMessageContaining("only root");
+    assertThat(new Identities(() -> mount, 0, 0).isShared()).isTrue();
+    assertThat(new Identities(() -> superuser, 0, 0).isShared()).isTrue();
+    assertThat(new Identities(() -> superuser, 1000, 1000).isShared()).isFalse();
+    assertThat(new Identities(() -> user, 0, 0).isShared()).isFalse();
+    assertThatThrownBy(() -> new Identities(() -> mount, 1000, 1000))
+        .hasMessageContaining("only root");
   }
 
   @Test
   void mountTokenCoversRootButNoAdministration() throws Exception {
     Principal mount = secret.issueMountToken("node", true, lifetime).getPrincipal();
-    Caller root = new Identities(mount, 0, 0).identifyCaller(new CallingThread(0, 0, 0));
+    Caller root = new Identities(() -> mount, 0, 0).identifyCaller(new CallingThread(0, 0, 0));
     ClientRequest.Builder request = root.addIdentity(Requests.stat(SpatePath.ROOT));
     assertThat(mount.superuser()).isFalse();
     assertThat(mount.delegation().authorizeRequest(request.build()).superuser()).isTrue();
@@ -48,9 +50,20 @@ class IdentitiesTest {
   }
 
   @Test
+  void squashesRootOnceTokenNoLongerCoversIt() throws IOException {
+    AtomicReference<Principal> token =
+        new AtomicReference<>(secret.issueMountToken("node", true, lifetime).getPrincipal());
+    Identities identities = new Identities(token::get, 0, 0);
+    CallingThread root = new CallingThread(0, 0, 0);
+    assertThat(identities.identifyCaller(root).principal().superuser()).isTrue();
+    token.set(secret.issueMountToken("node", false, lifetime).getPrincipal());
+    assertThat(identities.identifyCaller(root).principal().superuser()).isFalse();
+  }
+
+  @Test
   void failedLookupIsNotAMissingAccount() {
     IdentityMap users =
-        new IdentityMap(IdentitiesTest::failLookup, IdentitiesTest::failLookup, "root", 0);
+        new IdentityMap(IdentitiesTest::failLookup, IdentitiesTest::failLookup, () -> "root", 0);
     assertThatThrownBy(() -> users.getName(1000)).hasMessageContaining("outage");
     assertThatThrownBy(() -> users.getId("ada")).hasMessageContaining("outage");
   }
@@ -61,7 +74,7 @@ class IdentitiesTest {
         new IdentityMap(
             name -> Optional.of(2000).filter(_ -> name.equals("1000")),
             id -> Optional.of("user" + id),
-            "root",
+            () -> "root",
             0);
     assertThat(users.findAlias(1000)).isEmpty();
     assertThat(users.findAlias(1001)).contains("1001");
@@ -81,7 +94,8 @@ class IdentitiesTest {
 
   private Principal authorizeHiddenCaller(int uid) throws Exception {
     Principal mount = secret.issueMountToken("node", false, lifetime).getPrincipal();
-    Caller caller = new Identities(mount, 0, 0).identifyCaller(new CallingThread(0, uid, uid));
+    Caller caller =
+        new Identities(() -> mount, 0, 0).identifyCaller(new CallingThread(0, uid, uid));
     return mount
         .delegation()
         .authorizeRequest(caller.addIdentity(Requests.stat(SpatePath.ROOT)).build());

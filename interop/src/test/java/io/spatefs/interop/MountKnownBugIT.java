@@ -23,6 +23,7 @@ class MountKnownBugIT extends MountFixture {
   @ValueSource(
       strings = {
         "mapped_store_of_cached_value",
+        "msync_beside_store_of_other_thread",
         "reader_of_fcntl_appends",
         "direct_read_of_local_file_into_mapping"
       })
