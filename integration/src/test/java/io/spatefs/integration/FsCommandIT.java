@@ -2,11 +2,14 @@ package io.spatefs.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.cli.SpateCommand;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.SpateClient;
 import io.spatefs.protocol.FileNames;
 import io.spatefs.protocol.wire.Attributes;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,9 +17,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** {@code spate fs} against the behavior of coreutils. A {@code ~} is the test's directory. */
 class FsCommandIT {
@@ -311,6 +316,22 @@ class FsCommandIT {
     readOutput("mkdir -p ~/a/b");
     assertThat(readOutput("du -s --inodes ~/a ~/a/b")).containsExactly("2\t~/a");
     assertThat(readOutput("du -s --inodes ~/a/b ~/a ~/a/b")).containsExactly("1\t~/a/b", "1\t~/a");
+  }
+
+  @Test
+  void duKeepsOnlyTheIdsOfOperandsAndLinkedFiles() throws IOException {
+    readOutput("mkdir -p ~/a/b ~/c");
+    readOutput("touch ~/a/f ~/a/b/g ~/c/h");
+    readOutput("ln ~/a/f ~/c/f");
+    String config = "--config=" + SharedCluster.get().getClientConfig();
+    String[] arguments = {"fs", "du", root + "/a", root + "/c", config};
+    CommandLine commandLine =
+        SpateCommand.createCommandLine(arguments).setOut(new PrintWriter(Writer.nullWriter()));
+
+    assertThat(commandLine.execute(arguments)).isZero();
+
+    Object command = commandLine.getParseResult().asCommandLineList().getLast().getCommand();
+    assertThat(command).extracting("countedIds", InstanceOfAssertFactories.COLLECTION).hasSize(3);
   }
 
   @Test
