@@ -12,8 +12,6 @@ import io.spatefs.protocol.wire.Status;
 
 /** Returns the attributes of an entry. */
 final class Stat extends ClientOperation {
-  private final LinkCountBarrier barrier = new LinkCountBarrier();
-
   Stat(ClientRequest request, Principal principal) {
     super(request, principal);
   }
@@ -34,7 +32,6 @@ final class Stat extends ClientOperation {
     if (HardLinks.isLink(entry.getEncoded())) {
       EntryRow inode = Inodes.readSnapshot(transaction, Inodes.locateInode(entry.getAttributes()));
       stopAtFollowedSymlink(location.directory(), inode);
-      barrier.awaitExactCount(transaction, inode);
       return createReply(inode.toByteString());
     }
     if (request.getFollowSymlink() && EntryRows.isSymlink(entry.getEncoded())) {

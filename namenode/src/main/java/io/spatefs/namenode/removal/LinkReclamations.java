@@ -35,7 +35,6 @@ public final class LinkReclamations {
   /** Counts the records of each origin, other than those of the origin itself. */
   private final Multiset<Origin> descendantRecords = HashMultiset.create();
 
-  private final Multiset<Integer> recordPartitions = HashMultiset.create();
   private int pollingCount;
 
   /** Learns that a delete's wait has ended. */
@@ -86,14 +85,12 @@ public final class LinkReclamations {
   /** Returns whether {@code partition} may still have a record of a directory below the origin. */
   public boolean hasDescendants(OwnedPartition partition, long originId) {
     return partition.isRecovering()
-        || (originId == 0 && recordPartitions.contains(partition.getIndex()))
         || descendantRecords.contains(new Origin(partition.getIndex(), originId));
   }
 
   void addRecord(OwnedPartition partition, Reclamation record) {
     if (record.getOriginId() != 0) {
       Origin origin = new Origin(partition.getIndex(), record.getOriginId());
-      recordPartitions.add(partition.getIndex());
       groups.computeIfAbsent(origin, _ -> new Group()).recordCount++;
       if (record.getDirectoryId() != record.getOriginId()) {
         descendantRecords.add(origin);
@@ -110,7 +107,6 @@ public final class LinkReclamations {
       if (record.getDirectoryId() != record.getOriginId()) {
         descendantRecords.remove(origin);
       }
-      recordPartitions.remove(partition.getIndex());
       Group group = Objects.requireNonNull(groups.get(origin));
       group.ownerChanged |= !partition.isServing();
       if (--group.recordCount == 0) {
