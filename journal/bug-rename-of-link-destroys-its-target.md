@@ -9,4 +9,4 @@ thrown by the check itself would have hidden the stored outcome from a keyed ret
 
 **Cost.** One more stat for each overwriting rename.
 
-**Test.** `SymlinkIT.renameNeverReplacesTargetWithItsOwnLink`. The script passed 3 of 3 runs.
+**Test.** `SymlinkIT.renameNeverReplacesTargetWithItsOwnLink` fails without the check. The script passed 3 of 3 runs.

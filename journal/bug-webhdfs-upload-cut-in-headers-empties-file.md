@@ -13,5 +13,5 @@ which covered no other operation.
 
 **Cost.** The gateway needs `--add-opens` for `sun.net.httpserver`, which the launcher passes.
 
-**Test.** `GatewayIT.keepsOldFileWhenHeadersAreCutOff` and `runsNoRequestWhoseHeadersAreCutOff`. On the real system, the second script passed
+**Test.** `GatewayIT.keepsOldFileWhenHeadersAreCutOff` and `runsNoRequestWhoseHeadersAreCutOff` both fail without the check. On the real system, the second script passed
 3 of 3 runs, and `webhdfs-upload-cut-in-headers-empties-file` its one.
