@@ -8,6 +8,6 @@
 
 **Alternatives.** Reading the file on the event loop after a pause needs no refusal, but a hung disk would then cost the lease.
 
-**Cost.** A namenode whose read of the secret file hangs serves no token. A step of the median delays requests by up to 1 s.
+**Cost.** A namenode whose read of the secret file hangs serves no token, and [then exits](bug-hung-secret-read-blocks-tokens.md). A step of the median delays requests by up to 1 s.
 
 **Tests.** Both cases of `AuthenticationTest.tokenThatIsRevokedDuringAPauseIsInvalidAtItsEnd`, seen failing before. On a real cluster, four creates that waited at stopped namenodes were not accepted; that was not run without the fix.

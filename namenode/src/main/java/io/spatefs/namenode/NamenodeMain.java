@@ -61,6 +61,7 @@ public final class NamenodeMain {
     runtime.runAndWait(
         () -> {
           startNamenode(runtime, settings, instanceId, address, auditLog, ownershipLog, training);
+          new SecretFileWatch(runtime).start();
           // Blocking the loop holds back the first renewal, and with it any partition.
           warmUp.join();
         });

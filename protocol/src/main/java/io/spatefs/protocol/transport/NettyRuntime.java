@@ -255,7 +255,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return credentials.get();
   }
 
-  boolean hasRecentCredentials() {
+  /** Returns false while a revocation may be unread. No user's request runs meanwhile. */
+  public boolean hasRecentCredentials() {
     return credentials.isRecent();
   }
 
