@@ -8,4 +8,4 @@
 
 **Cost.** None known.
 
-**Test.** `LocalClusterTest`, seen failing before.
+**Test.** `LocalClusterTest`, which fails if the fix is reverted: the invoker is still there when its namenodes are listed.

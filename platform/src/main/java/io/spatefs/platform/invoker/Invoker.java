@@ -182,7 +182,8 @@ public final class Invoker implements AutoCloseable {
   private static boolean callAndLog(Callable<Boolean> task) {
     try {
       return task.call();
-    } catch (Exception e) {
+    } catch (Exception | Error e) {
+      // Without a result the queue of starts would stop, as at a limit on threads.
       LOGGER.error("A process operation failed", e);
       return false;
     }

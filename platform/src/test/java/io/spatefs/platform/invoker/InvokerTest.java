@@ -166,6 +166,25 @@ class InvokerTest {
   }
 
   @Test
+  @Timeout(10)
+  void startThatThrowsAnErrorDoesNotBlockLaterStarts() throws Exception {
+    command =
+        (request, address) -> {
+          if (request.getInstanceId() == 1) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return SLEEP.buildArguments(request, address);
+        };
+    waitUntil(() -> pool.startInstance(1));
+
+    startInstance(2);
+
+    assertThat(poolRuntime.callAndWait(pool::listInstances))
+        .extracting(InstanceProcess::getInstanceId)
+        .containsExactly(2L);
+  }
+
+  @Test
   void suspensionOutlastsInvokerRestart() throws Exception {
     Path statusFile = Path.of("/proc/" + startInstance(1).pid() + "/status");
     assertThat(signalInstance(1, InstanceSignal.SUSPEND)).isTrue();
