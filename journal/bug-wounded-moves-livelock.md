@@ -10,4 +10,8 @@
 
 **Failed attempts.** The first guess was a move that waits for its own lock; refusing that changed nothing. Three scripted scenarios of random concurrent moves, one of them after takeovers, did not reproduce the order, and were dropped.
 
-**Test.** `spate simulate --seed 7769` at 18799de2 with the new check fails, and passes with the fix. A seed replays only on its commit, so no test in the build shows this bug. It was not shown on a real cluster.
+**Test.** `spate simulate --seed 7769` at 18799de2 with the new check fails, and passes with the fix. `RenameScenarioTest.woundedMovesThatAreReadyLetTheOldestProceed` fails in the same way without the fix. It needs three moves whose reads return in one iteration:
+the oldest needs the second's source, the second the third's, and the third the second's. It was not shown on a real cluster.
+
+**Review.** A second developer read the fix for lost wake-ups, and found none. A skipped transaction holds no lock, so it cannot be wounded again, and its timer is still set.
+Whatever cancels that timer either finishes the transaction or queues it. `deferRun` passes on the turns that it had in writers' queues.

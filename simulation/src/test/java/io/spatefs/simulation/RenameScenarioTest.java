@@ -2,21 +2,27 @@ package io.spatefs.simulation;
 
 import static io.spatefs.simulation.Scenario.createFile;
 import static io.spatefs.simulation.Scenario.runSuccessfully;
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spatefs.client.Requests;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RenameScenarioTest {
@@ -184,5 +190,44 @@ class RenameScenarioTest {
     scenario.cluster.getNetwork().setInterceptor((_, _) -> false);
     assertThat(firstOutcome.get().getStatus()).isEqualTo(Status.OK);
     assertThat(secondOutcome.get().getStatus()).isEqualTo(Status.OK);
+  }
+
+  /**
+   * The oldest move wounds the second, and that the third, while all are in the ready queue. Half
+   * of the orders in which one iteration can receive their reads once led to a livelock.
+   */
+  @Test
+  void woundedMovesThatAreReadyLetTheOldestProceed() {
+    Scenario scenario = new Scenario(ClusterOptions.createDefault(1, 1));
+    List<SpatePath> roots = scenario.makeDirectories(SpatePath.ROOT, "r", 12);
+    List<String> leaves = List.of("a/d", "b/d", "b/e", "c/d");
+    for (SpatePath root : roots) {
+      Stream.concat(Stream.of("a", "b", "c"), leaves.stream())
+          .forEach(name -> scenario.makeDirectory(SpatePath.parse(root + "/" + name)));
+    }
+    // The next owner has to read each destination from the store.
+    scenario.getOwner(SpatePath.ROOT).crash();
+
+    for (SpatePath root : roots) {
+      Function<String, SpatePath> resolve = name -> SpatePath.parse(root + "/" + name);
+      leaves.forEach(name -> runSuccessfully(scenario.first, Requests.stat(resolve.apply(name))));
+      scenario.cluster.getStore().startOutage(_ -> true, _ -> true, 100 * Scheduler.MILLISECOND);
+      List<Supplier<ClientReply>> outcomes = new ArrayList<>();
+      for (var move : List.of(entry("a", "b/d/a"), entry("b", "c/d/b"), entry("c", "b/e/c"))) {
+        outcomes.add(
+            scenario.startOperation(
+                Requests.rename(
+                    resolve.apply(move.getKey()), resolve.apply(move.getValue()), false)));
+        scenario.scheduler.runFor(20 * Scheduler.MILLISECOND);
+      }
+      scenario
+          .getOwner(SpatePath.ROOT)
+          .freeze(100 * Scheduler.MILLISECOND, SimulatedProcess.StoppedClocks.NONE);
+
+      assertThat(outcomes.stream().map(outcome -> outcome.get().getStatus()))
+          .contains(Status.OK)
+          .isSubsetOf(Status.OK, Status.NOT_FOUND);
+    }
+    ClusterChecker.checkCluster(scenario.cluster);
   }
 }
