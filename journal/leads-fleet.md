@@ -22,7 +22,7 @@
 | `flock` of a deleted open file gives `ENOLCK` after a key's retirement | Read: an error, and retiring a key ends what it signed |
 | A read-only handle takes an exclusive `fcntl` lock through the API | Read: locks are advisory, and `flock` gives a reader the same. No data depends on it |
 | The collector exits on an unchecked exception | Read: true. It deletes nothing then, and the status shows the backlog |
-| Starts that take over 20 s are killed in a loop | Read: only while no process may be added. No answer depends on it. Not changed |
+| Starts that take over 20 s are killed in a loop | [Fixed](bug-slow-starts-are-killed-in-a-loop.md) |
 | A client with a revoked token gets unknown outcomes once its namenodes are killed | Since [the fix](bug-expired-token-gives-unknown-outcome.md), it was refused within 1 s in 2 of 2 runs |
 | A coordinator without invokers is the assigner for 5 s after a failover | Read: possible while no peer is eligible. It then yields |
 | The training of spares fails under load or faults | Not reproduced or traced. By the code it is then only cold; clusters share the recording under a file lock |

@@ -8,10 +8,13 @@ import io.spatefs.client.Requests;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
+import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An instance that keeps its lease at a fraction of its speed, under an open-loop load. */
 class SlowInstanceScenarioTest {
@@ -57,5 +60,19 @@ class SlowInstanceScenarioTest {
 
   private static double computeP99(List<Long> values) {
     return values.stream().sorted().toList().get(values.size() * 99 / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {45, 70})
+  void fleetRecoversOnAMachineWhereEveryStartIsSlow(int startSeconds) {
+    Scenario starved = new Scenario(ClusterOptions.createDefault(2, 8));
+    starved.cluster.setProcessListener(
+        process ->
+            process.freeze(startSeconds * Scheduler.SECOND, SimulatedProcess.StoppedClocks.NONE));
+    starved.cluster.getNamenodes().forEach(SimulatedProcess::crash);
+
+    starved.scheduler.runFor(2L * startSeconds * Scheduler.SECOND);
+
+    assertThat(starved.getStatStatus(SpatePath.ROOT)).isEqualTo(Status.OK);
   }
 }

@@ -292,7 +292,7 @@ public final class FleetController {
     Stream.concat(processes.listExpendableIds().stream(), isolatedIds)
         .limit(count)
         .toList()
-        .forEach(platform::stopInstance);
+        .forEach(processes::killProcess);
   }
 
   private boolean isExpired(Instance instance) {

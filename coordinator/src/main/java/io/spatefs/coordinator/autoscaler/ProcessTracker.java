@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts instances, and ends those that do not renew a lease: frozen ones and failed starts. */
 final class ProcessTracker {
@@ -33,6 +34,8 @@ final class ProcessTracker {
 
   /** Applies while a replacement waits for room. A shorter pause ends before one could serve. */
   private static final Duration EARLY_KILL_DELAY = Duration.ofSeconds(3);
+
+  private static final Duration MAX_START_KILL_DELAY = Duration.ofMinutes(5);
 
   /** After a failed start, other hosts are preferred for this long. */
   private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
@@ -50,6 +53,12 @@ final class ProcessTracker {
 
   /** The time of the last start of each invoker, if that has failed. */
   private final Map<String, Long> failureNanos = new LinkedHashMap<>();
+
+  /**
+   * No starting process is ended before this age, which is twice that of the last one that renewed
+   * or was ended. With a fixed limit, a machine on which every start is slower would complete none.
+   */
+  private Duration startKillDelay = START_TIMEOUT;
 
   ProcessTracker(EventLoop loop, RunningClock clock, Fleet fleet, FunctionPlatform platform) {
     this.loop = loop;
@@ -121,14 +130,35 @@ final class ProcessTracker {
     Set<Long> reachableIds = listReachableIds();
     return silences.entrySet().stream()
         .filter(entry -> reachableIds.contains(entry.getKey()))
-        .filter(
-            entry ->
-                clock.hasElapsed(
-                    entry.getValue().sinceNanos,
-                    fleet.findInstance(entry.getKey()) == null ? START_TIMEOUT : EARLY_KILL_DELAY))
+        .filter(entry -> hasTimedOut(entry.getKey(), entry.getValue(), EARLY_KILL_DELAY))
         .sorted(Comparator.comparingLong(entry -> entry.getValue().sinceNanos))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private boolean hasTimedOut(long instanceId, Silence silence, Duration delay) {
+    return clock.hasElapsed(silence.sinceNanos, delay)
+        && (fleet.findInstance(instanceId) != null
+            || clock.hasElapsed(silence.sinceNanos, startKillDelay));
+  }
+
+  /** Ends a process without a change of its instance's state. */
+  void killProcess(long instanceId) {
+    if (fleet.findInstance(instanceId) == null) {
+      recordStartDuration(silences.get(instanceId));
+    }
+    platform.stopInstance(instanceId);
+  }
+
+  private void recordStartDuration(@Nullable Silence silence) {
+    if (silence != null && silence.starting) {
+      startKillDelay =
+          Duration.ofNanos(
+              Math.clamp(
+                  2 * (clock.getNanos() - silence.sinceNanos),
+                  START_TIMEOUT.toNanos(),
+                  MAX_START_KILL_DELAY.toNanos()));
+    }
   }
 
   Set<Long> listReachableIds() {
@@ -151,11 +181,11 @@ final class ProcessTracker {
       Instance instance = fleet.findInstance(instanceId);
       Silence silence = silences.get(instanceId);
       if (process.getSuspended() || (instance != null && fleet.isLive(instance))) {
-        silences.remove(instanceId);
+        recordStartDuration(silences.remove(instanceId));
       } else if (silence == null || process.getAddress().isEmpty()) {
         silences.put(instanceId, new Silence(clock.getNanos(), instance == null));
-      } else if (clock.hasElapsed(silence.sinceNanos, KILL_DELAY)) {
-        platform.stopInstance(instanceId);
+      } else if (hasTimedOut(instanceId, silence, KILL_DELAY)) {
+        killProcess(instanceId);
       }
     }
     silences
