@@ -92,7 +92,6 @@ final class Components implements PeerClient, Ownership.Listener {
   void start() {
     executor.start();
     procedures.startExpiry(ownership);
-    repairWatch.start();
   }
 
   @Override

@@ -160,7 +160,7 @@ public final class Namenode implements Network.Handler, Lease.Listener {
     gate.start();
     components.start();
     isolation.start();
-    environment.lease().start(this);
+    components.repairWatch.start(() -> environment.lease().start(this));
   }
 
   @Override

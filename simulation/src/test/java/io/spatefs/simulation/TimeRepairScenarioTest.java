@@ -19,7 +19,6 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
 import io.spatefs.simulation.runtime.SimulatedProcess;
-import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +97,6 @@ class TimeRepairScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("it takes the repaired store's time epoch for that of its start")
   void namenodeThatIsPausedBeforeItsFirstStoreReadDoesNotUndoARepair() {
     assertRepairHolds(
         5 * Scheduler.SECOND,

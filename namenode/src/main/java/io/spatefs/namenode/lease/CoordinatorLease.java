@@ -76,6 +76,7 @@ public final class CoordinatorLease implements Lease {
     epochCheckIds = new long[links.size()];
     queries = new QuorumQueries(loop, links);
     medianClock = new MedianClock(loop);
+    loop.setMedianWallClock(0);
     LeaseId leaseId = LeaseId.newBuilder().setInstanceId(instanceId).setAddress(address).build();
     generation = new Generation(loop, leaseId, links.size());
   }
@@ -83,7 +84,6 @@ public final class CoordinatorLease implements Lease {
   @Override
   public void start(Listener listener) {
     this.listener = listener;
-    loop.setMedianWallClock(0);
     nextReportNanos = loop.getMonotonicNanos();
     loop.execute(this::renewPeriodically);
   }

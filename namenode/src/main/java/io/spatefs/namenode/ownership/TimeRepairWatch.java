@@ -8,7 +8,6 @@ import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.PartitionState;
 import io.spatefs.store.MetadataStore;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ends an instance that was left running during a time repair, because its next renewal would bring
@@ -18,15 +17,27 @@ public final class TimeRepairWatch {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final Environment environment;
-  private @Nullable Integer initialEpoch;
+  private int initialEpoch;
   private boolean polling;
 
   public TimeRepairWatch(Environment environment) {
     this.environment = environment;
   }
 
-  public void start() {
-    environment.loop().scheduleRepeating(POLL_INTERVAL, this::pollEpoch);
+  /**
+   * Reads the store's epoch, and then runs {@code callback}. Until then the instance must take no
+   * time from a coordinator, because that could be from before a repair that the read includes.
+   */
+  public void start(Runnable callback) {
+    environment
+        .store()
+        .readState(
+            Partitioning.ROOT_PARTITION,
+            state -> {
+              initialEpoch = parseEpoch(state);
+              environment.loop().scheduleRepeating(POLL_INTERVAL, this::pollEpoch);
+              callback.run();
+            });
   }
 
   /** Runs {@code callback} unless the store has a later repair, complete or not. */
@@ -45,7 +56,7 @@ public final class TimeRepairWatch {
   }
 
   private void pollEpoch() {
-    if (!polling && (initialEpoch == null || !environment.lease().isValid())) {
+    if (!polling && !environment.lease().isValid()) {
       polling = true;
       environment
           .store()
@@ -59,14 +70,15 @@ public final class TimeRepairWatch {
   }
 
   private boolean acceptState(PartitionState state) {
-    PartitionHeader header = Messages.parse(PartitionHeader.parser(), state.getHeader());
-    int epoch = Math.max(header.getTimeEpoch(), header.getTimeRepair().getTimeEpoch());
-    if (initialEpoch == null) {
-      initialEpoch = epoch;
-    } else if (epoch > initialEpoch) {
+    if (parseEpoch(state) > initialEpoch) {
       environment.loop().haltProcess();
       return false;
     }
     return true;
+  }
+
+  private static int parseEpoch(PartitionState state) {
+    PartitionHeader header = Messages.parse(PartitionHeader.parser(), state.getHeader());
+    return Math.max(header.getTimeEpoch(), header.getTimeRepair().getTimeEpoch());
   }
 }
