@@ -2,6 +2,7 @@ package io.spatefs.namenode.resolve;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.spatefs.namenode.peer.PeerClient;
 import io.spatefs.namenode.wait.WaitList;
@@ -13,6 +14,7 @@ import io.spatefs.protocol.wire.PartitionRequest;
 import io.spatefs.protocol.wire.Status;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads and caches the filters of split directories. They never change, so they have no sharers.
@@ -23,13 +25,25 @@ public final class BaseFilters {
 
   private final EventLoop loop;
   private final PeerClient peers;
-  private final Map<Long, WaitList> fetches = new HashMap<>();
+  private final Map<Long, FilterFetch> fetches = new HashMap<>();
   private final Cache<Long, ByteString> filters =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_CACHED_BYTES)
           .<Long, ByteString>weigher((_, filter) -> ENTRY_OVERHEAD_BYTES + filter.size())
           .build();
+
+  /** Makes all transactions share one copy of an evicted filter. */
+  private final Map<Long, ByteString> liveFilters =
+      new MapMaker().concurrencyLevel(1).weakValues().makeMap();
+
+  /**
+   * A transaction keeps its fetches, or the filters that it needs could evict each other for ever.
+   */
+  static final class FilterFetch {
+    private final WaitList waiters = new WaitList();
+    @Nullable ByteString filter;
+  }
 
   public BaseFilters(EventLoop loop, PeerClient peers) {
     this.loop = loop;
@@ -43,18 +57,22 @@ public final class BaseFilters {
     }
     ByteString filter = filters.getIfPresent(directory.getId());
     if (filter == null) {
-      throw reader.suspendOn(
-          fetches.computeIfAbsent(directory.getId(), _ -> fetchFilter(directory)));
+      filter = reader.getReadSet().findFetchedFilter(directory.getId());
+    }
+    if (filter == null) {
+      FilterFetch fetch = fetches.computeIfAbsent(directory.getId(), _ -> fetchFilter(directory));
+      reader.getReadSet().addFilterFetch(directory.getId(), fetch);
+      throw reader.suspendOn(fetch.waiters);
     }
     return directory.toBuilder().setBaseFilter(filter).build();
   }
 
-  private WaitList fetchFilter(EntryRow directory) {
-    WaitList waiters = new WaitList();
+  private FilterFetch fetchFilter(EntryRow directory) {
+    FilterFetch fetch = new FilterFetch();
     Runnable endFetch =
         () -> {
           fetches.remove(directory.getId());
-          waiters.wakeAll();
+          fetch.waiters.wakeAll();
         };
     peers.call(
         PartitionRequest.newBuilder()
@@ -62,12 +80,14 @@ public final class BaseFilters {
             .setReadRow(RecordKeys.encodeBaseFilterKey(directory.getId())),
         reply -> {
           if (reply.getStatus() == Status.OK) {
-            filters.put(directory.getId(), reply.getRow());
+            ByteString filter = liveFilters.computeIfAbsent(directory.getId(), _ -> reply.getRow());
+            fetch.filter = filter;
+            filters.put(directory.getId(), filter);
             endFetch.run();
           } else {
             loop.schedule(CacheLoader.PEER_RETRY_DELAY, endFetch);
           }
         });
-    return waiters;
+    return fetch;
   }
 }

@@ -1,5 +1,6 @@
 package io.spatefs.namenode.resolve;
 
+import com.google.protobuf.ByteString;
 import io.spatefs.namenode.cache.CachedDirectory;
 import io.spatefs.namenode.cache.CachedEntry;
 import io.spatefs.protocol.HardLinks;
@@ -7,7 +8,9 @@ import io.spatefs.protocol.SpatePath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read in its current run, and what stays cached for its next one. */
@@ -31,6 +34,7 @@ public final class ReadSet {
   /** A client's read rarely needs these versions, so they are not copied to {@link #entries}. */
   private CachedEntry @Nullable [] memoizedPath;
 
+  private @Nullable Map<Long, BaseFilters.FilterFetch> filterFetches;
   private InodeSnapshots.@Nullable Subscription subscription;
   private int holdMillis;
   private boolean awaitedInode;
@@ -95,6 +99,7 @@ public final class ReadSet {
   public void unpinDirectories() {
     pins = replacePins(pins, List.of());
     furthestPins = replacePins(furthestPins, List.of());
+    filterFetches = null;
   }
 
   void setMemoizedPath(CachedEntry[] pathEntries) {
@@ -129,6 +134,18 @@ public final class ReadSet {
     }
     awaitedInode = true;
     return holdMillis;
+  }
+
+  void addFilterFetch(long directoryId, BaseFilters.FilterFetch fetch) {
+    if (filterFetches == null) {
+      filterFetches = new HashMap<>();
+    }
+    filterFetches.put(directoryId, fetch);
+  }
+
+  @Nullable ByteString findFetchedFilter(long directoryId) {
+    BaseFilters.FilterFetch fetch = filterFetches == null ? null : filterFetches.get(directoryId);
+    return fetch == null ? null : fetch.filter;
   }
 
   void addDirectory(CachedDirectory directory) {
