@@ -13,4 +13,4 @@ A snapshot of an earlier version has no such file. Its rows become readable at t
 
 **Cost.** Those entries are written twice.
 
-**Test.** `SnapshotSalvageTest` failed before the fix. It waits for a checkpoint that overlaps a commit.
+**Test.** `SnapshotSalvageTest` fails without the fix. It delays a checkpoint until each partition has another commit.

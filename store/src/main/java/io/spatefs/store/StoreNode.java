@@ -53,6 +53,7 @@ public final class StoreNode implements AutoCloseable {
 
   private final DiskMonitor diskMonitor = new DiskMonitor();
   private @Nullable EventLoop replicationLoop;
+  private volatile Runnable beforeCheckpoint = () -> {};
 
   private StoreNode() {}
 
@@ -127,7 +128,8 @@ public final class StoreNode implements AutoCloseable {
                 Math.clamp(coreCount / 2, 2, READ_THREAD_COUNT),
                 READ_THREAD_COUNT),
             createReadPool("store-scan-", Math.clamp(coreCount / 2, 1, 8)),
-            blockingExecutor);
+            blockingExecutor,
+            () -> beforeCheckpoint.run());
     ReplicaSet replicas = new ReplicaSet(context);
     resources.register(replicas::close);
     var supervisor =
@@ -186,6 +188,11 @@ public final class StoreNode implements AutoCloseable {
 
   private static ThreadFactory createThreadFactory(String namePrefix) {
     return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+
+  @VisibleForTesting
+  void setBeforeCheckpoint(Runnable action) {
+    beforeCheckpoint = action;
   }
 
   @VisibleForTesting

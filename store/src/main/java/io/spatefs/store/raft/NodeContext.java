@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
  * @param readPool runs namenodes' reads
  * @param scanExecutor a bounded pool for reads of a cut, which must not delay namenodes
  * @param blockingExecutor an unbounded pool for snapshot reads and status requests
+ * @param beforeCheckpoint lets a test delay the saving of a snapshot's rows
  */
 public record NodeContext(
     StoreTuning tuning,
@@ -30,7 +31,8 @@ public record NodeContext(
     NodeLatencies latencies,
     ReadPool readPool,
     Executor scanExecutor,
-    Executor blockingExecutor) {
+    Executor blockingExecutor,
+    Runnable beforeCheckpoint) {
   public StoreMember getMember() {
     return directory.getIdentity().getMember();
   }

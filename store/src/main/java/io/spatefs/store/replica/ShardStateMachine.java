@@ -115,6 +115,7 @@ final class ShardStateMachine implements StateMachine, AutoCloseable {
     snapshotIndex = index;
     bytesSinceSnapshot.set(0);
     return directory -> {
+      context.beforeCheckpoint().run();
       writeSnapshot(snapshot, directory);
       // Table files are immutable, and their names are unique while a database is open.
       return databaseId.toString();
