@@ -10,4 +10,4 @@
 
 **Cost.** The retry has the same ports.
 
-**Test.** Only the script shows it: the tests of `cluster up` have no PostgreSQL server.
+**Test.** `ClusterCommandIT.failedFirstStartOnPostgresCanBeRepeated` fails without the fix.

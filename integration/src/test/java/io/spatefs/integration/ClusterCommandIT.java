@@ -7,6 +7,8 @@ import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.platform.local.Role;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.testing.PostgresDirectory;
+import io.spatefs.testing.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -105,6 +108,33 @@ class ClusterCommandIT {
             Settings.load(cluster.getDirectory().resolve("invoker-0/namenode.properties"))
                 .getString(Setting.STORE_ADDRESSES))
         .isEqualTo(addresses);
+  }
+
+  @Test
+  @EnabledIf("io.spatefs.testing.PostgresDirectory#isInstalled")
+  void failedFirstStartOnPostgresCanBeRepeated() throws IOException {
+    try (var postgres = new PostgresDirectory()) {
+      List<String> addresses = TestPorts.findFreeAddresses(2);
+      postgres.createServer(0);
+      postgres.startServer(0, addresses.getLast());
+      String[] arguments = {
+        "up",
+        "--store-only",
+        "--set=store.addresses=" + addresses.getFirst(),
+        "--set=http.port.offset=0",
+        "--set=store.postgres.standby.required=false",
+        "--set=store.postgres.urls=jdbc:postgresql://"
+            + addresses.getLast()
+            + "/postgres?user=spate"
+      };
+      // A store node listens only after it has claimed the schemas.
+      int port = URI.create("//" + addresses.getFirst()).getPort();
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        runCluster(arguments).assertError("cannot listen on " + addresses.getFirst());
+      }
+      runCluster(arguments).requireOutput();
+      runCluster("down").requireOutput();
+    }
   }
 
   /** Returns what other users have any permission on, without the content directory's entries. */
