@@ -20,4 +20,8 @@ That chooses the other wait: if C fails before B is back, A and B stop although 
 
 Each exchanges a stall that an operator can end for a possible loss, so none was built. The same wait for [a full disk](bug-store-full-disk-blocks-restart-of-other-nodes.md) is fixed.
 
+**Decision.** The wait stays. The proof needs only three premises: a returning disk may be an old copy, two of three replicas may commit, and a silent node may be running.
+A fix must give up one. The first is the rule that an old disk catches up before it votes, and no timeout refutes the third.
+Giving up the second, as the design above does, is safe, but helps only if the restart comes long after the loss. By then `store replace` has ended the exposure too, and has restored the third copy.
+
 **Test.** `UnhealthyNodeTest.shardResumesWhenANodeRestartsAfterAnotherWasLost` is expected to fail.
