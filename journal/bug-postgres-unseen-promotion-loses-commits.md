@@ -20,11 +20,23 @@ The unlisted case of `promotedAsynchronousStandbyWhosePortRefusesConnectionsStop
 A count without names takes a standby that returns for the one that left.
 
 **Cost.** Unless the failover is fenced, a stopped standby stops commits although another runs, and retiring one takes an SQL statement. Each batch has two more queries.
-A claim is a commit, so a namenode that dies meanwhile has no successor, as that tester's `postgres-stopped-standby-stops-reads` shows. By reading, the row of a broken connection stops commits until `wal_sender_timeout`.
+A claim is a commit, so a namenode that dies meanwhile has no successor, as that tester's `postgres-stopped-standby-stops-reads` shows.
 
-**What no rule can cover.** A standby that no node could see: a cascaded one, an asynchronous one that is not in the URL, or that never answers and connects from another address, or one that came and went while no node ran. Its promotion looks like that of a clone for a test, or like nothing at all.
+**Asynchronous and cascaded standbys.** The second version recorded only synchronous standbys and those at a listed address, so the promotion of any other went unnoticed. Its proof called them invisible, which was wrong: their source lists them in `pg_stat_replication`.
+The condition is gone. The table now has every physical standby of the primary and of each listed standby that answers. Only rows of a source on the primary's timeline count.
+A listed cascaded standby that refused connections was also excused by the row of its unlisted source at the same address. No row excuses a recorded host that refuses connections any more.
+This makes every visible standby synchronous, also a distant one or a clone for a test. `store.postgres.standby.ignored` exempts one by name, without giving up the rest as `failover.fenced` does. Each batch has one more query on every host.
+
+**The row of a broken connection.** It stops commits until `wal_sender_timeout`, but confirms none and raises no count, as `rowOfABrokenConnectionStopsCommitsOnlyUntilItEnds` shows with a paused sender.
+It looks exactly like the row of a second standby with that name that was cut off and promoted, so the wait stays.
+
+**What no rule can cover.** A standby whose source is not in the URL or does not answer, one that restores from an archive, and one that came and went while no node ran.
+No server that a node can ask has a connection to it or a record of it, and neither its creation nor its promotion changes their state. So a node sees the same in a history with that promotion and in one without the standby, where it must acknowledge commits. For the same reason it cannot refuse such a set-up.
+Refusing every unlisted standby, which might have one behind it, would still leave the archive. `promotedUnlistedStandbyOfAnUnlistedStandbyStopsCommits` is expected to fail.
+A name is also a standby's only identity, so a new one that takes the name of a promoted one stands in for it.
 The manual requires that such a standby is promoted only after the primary has stopped. A cut does not wait for a stopped standby, which would prevent backups when they matter most.
 It can be outdated only if the promoted host refuses the node that takes it, and accepts another.
 
 **Tests.** `postgres-unlisted-promotion-loses-commits` passes on a real cluster. In `PostgresFailoverTest`, these failed before the fix with an acknowledged commit: `deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted`, `promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits` and `standbyWithAnOutdatedControlFileStopsCommitsInItsPromotion`.
 `standbyThatStopsReceivingStopsCommits` had expected commits to resume when the standby stopped, and now expects that only after its removal.
+In `PostgresUnlistedStandbyTest`, which now has the first two of these, both cases of `promotedAsynchronousOrCascadedStandbyStopsCommits` and `sourceOfAListedCascadedStandbyDoesNotStandInForIt` failed before the third version.

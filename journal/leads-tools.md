@@ -18,7 +18,7 @@
   server. Its claims precede its reads, and fail on a deposed primary.
 - **PostgreSQL.** The URL's `options`, warnings, the locks of a cut connection and a commit that always times out are [fixed and
   tested](bug-postgres-server-settings-stall-commits.md).
-- **A second cluster on the schemas of an earlier version** was real, and is [fixed](bug-postgres-second-cluster-shares-schemas.md).
+- **A second cluster beside one of an earlier version** is [fixed](bug-postgres-new-cluster-claims-old-schemas.md).
 - **fsck on many split directories** is slow but ends. That is speed work, and was left.
 - **Leads of the tester of these fixes.** Four were real, and each has a test that failed first. A standby that a node had never seen streaming was
   exempt, so its control file now gives its timeline; that file can lag after a failover, which [lost commits](bug-postgres-unseen-promotion-loses-commits.md). A standby with `hot_standby=off`

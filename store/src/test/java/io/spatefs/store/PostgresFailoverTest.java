@@ -14,44 +14,14 @@ import io.spatefs.protocol.wire.Table;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
-class PostgresFailoverTest {
+@EnabledIf("io.spatefs.testing.PostgresDirectory#isInstalled")
+class PostgresFailoverTest extends PostgresFixture {
   private static final String SESSIONS = " FROM pg_stat_activity WHERE application_name = 'spate'";
-
-  private static final String REMOVE_STANDBYS_SQL = "DELETE FROM spate_shard_0.standbys";
-
-  @TempDir Path directory = Path.of("");
-  private TestPostgres postgres;
-
-  @BeforeEach
-  void startServers() throws IOException {
-    postgres = new TestPostgres();
-  }
-
-  @AfterEach
-  void stopServers() throws IOException {
-    postgres.close();
-  }
-
-  private TestCluster startCluster(String url) throws IOException {
-    var cluster =
-        new TestCluster(
-            directory, 3, "partition.count=1", "store.shard.count=1", "store.postgres.urls=" + url);
-    cluster.startInProcess(0);
-    return cluster;
-  }
 
   @Test
   void deposedPrimaryWithAnotherStandbyCannotCommit() throws IOException {
@@ -163,51 +133,26 @@ class PostgresFailoverTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, true"})
-  void deposedPrimaryCannotCommitAfterAnUnlistedStandbyIsPromoted(
-      boolean sameName, boolean restarted) throws IOException {
-    postgres.createStandby(SECOND_STANDBY, PRIMARY);
-    if (sameName) {
-      postgres.changeConnection(SECOND_STANDBY, "application_name=server" + STANDBY);
-      TestCluster.pollUntil(
-          "both standbys stream under one name",
-          () ->
-              postgres.executeSql(
-                  "SELECT FROM pg_stat_replication WHERE state = 'streaming' GROUP BY application_name HAVING count(*) = 2"));
-    }
-    try (TestCluster cluster = startCluster(postgres.getUrl().replaceAll(",[^/]*", ""))) {
+  @Test
+  void emptyServerDoesNotReplaceThePrimary() throws IOException {
+    try (TestCluster cluster =
+        startCluster(
+            postgres.getUrl(PRIMARY, SECOND_STANDBY) + "\nstore.postgres.standby.required=false")) {
       cluster.getStore().claim(0, 0, 1);
-      if (restarted) {
-        cluster.stopNodes(0);
-      }
-      postgres.promoteStandby();
-      if (restarted) {
-        cluster.startInProcess(1);
-      }
-      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
-      PostgresFaultTest.assertRefused(cluster, commit, "commits are refused");
-      postgres.executeSql(PRIMARY, REMOVE_STANDBYS_SQL);
-      assertThat(commit.join()).isEqualTo(DURABLE);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void promotedAsynchronousStandbyWhosePortRefusesConnectionsStopsCommits(boolean otherListed)
-      throws IOException {
-    postgres.createStandby(SECOND_STANDBY, PRIMARY);
-    postgres.changeSetting("synchronous_standby_names", "server" + SECOND_STANDBY);
-    // An unlisted standby at the same address must not stand in for the promoted one.
-    String url = otherListed ? postgres.getUrl() : postgres.getUrl().replaceAll(",[^,]*/", "/");
-    try (TestCluster cluster = startCluster(url)) {
-      cluster.getStore().claim(0, 0, 1);
+      postgres.stopServer(PRIMARY);
+      cluster.waitUntil(polled -> !polled.isAvailable());
+      postgres.createPrimary(SECOND_STANDBY);
+      StoreStatus status =
+          cluster.waitUntil(
+              polled ->
+                  polled.isAvailable()
+                      || polled.describeProblems().toString().contains("does not exist"));
+      postgres.stopServer(SECOND_STANDBY);
+      postgres.startServer(PRIMARY);
       cluster.stopNodes(0);
-      postgres.promoteStandby();
-      postgres.stopServer(STANDBY);
-      cluster.startInProcess(1);
-      PostgresFaultTest.assertRefused(
-          cluster, cluster.getStore().submitCommit(createCommit(0, 1, 1)), REMOVE_STANDBYS_SQL);
+      cluster.startInProcess(0);
+      assertThat(cluster.getStore().commit(0, 1, 1)).isEqualTo(DURABLE);
+      assertThat(status.isAvailable()).isFalse();
     }
   }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
-@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+@EnabledIf("io.spatefs.testing.PostgresDirectory#isInstalled")
 class PostgresFaultTest {
   private static final String WAITING_SESSIONS =
       " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'spate'";

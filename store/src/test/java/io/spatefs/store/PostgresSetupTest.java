@@ -23,7 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test has a database of its own. */
-@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+@EnabledIf("io.spatefs.testing.PostgresDirectory#isInstalled")
 class PostgresSetupTest {
   private static TestPostgres postgres;
 
@@ -73,6 +73,68 @@ class PostgresSetupTest {
       assertThatThrownBy(
               () -> StoreNode.start(mixed, first.getAddress(1), directory.resolve("mixed")).close())
           .hasMessageContaining("another store");
+    }
+  }
+
+  /** Leaves the schemas, and the data directory of node 0, as format 3 had them after a claim. */
+  private static void createFormat3(TestCluster cluster, String url) throws IOException {
+    cluster.startInProcess(0);
+    cluster.getStore().claim(0, 0, 1);
+    cluster.stopNodes(0);
+    waitForEndOfSessions(url);
+    for (int shard = 0; shard < 3; shard++) {
+      TestPostgres.executeSql(
+          url,
+          """
+          UPDATE $shard.format SET description = replace(description, 'version 4', 'version 3');
+          ALTER TABLE $shard.format DROP store_id, DROP key_ids, DROP addresses;
+          ALTER TABLE $shard.cuts DROP renewal_time"""
+              .replace("$shard", "spate_shard_" + shard));
+    }
+    Files.writeString(cluster.getDataDirectory(0).resolve("postgres-formatted"), "");
+  }
+
+  private static void waitForEndOfSessions(String url) {
+    TestCluster.pollUntil(
+        "no node is connected",
+        () ->
+            !TestPostgres.executeSql(
+                url,
+                "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'spate'"));
+  }
+
+  private static void assertStartRefused(TestCluster cluster, String url, String expectedMessage) {
+    assertThatThrownBy(() -> cluster.startInProcess(0)).hasMessageContaining(expectedMessage);
+    assertThat(
+            TestPostgres.executeSql(
+                url,
+                "SELECT FROM spate_shard_0.format WHERE description LIKE 'format version 3,%'"))
+        .isTrue();
+  }
+
+  @Test
+  void newClusterDoesNotUpgradeTheSchemasOfAnEarlierVersion() throws IOException {
+    String url = createDatabase("earlier");
+    try (TestCluster owner = createCluster("owner", url);
+        TestCluster intruder = createCluster("intruder", url)) {
+      createFormat3(owner, url);
+      assertStartRefused(intruder, url, "has never served it");
+      owner.startInProcess(0, 1);
+      assertThat(owner.getStore().readState(0).getEpoch()).isOne();
+    }
+  }
+
+  @Test
+  void upgradeIsRefusedWhileANodeOfAnEarlierVersionRuns() throws Exception {
+    String url = createDatabase("running");
+    try (TestCluster cluster = createCluster("cluster", url)) {
+      createFormat3(cluster, url);
+      try (var _ = DriverManager.getConnection(url + "&ApplicationName=spate")) {
+        assertStartRefused(cluster, url, "in use by store nodes of an earlier version");
+      }
+      waitForEndOfSessions(url);
+      cluster.startInProcess(0);
+      assertThat(cluster.getStore().readState(0).getEpoch()).isOne();
     }
   }
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
-@EnabledIf("io.spatefs.store.TestPostgres#isInstalled")
+@EnabledIf("io.spatefs.testing.PostgresDirectory#isInstalled")
 class PostgresStoreTest extends MetadataStoreConformance {
   private static TestPostgres postgres;
   private static TestCluster cluster;

@@ -24,6 +24,10 @@ public enum Setting {
       "store.postgres.urls", null, "Space-separated JDBC URLs; if set, shards live in PostgreSQL."),
   POSTGRES_STANDBY_REQUIRED(
       "store.postgres.standby.required", "true", "Refuse a primary without a synchronous standby."),
+  POSTGRES_STANDBY_IGNORED(
+      "store.postgres.standby.ignored",
+      null,
+      "Comma-separated application names of unlisted standbys that are never promoted, so no commit waits for them."),
   POSTGRES_FAILOVER_FENCED(
       "store.postgres.failover.fenced",
       "false",

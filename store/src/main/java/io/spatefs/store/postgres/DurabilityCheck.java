@@ -88,6 +88,8 @@ record DurabilityCheck(
 
   /** Throws if a commit would be refused. Returns whether it would wait for a standby. */
   boolean probeServer(Connection connection, ShardSchema schema) throws SQLException {
+    // An empty server at the same address must not be recorded as the successor of the real one.
+    executeSql(connection, schema.qualifySql("SELECT FROM $shard.format"));
     ServerState state = readValidState(connection, schema);
     Survey survey = excludePromotion(connection, state, state.hasStandby);
     boolean waiting = standbyRequired && !state.hasStandby;
@@ -147,13 +149,14 @@ record DurabilityCheck(
     Set<PostgresHost> followers = registry.recordHosts(connection, survey);
     survey = awaitListedStandbys(state, survey, followers);
     // A firewall in front of a promoted host can refuse connections too.
-    List<PostgresHost> silentHosts =
-        Stream.concat(
-                selector.listSilentStandbys(survey).stream(),
-                survey.listHosts(Role.STOPPED).stream().filter(followers::contains))
-            .toList();
-    awaitSilentHosts(connection, survey, silentHosts, state.flushedLsn);
-    registry.awaitStandbys(connection, survey, state.flushedLsn);
+    for (PostgresHost host : survey.listHosts(Role.STOPPED)) {
+      if (followers.contains(host)) {
+        throw createSilenceError(survey, host, registry.describeRemoval());
+      }
+    }
+    awaitSilentHosts(connection, survey, selector.listSilentStandbys(survey), state.flushedLsn);
+    registry.awaitStandbys(
+        connection, survey, () -> requireCurrentPrimary(state.startTime), state.flushedLsn);
     return survey;
   }
 
@@ -217,17 +220,19 @@ record DurabilityCheck(
           "SELECT FROM pg_stat_replication WHERE replay_lsn IS NOT NULL AND flush_lsn >= ?::pg_lsn AND client_addr = ANY ('%s'::inet[]) HAVING count(*) >= %s"
               .formatted(PostgresHost.formatAddresses(Stream.of(host)), hostCount),
           lsn)) {
-        throw new NotDurableException(
-            "the PostgreSQL host "
-                + host
-                + " does not answer, and may have been promoted; bring it back, "
-                + (survey.listHosts(Role.STOPPED).contains(host)
-                    ? registry.describeRemoval()
-                    : "remove it from store.postgres.urls, or see store.postgres.failover.fenced")
-                + ": "
-                + Objects.requireNonNull(survey.states().get(host)).detail());
+        throw createSilenceError(
+            survey,
+            host,
+            "remove it from store.postgres.urls, or see store.postgres.failover.fenced");
       }
     }
+  }
+
+  private static NotDurableException createSilenceError(
+      Survey survey, PostgresHost host, String advice) {
+    return new NotDurableException(
+        "the PostgreSQL host %s does not answer, and may have been promoted; bring it back, %s: %s"
+            .formatted(host, advice, Objects.requireNonNull(survey.states().get(host)).detail()));
   }
 
   private ServerState readValidState(Connection connection, ShardSchema schema)

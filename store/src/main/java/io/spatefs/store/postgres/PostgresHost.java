@@ -86,7 +86,7 @@ final class PostgresHost implements AutoCloseable {
   }
 
   /** How far a standby has the log, and the latest timeline that it is known to have followed. */
-  record Progress(long timelineNumber, long lsn) {}
+  record Progress(long timelineNumber, long lsn, List<StandbyConnection> cascades) {}
 
   private final PGSimpleDataSource dataSource;
   private final PGSimpleDataSource probeSource;
@@ -97,11 +97,13 @@ final class PostgresHost implements AutoCloseable {
   private @Nullable Connection probeConnection;
   private volatile @Nullable State lastState;
   private volatile Set<InetAddress> addresses = Set.of();
-  private volatile Progress progress = new Progress(0, 0);
+  private volatile Progress progress = new Progress(0, 0, List.of());
 
-  PostgresHost(Settings settings, String url) {
+  PostgresHost(Settings settings, String url, String applicationName) {
     dataSource = createDataSource(settings, url, SOCKET_TIMEOUT_SECONDS);
     probeSource = createDataSource(settings, url, PROBE_TIMEOUT_SECONDS);
+    dataSource.setApplicationName(applicationName);
+    probeSource.setApplicationName(applicationName);
     dataSource.setTargetServerType("primary");
     probeSource.setTargetServerType("any");
   }
@@ -122,7 +124,6 @@ final class PostgresHost implements AutoCloseable {
       source.setSslMode("verify-full");
     }
     source.setOptions((Strings.nullToEmpty(source.getOptions()) + " " + SESSION_OPTIONS).strip());
-    source.setApplicationName("spate");
     source.setConnectTimeout(Math.min(CONNECT_TIMEOUT_SECONDS, timeoutSeconds));
     source.setSocketTimeout(timeoutSeconds);
     return source;
@@ -214,7 +215,11 @@ final class PostgresHost implements AutoCloseable {
           ResultSet row = query.executeQuery()) {
         row.next();
         long timelineNumber = Math.max(progress.timelineNumber, row.getLong(1));
-        progress = new Progress(timelineNumber, row.getLong(2));
+        progress =
+            new Progress(
+                timelineNumber,
+                row.getLong(2),
+                StandbyConnection.queryConnections(probeConnection));
         return new State(Role.STANDBY, "it is a standby");
       }
     } catch (SQLException e) {

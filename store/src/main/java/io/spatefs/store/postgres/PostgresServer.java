@@ -1,5 +1,6 @@
 package io.spatefs.store.postgres;
 
+import com.google.common.base.Splitter;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.spatefs.protocol.config.Setting;
@@ -11,22 +12,36 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The connections to one PostgreSQL primary. Thread-safe. */
 final class PostgresServer implements AutoCloseable {
+  /** The {@code application_name} of every earlier version too. */
+  static final String SERVING_APPLICATION_NAME = "spate";
+
+  /** Of a node that has not yet upgraded the schemas, so that it is not taken for an old one. */
+  static final String STARTING_APPLICATION_NAME = "spate-start";
+
   private final PrimarySelector selector;
   private final HikariDataSource pool;
   private final DurabilityCheck durabilityCheck;
 
-  PostgresServer(Settings settings, String url, int poolSize, Path timelineFile, int firstShard)
+  PostgresServer(
+      Settings settings,
+      String url,
+      String applicationName,
+      int poolSize,
+      Path timelineFile,
+      int firstShard)
       throws IOException {
-    selector = new PrimarySelector(settings, url, timelineFile);
+    selector = new PrimarySelector(settings, url, applicationName, timelineFile);
     durabilityCheck =
         new DurabilityCheck(
             selector,
-            new StandbyRegistry(ShardSchema.formatName(firstShard) + ".standbys"),
+            new StandbyRegistry(
+                ShardSchema.formatName(firstShard) + ".standbys", readIgnoredNames(settings)),
             settings.getBoolean(Setting.POSTGRES_STANDBY_REQUIRED),
             settings.getBoolean(Setting.POSTGRES_FAILOVER_FENCED));
     HikariConfig config = new HikariConfig();
@@ -42,6 +57,16 @@ final class PostgresServer implements AutoCloseable {
     config.setInitializationFailTimeout(-1);
     config.setConnectionTimeout(TimeUnit.SECONDS.toMillis(PostgresHost.CONNECT_TIMEOUT_SECONDS));
     pool = new HikariDataSource(config);
+  }
+
+  private static Set<String> readIgnoredNames(Settings settings) {
+    return settings.isSet(Setting.POSTGRES_STANDBY_IGNORED)
+        ? Set.copyOf(
+            Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(settings.getString(Setting.POSTGRES_STANDBY_IGNORED)))
+        : Set.of();
   }
 
   private PostgresHost selectPrimary() throws SQLException {

@@ -32,7 +32,7 @@ public final class PostgresStoreNode {
   /**
    * Has the id of the store that this node has served, so that it never creates the schemas again.
    */
-  private static final String MARKER_NAME = FILE_PREFIX + "formatted";
+  static final String MARKER_NAME = FILE_PREFIX + "formatted";
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
   private static final long POLL_INTERVAL_MILLIS = 100;
@@ -92,6 +92,30 @@ public final class PostgresStoreNode {
                 + " has other data; use backup and restore to change the kind of store");
       }
     }
+    String knownId = Files.notExists(marker) ? null : Files.readString(marker).strip();
+    try (Closer startResources = Closer.create()) {
+      List<ShardSchema> schemas =
+          connectSchemas(
+              settings,
+              layout,
+              dataDirectory,
+              PostgresServer.STARTING_APPLICATION_NAME,
+              startResources);
+      String storeId = ShardSchema.openSchemas(schemas, knownId);
+      SchemaOwner.fromSettings(settings).claimSchema(schemas.getFirst(), storeId.equals(knownId));
+      DurableFiles.replaceFile(marker, storeId.getBytes(StandardCharsets.UTF_8));
+    }
+    return connectSchemas(
+        settings, layout, dataDirectory, PostgresServer.SERVING_APPLICATION_NAME, resources);
+  }
+
+  private static List<ShardSchema> connectSchemas(
+      Settings settings,
+      ShardLayout layout,
+      Path dataDirectory,
+      String applicationName,
+      Closer resources)
+      throws IOException, SQLException {
     List<String> urls = List.of(settings.getString(Setting.POSTGRES_URLS).split("\\s+"));
     int poolSize =
         PostgresShard.MAX_POOLED_CONNECTIONS * Math.ceilDiv(layout.shardCount(), urls.size());
@@ -101,6 +125,7 @@ public final class PostgresStoreNode {
           new PostgresServer(
               settings,
               url,
+              applicationName,
               poolSize,
               dataDirectory.resolve(FILE_PREFIX + "timeline-" + servers.size()),
               servers.size());
@@ -114,10 +139,6 @@ public final class PostgresStoreNode {
     for (ShardSchema schema : schemas) {
       checkDurability(schema);
     }
-    String knownId = Files.notExists(marker) ? null : Files.readString(marker).strip();
-    String storeId = ShardSchema.openSchemas(schemas, knownId);
-    SchemaOwner.fromSettings(settings).claimSchema(schemas.getFirst(), storeId.equals(knownId));
-    DurableFiles.replaceFile(marker, storeId.getBytes(StandardCharsets.UTF_8));
     return schemas;
   }
 

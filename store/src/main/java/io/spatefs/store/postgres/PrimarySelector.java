@@ -42,7 +42,8 @@ final class PrimarySelector implements AutoCloseable {
     }
   }
 
-  PrimarySelector(Settings settings, String url, Path timelineFile) throws IOException {
+  PrimarySelector(Settings settings, String url, String applicationName, Path timelineFile)
+      throws IOException {
     Matcher parts = HOST_LIST.matcher(url);
     Stream<String> urls =
         parts.matches()
@@ -51,7 +52,7 @@ final class PrimarySelector implements AutoCloseable {
                 .distinct()
                 .map(host -> parts.group(1) + host + parts.group(3))
             : Stream.of(url);
-    hosts = urls.map(hostUrl -> new PostgresHost(settings, hostUrl)).toList();
+    hosts = urls.map(hostUrl -> new PostgresHost(settings, hostUrl, applicationName)).toList();
     usedTimeline = new TimelineFile(timelineFile);
   }
 

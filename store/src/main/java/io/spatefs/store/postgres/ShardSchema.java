@@ -60,7 +60,9 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     String storeId = Strings.nullToEmpty(knownId);
     for (ShardSchema schema : schemas) {
       String actualId =
-          schema.upgradeFormat(storeId.isEmpty() ? UUID.randomUUID() : UUID.fromString(storeId));
+          schema.upgradeFormat(
+              storeId.isEmpty() ? UUID.randomUUID() : UUID.fromString(storeId),
+              used && knownId == null);
       if (!storeId.isEmpty() && !storeId.equals(actualId)) {
         throw new StoreException(
             schema.qualifySql(
@@ -75,8 +77,10 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
   /**
    * Makes earlier versions refuse the schema, before it has rows that they would misread. Returns
    * its store id, which is {@code proposedId} if it had none.
+   *
+   * @param usedByOthers the store has been used, but never through this node
    */
-  private String upgradeFormat(UUID proposedId) throws SQLException {
+  private String upgradeFormat(UUID proposedId, boolean usedByOthers) throws SQLException {
     try (Connection connection = server.openTransaction()) {
       lockSchema(connection);
       if (!queryText(connection, qualifySql("SELECT description FROM $shard.format"))
@@ -87,8 +91,15 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
                 """
     ALTER TABLE $shard.format REPLICA IDENTITY FULL, ADD IF NOT EXISTS store_id uuid,
       ADD IF NOT EXISTS key_ids text[], ADD IF NOT EXISTS addresses text[];
-    ALTER TABLE $shard.cuts ADD IF NOT EXISTS renewal_time timestamptz;
-    UPDATE $shard.format SET description = '%s', store_id = coalesce(store_id, '%s')"""
+    ALTER TABLE $shard.cuts ADD IF NOT EXISTS renewal_time timestamptz"""));
+        // The table is locked now, so a node of an earlier version that connects later refuses it.
+        if (queryText(connection, qualifySql("SELECT store_id FROM $shard.format")).isEmpty()) {
+          requireUpgradable(connection, usedByOthers);
+        }
+        executeSql(
+            connection,
+            qualifySql(
+                "UPDATE $shard.format SET description = '%s', store_id = coalesce(store_id, '%s')"
                     .formatted(describeFormat(FORMAT_VERSION), proposedId)));
       }
       // Shards are opened in order, so the first of each server creates it.
@@ -96,6 +107,27 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
       String storeId = queryText(connection, qualifySql("SELECT store_id FROM $shard.format"));
       connection.commit();
       return storeId;
+    }
+  }
+
+  /** Earlier formats record no {@link SchemaOwner}, and their nodes check the format only once. */
+  private void requireUpgradable(Connection connection, boolean usedByOthers) throws SQLException {
+    String sessions =
+        queryText(
+            connection,
+            "SELECT string_agg(concat_ws(' from ', pid, host(client_addr)), ', ') FROM pg_stat_activity WHERE datname = current_database() AND application_name = '%s'"
+                .formatted(PostgresServer.SERVING_APPLICATION_NAME));
+    if (!sessions.isEmpty()) {
+      throw new StoreException(
+          qualifySql(
+              "schema $shard is in use by store nodes of an earlier version; check store.postgres.urls, or stop them and end their sessions: "
+                  + sessions));
+    }
+    if (usedByOthers) {
+      throw new StoreException(
+          qualifySql(
+              "schema $shard belongs to a cluster of an earlier version, and this node has never served it; check store.postgres.urls, or first start a node of that cluster or, if their data directories are lost, create the empty file %s in this one's"
+                  .formatted(PostgresStoreNode.MARKER_NAME)));
     }
   }
 

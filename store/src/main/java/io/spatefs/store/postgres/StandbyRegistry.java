@@ -10,39 +10,32 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * A table of the standbys that have followed a primary. One that has left looks the same whether it
  * was stopped or promoted, so only an operator removes its row.
  *
  * <p>A row is an {@code application_name} with the number of standbys that have used it together,
- * and are synchronous or have the address of a listed host. Or it is a host of the URL with the
- * number 0.
+ * on the primary or on its listed standbys. Or it is a host of the URL with the number 0.
+ *
+ * @param ignoredNames of standbys that are never promoted beside a running primary
  */
-record StandbyRegistry(String tableName) {
+record StandbyRegistry(String tableName, Set<String> ignoredNames) {
   private static final String CREATE_SQL =
       """
       CREATE TABLE $table (
         timeline text, name text, standby_count integer NOT NULL, PRIMARY KEY (timeline, name))""";
 
-  /** Neither a logical subscriber, which has a database, nor pg_receivewal can be promoted. */
   private static final String READ_SQL =
-      """
-      SELECT name, max(recorded), sum(streaming), sum(flushed) FROM (
-        SELECT name, standby_count AS recorded, 0 AS streaming, 0 AS flushed FROM $table
-        WHERE timeline = ?
-        UNION ALL
-        SELECT r.application_name, NULL,
-          (r.state = 'streaming'
-            AND (r.sync_state <> 'async' OR r.client_addr = ANY (?::inet[])) IS TRUE)::int,
-          (r.flush_lsn >= ?::pg_lsn)::int
-        FROM pg_stat_replication r, pg_stat_get_activity(r.pid) a
-        WHERE a.datid IS NULL AND r.replay_lsn IS NOT NULL) standbys
-      GROUP BY name""";
+      "SELECT name, standby_count FROM $table WHERE timeline = ?";
 
   /** Only this primary reads its rows, so the write waits for no standby. */
   private static final String WRITE_SQL =
@@ -52,7 +45,19 @@ record StandbyRegistry(String tableName) {
       ON CONFLICT (timeline, name)
       DO UPDATE SET standby_count = greatest(stored.standby_count, excluded.standby_count)""";
 
-  private record Counts(boolean recorded, int recordedCount, int streamingCount, int flushedCount) {
+  /** Asks all hosts again, and throws if the primary has changed. */
+  interface SurveySource {
+    Survey surveyHosts() throws SQLException;
+  }
+
+  private record Counts(int recordedCount, int streamingCount, int flushedCount) {
+    Counts addCounts(Counts other) {
+      return new Counts(
+          recordedCount + other.recordedCount,
+          streamingCount + other.streamingCount,
+          flushedCount + other.flushedCount);
+    }
+
     boolean isLagging() {
       return flushedCount < Math.max(recordedCount, streamingCount);
     }
@@ -67,8 +72,7 @@ record StandbyRegistry(String tableName) {
 
   /** Records the hosts that follow the primary, and returns all that have ever done so. */
   Set<PostgresHost> recordHosts(Connection connection, Survey survey) throws SQLException {
-    Set<String> names =
-        Maps.filterValues(readCounts(connection, survey, "0/0"), Counts::recorded).keySet();
+    Set<String> names = readRecordedCounts(connection, survey).keySet();
     Set<PostgresHost> followers =
         survey.states().keySet().stream()
             .filter(host -> names.contains(host.toString()))
@@ -83,7 +87,8 @@ record StandbyRegistry(String tableName) {
   }
 
   /** Throws unless every standby that is recorded, or now has to be, flushes {@code commitLsn}. */
-  void awaitStandbys(Connection connection, Survey survey, String commitLsn) throws SQLException {
+  void awaitStandbys(Connection connection, Survey survey, SurveySource source, String commitLsn)
+      throws SQLException {
     String lsn = commitLsn;
     Map<String, Counts> standbys = readCounts(connection, survey, lsn);
     Set<String> newNames =
@@ -105,7 +110,7 @@ record StandbyRegistry(String tableName) {
                 .formatted(
                     Maps.filterValues(standbys, Counts::isLagging).keySet(), describeRemoval()));
       }
-      standbys = readCounts(connection, survey, lsn);
+      standbys = readCounts(connection, source.surveyHosts(), lsn);
     }
     for (Map.Entry<String, Counts> standby : standbys.entrySet()) {
       Counts counts = standby.getValue();
@@ -116,30 +121,49 @@ record StandbyRegistry(String tableName) {
   }
 
   String describeRemoval() {
-    return "see store.postgres.failover.fenced or, if no standby was promoted, run DELETE FROM "
+    return "see store.postgres.failover.fenced and store.postgres.standby.ignored or, if no standby was promoted, run DELETE FROM "
         + tableName;
+  }
+
+  private Map<String, Integer> readRecordedCounts(Connection connection, Survey survey)
+      throws SQLException {
+    Map<String, Integer> counts = new HashMap<>();
+    try (PreparedStatement query =
+        connection.prepareStatement(READ_SQL.replace("$table", tableName))) {
+      query.setString(1, formatTimeline(survey));
+      try (ResultSet row = query.executeQuery()) {
+        while (row.next()) {
+          counts.put(row.getString(1), row.getInt(2));
+        }
+      }
+    }
+    return counts;
   }
 
   private Map<String, Counts> readCounts(Connection connection, Survey survey, String lsn)
       throws SQLException {
     Map<String, Counts> standbys = new TreeMap<>();
-    try (PreparedStatement query =
-        connection.prepareStatement(READ_SQL.replace("$table", tableName))) {
-      query.setString(1, formatTimeline(survey));
-      query.setString(
-          2,
-          PostgresHost.formatAddresses(
-              survey.states().keySet().stream().filter(host -> !host.equals(survey.primary()))));
-      query.setString(3, lsn);
-      try (ResultSet row = query.executeQuery()) {
-        while (row.next()) {
-          standbys.put(
-              row.getString(1),
-              new Counts(row.getObject(2) != null, row.getInt(2), row.getInt(3), row.getInt(4)));
-        }
-      }
+    readRecordedCounts(connection, survey)
+        .forEach((name, count) -> standbys.put(name, new Counts(count, 0, 0)));
+    List<StandbyConnection> connections = new ArrayList<>(listCascades(survey));
+    connections.addAll(StandbyConnection.queryConnections(connection));
+    long minLsn = LogSequenceNumber.valueOf(lsn).asLong();
+    for (StandbyConnection standby : connections) {
+      standbys.merge(
+          standby.name(),
+          new Counts(0, standby.streaming() ? 1 : 0, standby.flushedLsn() >= minLsn ? 1 : 0),
+          Counts::addCounts);
     }
+    standbys.keySet().removeAll(ignoredNames);
     return standbys;
+  }
+
+  /** A position on another timeline proves nothing about the primary's commits. */
+  private static List<StandbyConnection> listCascades(Survey survey) {
+    return survey.listHosts(Role.STANDBY).stream()
+        .flatMap(host -> host.getProgress().cascades().stream())
+        .filter(standby -> standby.timelineNumber() == survey.getPrimaryState().timeline().number())
+        .toList();
   }
 
   private void writeCount(Connection connection, Survey survey, String name, int standbyCount)

@@ -18,7 +18,8 @@ class PostgresHostTest {
                 Settings.DEFAULTS,
                 "jdbc:postgresql://127.0.0.1:"
                     + silent.getLocalPort()
-                    + "/spate?user=spate&sslmode=disable")) {
+                    + "/spate?user=spate&sslmode=disable",
+                PostgresServer.SERVING_APPLICATION_NAME)) {
       var first = host.fetchState();
       CompletableFuture<PostgresHost.State> second;
       try (var _ = silent.accept()) {

@@ -1,0 +1,33 @@
+package io.spatefs.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** New servers for each test. */
+abstract class PostgresFixture {
+  static final String REMOVE_STANDBYS_SQL = "DELETE FROM spate_shard_0.standbys";
+
+  @TempDir Path directory = Path.of("");
+  TestPostgres postgres;
+
+  @BeforeEach
+  void startServers() throws IOException {
+    postgres = new TestPostgres();
+  }
+
+  @AfterEach
+  void stopServers() throws IOException {
+    postgres.close();
+  }
+
+  TestCluster startCluster(String url) throws IOException {
+    var cluster =
+        new TestCluster(
+            directory, 3, "partition.count=1", "store.shard.count=1", "store.postgres.urls=" + url);
+    cluster.startInProcess(0);
+    return cluster;
+  }
+}
