@@ -75,6 +75,18 @@ class SpecialMountTest(ThirdMountTest):
             self.assertEqual(os.fstat(descriptor).st_nlink, 0)
             self.wait_until(lambda: not (home / "work").exists())
 
+    def test_directory_cache_allows_rename_into_replaced_directory_of_same_name(self):
+        for name in "out", "staging/next", "job":
+            (self.first / name).mkdir(parents=True)
+        (self.first / "job/out").write_bytes(b"new")
+        (self.first / "staging/next/result").touch()
+        directory = self.start_mount("--directory-cache-timeout=1h")
+        for name in "out", "staging/next/result", "job":
+            (directory / name).stat()
+        (self.first / "staging/next").rename(self.first / "out")
+        (directory / "job/out").rename(directory / "out/result")
+        self.assertEqual((self.first / "out/result").read_bytes(), b"new")
+
     def test_private_mount_follows_groups_of_replaced_token(self):
         os.chown(self.file, ROOT, LAB)
         self.file.chmod(0o640)

@@ -198,16 +198,28 @@ public record CallArguments(CallingThread thread, int number, List<Long> values,
 
   /** Returns whether this is a rename whose source or destination ends in {@code name}. */
   public boolean isRenameOf(String name) {
+    return listRenamePaths().stream().anyMatch(path -> path.getLast().equals(name));
+  }
+
+  /** Returns whether this is a rename with {@code name} among the parents of either path. */
+  public boolean isRenameBelow(String name) {
+    return listRenamePaths().stream()
+        .anyMatch(path -> path.subList(0, path.size() - 1).contains(name));
+  }
+
+  /** Returns the names of each path that has any. */
+  private List<List<String>> listRenamePaths() {
     List<Integer> indexes =
         switch (number) {
           case RENAME -> List.of(0, 1);
           case RENAMEAT, RENAMEAT2 -> List.of(1, 3);
           default -> List.of();
         };
-    String suffix = "/" + new String(FileNames.unescape(name), ISO_8859_1) + "/";
     return indexes.stream()
-        .map(index -> "/" + readPath(values.get(index)) + "/")
-        .anyMatch(path -> path.replaceAll("/+", "/").endsWith(suffix));
+        .map(index -> FileNames.escape(readPath(values.get(index)).getBytes(ISO_8859_1)))
+        .map(Splitter.on('/').omitEmptyStrings()::splitToList)
+        .filter(names -> !names.isEmpty())
+        .toList();
   }
 
   private List<Buffer> listBuffers() {
