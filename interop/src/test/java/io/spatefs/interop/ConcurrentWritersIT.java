@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A file is changed or moved between a writer's open and its publication. */
@@ -103,6 +104,52 @@ class ConcurrentWritersIT extends ContentsFixture {
   }
 
   @Test
+  void repeatsOutcomeOfAppendOnFullDisk() throws IOException {
+    writeText("old|");
+    long micros = alice.client.stat(path).getCtimeMicros();
+    try (FileContents full = createFullContents()) {
+      // Neither a first attempt nor its repetition may store an outcome without the bytes.
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> appendText(createRepeatableView(full, micros, 1), "record"))
+            .hasMessageContaining("no space");
+      }
+      appendText(createRepeatableView(micros, 1), "record");
+
+      appendText(createRepeatableView(full, micros, 1), "record");
+      assertFailure(
+          Status.INVALID_ARGUMENT,
+          () -> appendText(createRepeatableView(full, micros, 2), "other"));
+    }
+    assertThat(readText(path)).isEqualTo("old|record");
+  }
+
+  @Test
+  void completesPublishedUploadOnFullDisk() throws IOException {
+    long micros = alice.client.stat(directory).getCtimeMicros();
+    ClientRequest.Builder create = Requests.create(SpatePath.parse(path), 0644, false);
+    AtomicInteger mutationCount = new AtomicInteger();
+    FileContents interrupted =
+        alice.contents.withRequestIds(
+            directory.hashCode(),
+            micros,
+            () -> {
+              if (mutationCount.incrementAndGet() == 3) {
+                throw new IllegalStateException("injected before the rename");
+              }
+              return 1;
+            });
+    assertThatThrownBy(() -> interrupted.upload(create.clone(), openText("new")))
+        .hasMessageContaining("injected");
+
+    try (FileContents full = createFullContents()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        createRepeatableView(full, micros, 1).upload(create.clone(), openText("new"));
+        assertThat(readText(path)).isEqualTo("new");
+      }
+    }
+  }
+
+  @Test
   void refusesRepeatedAppendWithEmptyData() throws IOException {
     writeText("old|");
     long micros = alice.client.stat(path).getCtimeMicros();
@@ -150,7 +197,22 @@ class ConcurrentWritersIT extends ContentsFixture {
   }
 
   private FileContents createRepeatableView(long timestampMicros, long fingerprint) {
-    return alice.contents.withRequestIds(directory.hashCode(), timestampMicros, () -> fingerprint);
+    return createRepeatableView(alice.contents, timestampMicros, fingerprint);
+  }
+
+  private FileContents createRepeatableView(
+      FileContents contents, long timestampMicros, long fingerprint) {
+    return contents.withRequestIds(directory.hashCode(), timestampMicros, () -> fingerprint);
+  }
+
+  private FileContents createFullContents() {
+    FaultyBlobStore store = new FaultyBlobStore(alice.contents.getBlobStore());
+    store.freeBytes = 0;
+    return new FileContents(alice.client, store.createProxy());
+  }
+
+  private static InputStream openText(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
   }
 
   private void writeText(String text) throws IOException {

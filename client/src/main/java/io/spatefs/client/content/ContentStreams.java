@@ -24,9 +24,14 @@ public final class ContentStreams {
   }
 
   static void appendAll(InputStream source, OpenFile file) throws IOException {
-    byte[] buffer = new byte[BUFFER_BYTES];
-    for (int length; (length = source.readNBytes(buffer, 0, buffer.length)) > 0; ) {
-      file.append(ByteBuffer.wrap(buffer, 0, length));
+    if (file.isFirstEditFinal()) {
+      // Only the fingerprint is needed, so a full disk cannot hide the stored outcome.
+      source.transferTo(OutputStream.nullOutputStream());
+    } else {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (int length; (length = source.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+        file.append(ByteBuffer.wrap(buffer, 0, length));
+      }
     }
     file.commitIfEmpty();
   }

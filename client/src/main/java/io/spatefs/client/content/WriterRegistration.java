@@ -45,6 +45,10 @@ final class WriterRegistration {
   private final ClientRequest.Builder editTemplate;
 
   private final boolean repeatable;
+
+  /** An earlier execution under the same request id has registered this writer. */
+  private final boolean repeated;
+
   private final UnresolvedAttempts unresolvedAttempts = new UnresolvedAttempts();
   private final ClientReply initialReply;
   private final Deque<ByteString> releasedKeys = new ArrayDeque<>();
@@ -78,11 +82,34 @@ final class WriterRegistration {
       actingUser = request.getActingUser();
     }
     updateRegistration(commitTemplate, initialReply.getContent(), firstKey);
+    repeated =
+        repeatable && !commitTemplate.getCommitContent().getWriter().getToken().equals(token);
     editTemplate = repeatable ? commitTemplate.clone() : commitTemplate;
   }
 
   ClientReply getInitialReply() {
     return initialReply;
+  }
+
+  /**
+   * Returns whether an earlier execution has applied this writer's first edit, or the registration
+   * has ended. A commit then only returns a stored outcome or an error, whatever its edit.
+   */
+  synchronized boolean isFirstEditFinal() throws SpateException {
+    try {
+      return repeated
+          && sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder())
+              .reply()
+              .getContent()
+              .getWritersList()
+              .stream()
+              .anyMatch(writer -> writer.getCommitNumber() > 0);
+    } catch (OperationFailedException e) {
+      if (e.getStatus() != Status.NOT_FOUND && e.getStatus() != Status.ID_MISMATCH) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   /** Returns a key for a new blob, or null if the file was deleted or the writer has closed it. */
