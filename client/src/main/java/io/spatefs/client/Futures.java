@@ -11,14 +11,18 @@ import java.util.function.Supplier;
 public final class Futures {
   private Futures() {}
 
-  /** Continues with {@code handler} if {@code future} fails with a final error. */
+  /**
+   * Continues with {@code handler} if {@code future} fails with a final error other than a refused
+   * token.
+   */
   public static <T> CompletableFuture<T> recover(
       CompletableFuture<T> future,
       Function<OperationFailedException, CompletableFuture<T>> handler) {
     return future.exceptionallyCompose(
         failure ->
             (failure.getCause() == null ? failure : failure.getCause())
-                    instanceof OperationFailedException error
+                        instanceof OperationFailedException error
+                    && !error.isTokenRefused()
                 ? handler.apply(error)
                 : CompletableFuture.failedFuture(failure));
   }

@@ -11,19 +11,33 @@ public final class OperationFailedException extends SpateException {
 
   private final ClientReply reply;
   private final long sequence;
+  private final boolean tokenRefused;
 
   public OperationFailedException(Status status, String message) {
     this(message, ClientReply.newBuilder().setStatus(status).build());
   }
 
   OperationFailedException(String message, ClientReply reply) {
-    this(message, reply, 0);
+    this(message, reply, 0, false);
   }
 
-  OperationFailedException(String message, ClientReply reply, long sequence) {
+  OperationFailedException(String message, ClientReply reply, long sequence, boolean tokenRefused) {
     super(reply.getStatus(), message);
     this.reply = reply;
     this.sequence = sequence;
+    this.tokenRefused = tokenRefused;
+  }
+
+  /** Returns whether the caller's token was refused, which says nothing about any entry. */
+  public boolean isTokenRefused() {
+    return tokenRefused;
+  }
+
+  /** Must precede any use of this error as a fact about an entry. */
+  public void throwIfTokenRefused() throws OperationFailedException {
+    if (tokenRefused) {
+      throw this;
+    }
   }
 
   /** Returns the sequence under which a namenode gave this error, after any redirects, or 0. */

@@ -84,6 +84,7 @@ public final class SpateClient implements AutoCloseable {
     try {
       return stat(path);
     } catch (OperationFailedException e) {
+      e.throwIfTokenRefused();
       return statLink(path);
     }
   }

@@ -28,18 +28,23 @@ public abstract sealed class SpateException extends IOException
             + ": "
             + formatConstant(status)
             + (reply.getMessage().isEmpty() ? "" : ": " + reply.getMessage());
+    // Only the reply to a request that a server has admitted has a timestamp.
+    boolean admitted = reply.getTimestampMicros() != 0;
     if (status == Status.OUTCOME_UNKNOWN) {
-      // Only a server's reply has a timestamp.
-      return new OutcomeUnknownException(message, request, reply.getTimestampMicros() != 0);
+      return new OutcomeUnknownException(message, request, admitted);
     }
     long sequence = request == null ? 0 : request.getSequence();
     if (reply.hasSymlink()) {
       return new OperationFailedException(
-          message + ": " + reply.getSymlink().getPath() + " is a symbolic link", reply, sequence);
+          message + ": " + reply.getSymlink().getPath() + " is a symbolic link",
+          reply,
+          sequence,
+          false);
     }
     return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
-        : new OperationFailedException(message, reply, sequence);
+        : new OperationFailedException(
+            message, reply, sequence, status == Status.PERMISSION_DENIED && !admitted);
   }
 
   static String formatConstant(Enum<?> constant) {

@@ -2,9 +2,11 @@ package io.spatefs.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.spatefs.client.Futures;
 import io.spatefs.client.OperationFailedException;
 import io.spatefs.client.OutcomeUnknownException;
 import io.spatefs.client.Requests;
@@ -17,6 +19,7 @@ import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.ClusterSecret;
+import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.assertj.core.api.SoftAssertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -147,6 +151,24 @@ class ContentOutageIT {
       file.renewWriter();
     }
     assertThat(root.getSize("/discarded")).isZero();
+  }
+
+  /** Listings recover from the errors of their entries' times and of their links' targets. */
+  @Test
+  void recoversFromDeniedEntryButNotFromRefusedToken() throws Exception {
+    root.client.mkdir("/private", 0700);
+    try (JavaDriver user = new JavaDriver(cluster.getUserConfig("dave"))) {
+      ThrowingCallable recovery =
+          () ->
+              Futures.join(
+                  Futures.recover(
+                      user.client.getAsyncClient().stat("/private/f"),
+                      failure ->
+                          CompletableFuture.completedFuture(Attributes.getDefaultInstance())));
+      assertThatCode(recovery).doesNotThrowAnyException();
+      revokeToken(user);
+      assertThatThrownBy(recovery).isInstanceOf(OperationFailedException.class);
+    }
   }
 
   private static void revokeToken(JavaDriver user) throws Exception {

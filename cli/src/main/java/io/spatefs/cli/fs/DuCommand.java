@@ -80,6 +80,7 @@ final class DuCommand extends OperandCommand {
       try {
         operandIds.add(Entries.statOperand(client, path).getId());
       } catch (OperationFailedException e) {
+        e.throwIfTokenRefused();
         // It is reported when the operand has its turn.
       }
     }

@@ -54,7 +54,8 @@ final class Entries {
 
   /** Rethrows {@code failure} unless its status is {@code ignored}. */
   static void ignoreStatus(SpateException failure, Status ignored) throws SpateException {
-    if (failure.getStatus() != ignored) {
+    if (failure.getStatus() != ignored
+        || (failure instanceof OperationFailedException error && error.isTokenRefused())) {
       throw failure;
     }
   }

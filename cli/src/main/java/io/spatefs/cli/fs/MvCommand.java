@@ -78,6 +78,7 @@ final class MvCommand extends OperandCommand {
       return (moved.getType() == EntryType.SYMLINK || HardLinks.getLinkCount(moved) > 1)
           && client.statTargetOrLink(source).getId() == client.statLink(destination).getId();
     } catch (OperationFailedException e) {
+      e.throwIfTokenRefused();
       return false;
     }
   }

@@ -74,6 +74,7 @@ final class PutCommand extends TransferCommand {
       file =
           contents.openForWrite(Requests.openForWrite(path, false).setExpectedId(existing.getId()));
     } catch (OperationFailedException e) {
+      e.throwIfTokenRefused();
       // The file is read-only, or has a size but no contents.
       if (e.getStatus() != Status.PERMISSION_DENIED && e.getStatus() != Status.INVALID_ARGUMENT) {
         throw e;

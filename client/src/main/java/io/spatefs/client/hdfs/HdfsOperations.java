@@ -241,6 +241,7 @@ public final class HdfsOperations {
       return client.statLink(link.toString()).getType() == EntryType.SYMLINK
           && client.stat(link.toString()).getId() == client.statLink(target.toString()).getId();
     } catch (OperationFailedException e) {
+      e.throwIfTokenRefused();
       return false;
     }
   }
@@ -250,6 +251,7 @@ public final class HdfsOperations {
     try {
       return client.statLink(path.toString());
     } catch (OperationFailedException e) {
+      e.throwIfTokenRefused();
       return Attributes.getDefaultInstance();
     }
   }
