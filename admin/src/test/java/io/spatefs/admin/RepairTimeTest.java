@@ -24,6 +24,7 @@ import io.spatefs.store.StoreCut;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -82,6 +83,28 @@ class RepairTimeTest {
     }
     store.assertClean();
     assertThat(store.runCommand(new RepairTimeCommand(), "--apply")).contains("no time");
+  }
+
+  @Test
+  void compressionKeepsCloseTimesDistinct() throws Exception {
+    long lastMicros = startMicros + YEAR_MICROS;
+    int closeCount = 20_000;
+    EntryRow.Builder[] files = new EntryRow.Builder[closeCount + 2];
+    Arrays.setAll(files, index -> createFile(lastMicros - index));
+    files[closeCount].setMtimeMicros(startMicros + HOUR_MICROS);
+    files[closeCount + 1] = createFile(startMicros - HOUR_MICROS);
+    storeFiles(lastMicros, files);
+
+    store.runCommand(new RepairTimeCommand(), "--apply");
+
+    Map<String, EntryRow> after = store.readNamespace();
+    long endMicros = after.get("/f0").getMtimeMicros();
+    assertThat(endMicros).isBetween(startMicros, 1_000 * (System.currentTimeMillis() + 1));
+    for (int index = 0; index < closeCount; index++) {
+      assertThat(after.get("/f" + index).getMtimeMicros()).isEqualTo(endMicros - index);
+    }
+    assertThat(after.get("/f" + closeCount).getMtimeMicros())
+        .isStrictlyBetween(startMicros - HOUR_MICROS, endMicros - closeCount);
   }
 
   @Test

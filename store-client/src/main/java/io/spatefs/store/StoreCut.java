@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * applied no commit since. So there was an instant at which every shard had its pinned state.
  */
 public final class StoreCut implements AutoCloseable {
-  /** Sorts after every key that Spate stores, except those of {@link CutMarkers}. */
+  /** Sorts after every key of a namenode. Later keys, as of {@link CutMarkers}, are in no scan. */
   public static final ByteString END_KEY = ByteString.fromHex("ff".repeat(32));
 
   private static final int MAX_ATTEMPTS = 20;

@@ -6,10 +6,12 @@ import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.protocol.CallerIdTimes;
 import io.spatefs.protocol.wire.PartitionHeader;
 import io.spatefs.protocol.wire.TimeRepairPlan;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link TimeRepairPlan} to one partition that no namenode serves (T2). */
 public final class PartitionRepair {
   private final TimeRepairPlan plan;
+  private final @Nullable CompressedTimes compressedTimes;
 
   /** Stores rewritten rows. */
   public interface RowWriter {
@@ -18,7 +20,13 @@ public final class PartitionRepair {
   }
 
   public PartitionRepair(TimeRepairPlan plan) {
+    this(plan, null);
+  }
+
+  /** Without {@code compressedTimes}, times are mapped linearly. */
+  PartitionRepair(TimeRepairPlan plan, @Nullable CompressedTimes compressedTimes) {
     this.plan = plan;
+    this.compressedTimes = compressedTimes;
   }
 
   /**
@@ -58,6 +66,9 @@ public final class PartitionRepair {
   private long mapTimestamp(long micros) {
     if (micros < plan.getSourceStartMicros() || micros > plan.getSourceEndMicros()) {
       return micros;
+    }
+    if (compressedTimes != null) {
+      return compressedTimes.mapTime(micros);
     }
     double sourceSpan = Math.max(1, plan.getSourceEndMicros() - plan.getSourceStartMicros());
     double scale = (plan.getTargetEndMicros() - plan.getTargetStartMicros()) / sourceSpan;

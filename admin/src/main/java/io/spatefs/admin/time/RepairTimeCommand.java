@@ -103,29 +103,43 @@ public final class RepairTimeCommand implements Callable<Integer> {
     try (PartitionLoader root = store.claimPartition(Partitioning.ROOT_PARTITION)) {
       PartitionHeader header = Messages.parse(PartitionHeader.parser(), root.getHeader());
       if (!header.hasTimeRepair()) {
+        try (StoreCut cut = store.openCut()) {
+          CompressedTimes.storeTimes(new CutRows(cut), plan, threads.getThreadCount(), root);
+        }
         root.commitHeader(header.toBuilder().setTimeRepair(plan).build().toByteString());
       }
     }
+    CompressedTimes compressedTimes;
+    try (StoreCut cut = store.openCut()) {
+      compressedTimes = CompressedTimes.loadTimes(new CutRows(cut), plan);
+    }
+    PartitionRepair repair = new PartitionRepair(plan, compressedTimes);
     try (ProgressMeter progress = createProgressMeter("partitions repaired")) {
       TaskForker.runRange(
           threads.getThreadCount(),
           Partitioning.ROOT_PARTITION + 1,
           store.getEndPartition(),
           partition -> {
-            repairPartition(store, partition, plan);
+            repairPartition(store, partition, repair);
             progress.addCount(1);
           });
     }
     // The target ends at most a minute after the time at which it was planned.
     Uninterruptibles.sleepUninterruptibly(
         Duration.between(toInstant(plan.getNowMicros()), toInstant(plan.getTargetEndMicros())));
-    repairPartition(store, Partitioning.ROOT_PARTITION, plan);
+    repairPartition(store, Partitioning.ROOT_PARTITION, repair);
+    if (compressedTimes != null) {
+      try (PartitionLoader root = store.claimPartition(Partitioning.ROOT_PARTITION)) {
+        compressedTimes.deleteTimes(root);
+        root.commitHeader(root.getHeader());
+      }
+    }
   }
 
-  private static void repairPartition(OfflineStore store, int partition, TimeRepairPlan plan) {
+  private static void repairPartition(OfflineStore store, int partition, PartitionRepair repair) {
     try (PartitionLoader loader = store.claimPartition(partition)) {
       PartitionHeader repaired =
-          new PartitionRepair(plan)
+          repair
               .repairRows(
                   store.getRows(),
                   partition,
