@@ -281,6 +281,23 @@ class ContentReclamationIT extends ContentsFixture {
     assertThat(blobs).isEmpty();
   }
 
+  /** A client's last reply may be from before a time repair. */
+  @Test
+  void burstThatClaimsAFutureStartKeepsLaterGarbage() throws IOException {
+    alice.writeFile(path, createBytes(10));
+    ClientRequest.Builder pin = Requests.stat(SpatePath.parse(path));
+    pin.getPinFilesBuilder()
+        .setToken(ByteString.copyFrom(createBytes(17), 0, 16))
+        .setIncompleteSinceMicros(Long.MAX_VALUE);
+    bob.client.execute(pin.clone());
+    long id = alice.client.delete(path).getId();
+    collectGarbage(Duration.ZERO);
+    List<Path> blobs = findBlobs(id);
+    pin.getPinFilesBuilder().clearIncompleteSinceMicros();
+    bob.client.execute(pin);
+    assertThat(blobs).hasSize(1);
+  }
+
   private Process startPut() throws IOException {
     return new ProcessBuilder(
             TestCluster.SPATE,

@@ -139,15 +139,14 @@ public final class RepairTimeCommand implements Callable<Integer> {
   private static void repairPartition(OfflineStore store, int partition, PartitionRepair repair) {
     try (PartitionLoader loader = store.claimPartition(partition)) {
       PartitionHeader repaired =
-          repair
-              .repairRows(
-                  store.getRows(),
-                  partition,
-                  Messages.parse(PartitionHeader.parser(), loader.getHeader()),
-                  (key, value, header) -> {
-                    loader.setHeader(header.toByteString());
-                    loader.addRow(Table.NAMESPACE, key, value);
-                  });
+          repair.repairRows(
+              store.getRows(),
+              partition,
+              Messages.parse(PartitionHeader.parser(), loader.getHeader()),
+              (key, value, header) -> {
+                loader.setHeader(header.toByteString());
+                loader.addRow(Table.NAMESPACE, key, value);
+              });
       loader.commitHeader(repaired.toByteString());
     }
   }

@@ -4,6 +4,7 @@ import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
 import io.spatefs.client.SpateException;
 import io.spatefs.protocol.SpatePath;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.ContentReply;
 import io.spatefs.protocol.wire.EntryLocator;
@@ -41,8 +42,11 @@ final class ContentMaintenance {
   /** Fixed at the start of a pass, because an outage can delay any of its requests. */
   private long maxRenewalMicros;
 
-  /** The oldest pinned version of each open file that was opened before {@code completeMicros}. */
-  record Pins(PinnedVersions versions, long completeMicros) {
+  /**
+   * The oldest pinned version of each open file that was opened before {@code completeMicros}, a
+   * time of {@code timeEpoch}.
+   */
+  record Pins(PinnedVersions versions, long completeMicros, int timeEpoch) {
     boolean holds(Garbage garbage) {
       return versions.getMinVersion(garbage.getFileId() ^ garbage.getPinKey())
           < garbage.getVersion();
@@ -61,7 +65,8 @@ final class ContentMaintenance {
   }
 
   Pins startPass() throws SpateException {
-    maxRenewalMicros = expiryClock.recordPass(fetchServerMicros()) + CLOCK_TOLERANCE_MICROS;
+    maxRenewalMicros =
+        expiryClock.recordPass(fetchServerTime().getTimestampMicros()) + CLOCK_TOLERANCE_MICROS;
     List<EntryLocator> dueEntries = new ArrayList<>();
     Pins pins = readRecords(leaseTimeoutMicros, dueEntries);
     if (dueEntries.isEmpty()) {
@@ -90,17 +95,15 @@ final class ContentMaintenance {
     readRecords(Long.MAX_VALUE, new ArrayList<>());
   }
 
-  private long fetchServerMicros() throws SpateException {
-    return client
-        .withoutDirectoryTimes()
-        .execute(Requests.stat(SpatePath.ROOT))
-        .getTimestampMicros();
+  private ClientReply fetchServerTime() throws SpateException {
+    return client.withoutDirectoryTimes().execute(Requests.stat(SpatePath.ROOT));
   }
 
   private Pins readRecords(long timeoutMicros, List<EntryLocator> dueEntries)
       throws SpateException {
     PinnedVersions versions = new PinnedVersions(MAX_EXACT_PIN_COUNT);
-    long completeMicros = fetchServerMicros();
+    ClientReply start = fetchServerTime();
+    long completeMicros = start.getTimestampMicros();
     int partitionCount = 1;
     for (int partition = 0; partition < partitionCount; partition++) {
       LockSupport.parkNanos(partitionDelay.toNanos());
@@ -124,7 +127,7 @@ final class ContentMaintenance {
         request.getListContentRecordsBuilder().setStartKey(page.getNextKey());
       } while (!request.getListContentRecords().getStartKey().isEmpty());
     }
-    return new Pins(versions, completeMicros);
+    return new Pins(versions, completeMicros, start.getTimeEpoch());
   }
 
   private void maintainEntry(EntryLocator entry) throws IOException {

@@ -7,6 +7,7 @@ import io.spatefs.client.SpateException;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.config.Settings;
+import io.spatefs.protocol.wire.ClientReply;
 import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.CollectGarbageRequest;
 import io.spatefs.protocol.wire.ContentReply;
@@ -97,7 +98,13 @@ public final class GarbageCollector {
         .getCollectGarbageBuilder()
         .setMaxTimestampMicros(pins.completeMicros() - TimeUnit.MICROSECONDS.convert(retention));
     while (true) {
-      ContentReply page = client.execute(request).getContent();
+      ClientReply reply = client.execute(request);
+      if (reply.getTimeEpoch() != pins.timeEpoch()) {
+        // After a time repair, the limit selects garbage that is newer than the pins.
+        pins = null;
+        return deletedCount;
+      }
+      ContentReply page = reply.getContent();
       if (page.getGarbageCount() == 0) {
         return deletedCount;
       }

@@ -22,11 +22,16 @@ final class PinFiles extends ClientOperation {
 
   @Override
   public ClientReply.Builder run(Transaction transaction) {
-    PinSet pins = request.getPinFiles();
+    PinSet.Builder pins = request.getPinFiles().toBuilder();
+    long nowMicros = transaction.getTimeMicros();
+    // The client may have taken this time from a reply that preceded a time repair.
+    if (pins.getIncompleteSinceMicros() > nowMicros) {
+      pins.setIncompleteSinceMicros(nowMicros);
+    }
     ByteString value =
         pins.getPinsCount() == 0 && !pins.hasIncompleteSinceMicros()
             ? ByteString.EMPTY
-            : pins.toBuilder().setRenewalMicros(transaction.getTimeMicros()).build().toByteString();
+            : pins.setRenewalMicros(nowMicros).build().toByteString();
     transaction.getWrites().writeRow(RecordKeys.encodePinSetKey(pins.getToken()), value);
     return ClientReply.newBuilder().setStatus(Status.OK);
   }
