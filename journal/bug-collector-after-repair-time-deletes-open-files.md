@@ -1,6 +1,6 @@
 # A collector that ran through a time repair deleted open files
 
-**Found by** the tester of histories, with `collector-after-repair-time-deletes-open-files`. 51 of 64 deleted open files were unreadable.
+**Found by** the testers of histories and of the operator's tools, with `collector-after-repair-time-deletes-open-files` and `collector-deletes-open-files-after-time-repair`. 51 of 64 deleted open files were unreadable.
 
 **Cause.** A pass collects garbage up to a time that it fixes when it reads the pins. After the repair that time was in the future, and so selected garbage that was newer than the pins.
 
