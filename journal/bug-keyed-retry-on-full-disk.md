@@ -11,4 +11,4 @@ Sending that commit after any failed write was rejected: without an earlier outc
 
 **Cost.** None: a retry already renewed before its first write.
 
-**Test.** `ConcurrentWritersIT.repeatsOutcomeOfAppendOnFullDisk` and `completesPublishedUploadOnFullDisk` fail without the fix.
+**Test.** `ConcurrentWritersIT.repeatsOutcomeOfAppendOnFullDisk` and `completesPublishedUploadOnFullDisk` fail without the fix. The script passed 3 of 3 runs.

@@ -11,4 +11,4 @@ By the code, so did the checks that keep a rename from replacing a file with its
 
 **Cost.** None. The status stays, because programs rely on it.
 
-**Test.** `ContentOutageIT.recoversFromDeniedEntryButNotFromRefusedToken` fails without the fix. The checks that need a replaced token have no test.
+**Test.** `ContentOutageIT.recoversFromDeniedEntryButNotFromRefusedToken` fails without the fix. The checks that need a replaced token have no test. The script passed 3 of 3 runs.
