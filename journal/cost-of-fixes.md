@@ -35,3 +35,56 @@ The fixes were not timed separately. The coordinators' time points to the renewa
 | Its coordinators' CPU per operation, µs | 168, 157, 158 | 570, 552, 588 |
 
 No operation was wrong or unfinished. The three coordinators used about 5 cores together. The cause of the one lapse in each run is not known.
+
+## Stalls and the mount
+
+453971e3 and 01a5ab6a ran alternately on the same kind of machine, on `spate cluster up --instances 10`, after a short `pipeline` run:
+
+    spate chaos run storm --rate 6000 --duration 18s --frozen 1
+    spate chaos run random --rate 6000 --duration 32s --faults kill_store,freeze_store,kill_coordinator,freeze_coordinator --fault-duration 1500ms --fault-interval 3s --seed 2
+    spate chaos run random --rate 6000 --duration 35s --faults kill_instance,freeze_instance --fault-duration 1500ms --fault-interval 2500ms --seed 1
+
+| Longest stall in each of three runs, ms | 453971e3 | 01a5ab6a | Bound |
+|---|---|---|---|
+| Owner killed, 6 times | 70, 57, 77 | 63, 62, 64 | 600 |
+| Owner frozen, 4 times | 294, 280, 290 | 349, 304, 303 | 600 |
+| A sharer frozen, 3 writes | 317, 311, 287 | **422**, 319, 323 | 350 |
+| Store node killed or frozen, 4 times | 434, 445, 444 | 491, 462, 425 | 1,000 |
+| Coordinator killed or frozen, 2 times | 34, 28, 29 | 32, 72, 73 | 350 |
+
+One run exceeded a bound. The host withheld 32 core-seconds from it, and under 8 from that commit's other two. On a machine with 29% CPU steal, longer runs of the same faults had stalls of
+1.6 s for a frozen owner and 0.6 s without any fault. No operation was wrong or unfinished. Network cuts were not timed.
+
+One Python thread then used a shared mount as root:
+
+| Mean of each run, µs | 453971e3 | 01a5ab6a |
+|---|---|---|
+| Open, write 4 KiB, close | 13,200, 12,000, 11,700 | 15,600, 15,000, 17,100 |
+| Open, read 4 KiB, close | 5,600, 6,000, 5,900 | 9,400, 9,000, 10,500 |
+| `pwrite` of 4 KiB | 144, 154, 165 | 243, 246, 250 |
+| Append of 100 bytes | 115, 129, 132 | 201, 218, 212 |
+| Sequential `pread` of 4 KiB, read-only descriptor | 71, 80, 83 | 18, 17, 15 |
+
+## Cold entries, separate clients and 600 instances
+
+The same two commits ran alternately. The host withheld very different amounts of CPU time, so each figure has its run's stolen core-seconds in parentheses.
+
+    spate bench run pipeline --profile 3000-80000:20s,80000:10s --cold-namespace files=10000000 --cold-fraction 0.1
+    spate bench run pipeline --clients separate --workers 4000 --profile 3000-25000:12s,25000:8s
+
+| Worst-window read p99, ms | 453971e3 | 01a5ab6a |
+|---|---|---|
+| 10% cold entries | 3,932 (218), 10 (31), 11 (13) | 7,373 (300), 30 (10), 1,204 (168) |
+| 4,000 separate clients | 8, 17, 6 | 22, 12, 21 |
+
+No operation was wrong or unfinished. For 600 instances, the cluster had the settings of [scale.md](../docs/scale.md#hundreds-of-instances) and a `pipeline` load of 200 operations/s.
+`ControlClient.overrideLimits` fixed its size at 600, and at 10 again once `spate status` showed them as active.
+
+| | 453971e3 | 01a5ab6a |
+|---|---|---|
+| Seconds until 600 were active | 141 (572), 125 (1,127), 125 (524) | 134 (500), **never** (2,469), 123 (290) |
+| Longest read, s | 9.6, 41, 0.9 | 2.4, over 150, 0.7 |
+| Unfinished operations, of 37,000 | 0, 0, 0 | 0, **60**, 0 |
+
+The failed run lost 30% of its CPU time, and stayed below 300 active instances. 90 s after the limit fell it still had 64 processes. The other five were back at 10 active instances within 20 s.
+A first attempt trusted the load generator's instance count, which includes starts that are only queued. It is not reported.
