@@ -11,3 +11,8 @@
 | A second salvage, from a disk that missed the first, may reuse its term and ids | [Fixed](bug-store-second-salvage-reuses-ids.md) |
 | A salvage against the status's warning, while the shard's current nodes are down, moves their replicas aside | [Fixed](bug-store-salvage-displaces-moved-shard.md) |
 | A start with under 32 MiB free voids the proof of a clean stop | [Fixed](bug-store-full-disk-blocks-restart-of-other-nodes.md) |
+| An interrupted salvage | No bug. In 14 rounds of `store-interrupted-salvage`, the command, the survivor or all nodes were killed 0.01 to 2 s after its start. At most one repeat completed it, no directory was lost, and `fsck` passed. Read: a survivor that crashes while exactly one new replica has data needs the `store vouch` that the status asks for |
+| A stale row of `pg_stat_replication` | [It delays commits, and confirms none](bug-postgres-unseen-promotion-loses-commits.md) |
+| Base filters that exceed their cache | [Fixed](bug-base-filters-evict-each-other.md) |
+| An empty PostgreSQL server is taken for a major upgrade | [Fixed](bug-postgres-empty-server-replaces-primary.md) |
+| `store status` once showed a PostgreSQL shard without a leader, on an overloaded machine | Read: a node whose poll of itself times out defers to a peer that defers back, until its next poll. Leaders affect only speed there |
