@@ -29,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -208,7 +209,7 @@ class ContentReclamationIT extends ContentsFixture {
   @Test
   void keepsOldFileWhenSignalFollowsEndOfPipe() throws Exception {
     alice.writeFile(path, "old".getBytes(UTF_8));
-    Process put = startPut();
+    Process put = startPut("-f");
     try {
       long endNanos;
       try (OutputStream input = put.getOutputStream()) {
@@ -298,15 +299,11 @@ class ContentReclamationIT extends ContentsFixture {
     assertThat(blobs).hasSize(1);
   }
 
-  private Process startPut() throws IOException {
-    return new ProcessBuilder(
-            TestCluster.SPATE,
-            "fs",
-            "put",
-            "-f",
-            "-",
-            path,
-            "--config=" + cluster.getUserConfig("alice"))
+  private Process startPut(String... options) throws IOException {
+    List<String> command = new ArrayList<>(List.of(TestCluster.SPATE, "fs", "put"));
+    command.addAll(List.of(options));
+    command.addAll(List.of("-", path, "--config=" + cluster.getUserConfig("alice")));
+    return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(local.resolve("put.log").toFile())
         .start();

@@ -305,6 +305,9 @@ class SymlinkIT {
     assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
     java.writeFile(root + "/staged/other", new byte[0]);
     client.delete(root + "/staged/file");
+    client.createSymlink(root + "/staged/file", "other");
+    assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
+    client.delete(root + "/staged/file");
     client.link(root + "/staged/other", root + "/staged/file");
     assertThat(gateway.sendRequest("POST", target, key, new byte[1])).isEqualTo("200 ");
     assertThat(java.getSize(root + "/data/rows")).isEqualTo(ROWS.length + 1);
