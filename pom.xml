@@ -251,7 +251,8 @@
           <version>3.5.5</version>
           <configuration>
             <systemPropertyVariables>
-              <test.fork.number>${surefire.forkNumber}</test.fork.number>
+              <!-- $$ leaves the placeholder to Surefire; Maven would evaluate it to null. -->
+              <test.fork.number>$${surefire.forkNumber}</test.fork.number>
             </systemPropertyVariables>
           </configuration>
         </plugin>
