@@ -11,6 +11,7 @@ import io.spatefs.fuse.libfuse.ProcessHandles;
 import io.spatefs.protocol.wire.LockSessionRequest.Action;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -65,12 +66,18 @@ final class LockSessions {
    * {@code EIO} if one is known to be lost. {@code inodeId} is the changed file, or 0.
    */
   List<Long> listFences(CallingThread thread, long inodeId) throws ErrnoException {
-    List<LockSession> covering =
-        sessions.stream().filter(session -> session.covers(thread, inodeId)).toList();
-    if (covering.stream().anyMatch(LockSession::isLost)) {
-      throw new ErrnoException(Errno.EIO);
+    List<Long> ids = new ArrayList<>();
+    for (LockSession session : sessions) {
+      // Read first, because a session covers more threads until its loss is known.
+      boolean lost = session.isLost();
+      if (session.covers(thread, inodeId)) {
+        if (lost) {
+          throw new ErrnoException(Errno.EIO);
+        }
+        ids.add(session.id);
+      }
     }
-    return covering.stream().map(session -> session.id).toList();
+    return List.copyOf(ids);
   }
 
   /** Like {@link #listFences}, for a write that is published later. */
