@@ -91,10 +91,12 @@ class SpecialMountTest(ThirdMountTest):
         os.chown(self.file, ROOT, LAB)
         self.file.chmod(0o640)
         path = self.start_mount(self.issue_token("ada", f"--groups={LAB}")) / "f"
-        self.assertEqual((path.read_bytes(), path.stat().st_gid), (b"old bytes", os.getgid()))
+        self.assertEqual(path.read_bytes(), b"old bytes")
         self.issue_token("ada", "--groups=ada")
-        self.wait_until(lambda: path.stat().st_gid == LAB)
+        self.wait_until(lambda: not os.access(path, os.R_OK))
         self.assert_errno(errno.EACCES, path.read_bytes)
+        # Open connections still give new files the first token's group.
+        self.assertEqual(path.stat().st_gid, os.getgid())
 
     def test_serves_appender_outside_pid_namespace(self):
         directory = self.start_mount_in_pid_namespace()

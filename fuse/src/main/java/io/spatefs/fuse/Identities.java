@@ -19,30 +19,33 @@ final class Identities {
   /** The token's file may be replaced while the mount runs. */
   private final Supplier<Principal> token;
 
+  /** Open connections keep it, until it expires or is revoked. */
+  private final Principal initialToken;
+
   private final boolean shared;
-  private final Delegation initialDelegation;
 
   /** A mount is shared if root starts it with a token that can act for other users. */
   Identities(Supplier<Principal> token, long processUid, long processGid) throws IOException {
     this.token = token;
-    Principal initial = token.get();
-    initialDelegation = initial.delegation();
-    shared = processUid == 0 && initialDelegation != Delegation.NONE;
-    if (!shared && initialDelegation != Delegation.NONE && !initial.superuser()) {
+    initialToken = token.get();
+    shared = processUid == 0 && initialToken.delegation() != Delegation.NONE;
+    if (!shared && initialToken.delegation() != Delegation.NONE && !initialToken.superuser()) {
       throw new IOException("only root can mount with a mount token; the uid is " + processUid);
     }
     if (shared) {
-      users = new IdentityMap(AccountDatabase.USERS, () -> Delegation.ROOT_NAME, 0);
-      groups = new IdentityMap(AccountDatabase.GROUPS, () -> Delegation.ROOT_NAME, 0);
+      users = new IdentityMap(AccountDatabase.USERS, Delegation.ROOT_NAME, 0);
+      groups = new IdentityMap(AccountDatabase.GROUPS, Delegation.ROOT_NAME, 0);
     } else {
-      users = new IdentityMap(AccountDatabase.USERS, () -> token.get().user(), processUid);
-      groups =
-          new IdentityMap(AccountDatabase.GROUPS, () -> getFirstGroup(token.get()), processGid);
+      String group = initialToken.groups().stream().findFirst().orElse(initialToken.user());
+      users = new IdentityMap(AccountDatabase.USERS, initialToken.user(), processUid);
+      groups = new IdentityMap(AccountDatabase.GROUPS, group, processGid);
     }
   }
 
-  private static String getFirstGroup(Principal principal) {
-    return principal.groups().stream().findFirst().orElse(principal.user());
+  /** Returns the current rights of the user who owns the mount's files, handles and locks. */
+  private Principal getPrincipal() {
+    Principal current = token.get();
+    return current.user().equals(initialToken.user()) ? current : initialToken;
   }
 
   boolean isShared() {
@@ -51,12 +54,12 @@ final class Identities {
 
   /** Returns the identity of the mount's own requests. */
   Caller getMountCaller() {
-    return new Caller(new CallingThread(0, 0, 0), token.get(), null);
+    return new Caller(new CallingThread(0, 0, 0), getPrincipal(), null);
   }
 
   Caller identifyCaller(CallingThread thread) {
     if (!shared) {
-      return new Caller(thread, token.get(), null);
+      return new Caller(thread, getPrincipal(), null);
     }
     int uid = squashRoot(thread.uid());
     Optional<List<Integer>> supplementaryIds =
@@ -92,13 +95,10 @@ final class Identities {
         && thread.gid() != IdentityMap.NOBODY_ID;
   }
 
-  /**
-   * Maps the user and group root to nobody unless the token covers them, as NFS does. An open
-   * connection keeps the first token, with which it would refuse all of root's requests.
-   */
+  /** Maps the user and group root to nobody unless both tokens cover them, as NFS does. */
   private int squashRoot(int id) {
     return id == 0
-            && (initialDelegation != Delegation.ALL_USERS
+            && (initialToken.delegation() != Delegation.ALL_USERS
                 || token.get().delegation() != Delegation.ALL_USERS)
         ? IdentityMap.NOBODY_ID
         : id;

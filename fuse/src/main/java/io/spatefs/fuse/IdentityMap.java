@@ -9,7 +9,6 @@ import io.spatefs.fuse.libfuse.AccountDatabase;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Translates between Spate's user or group names and the host's numeric ids. If a lookup fails, its
@@ -18,20 +17,20 @@ import java.util.function.Supplier;
 final class IdentityMap {
   static final int NOBODY_ID = 65534;
 
-  private final Supplier<String> fixedName;
+  private final String fixedName;
   private final int fixedId;
   private final LoadingCache<String, Optional<Integer>> idsByName;
   private final LoadingCache<Integer, Optional<String>> namesById;
 
   /** {@code fixedName} appears as {@code fixedId}, whatever {@code database} says. */
-  IdentityMap(AccountDatabase database, Supplier<String> fixedName, long fixedId) {
+  IdentityMap(AccountDatabase database, String fixedName, long fixedId) {
     this(database::findId, database::findName, fixedName, fixedId);
   }
 
   IdentityMap(
       Function<String, Optional<Integer>> idLookup,
       Function<Integer, Optional<String>> nameLookup,
-      Supplier<String> fixedName,
+      String fixedName,
       long fixedId) {
     idsByName = createCache(idLookup);
     namesById = createCache(nameLookup);
@@ -40,7 +39,7 @@ final class IdentityMap {
   }
 
   int getId(String name) {
-    if (name.equals(fixedName.get())) {
+    if (name.equals(fixedName)) {
       return fixedId;
     }
     Long number = Longs.tryParse(name);
@@ -50,7 +49,7 @@ final class IdentityMap {
   /** An id that the host does not know is stored in decimal. */
   String getName(int id) {
     return id == fixedId
-        ? fixedName.get()
+        ? fixedName
         : namesById.getUnchecked(id).orElse(Integer.toUnsignedString(id));
   }
 

@@ -61,9 +61,20 @@ class IdentitiesTest {
   }
 
   @Test
+  void privateMountKeepsItsUserAndItsIds() throws IOException {
+    AtomicReference<Principal> token =
+        new AtomicReference<>(new Principal("ada", List.of("lab"), false, false));
+    Identities identities = new Identities(token::get, 1000, 1001);
+    token.set(new Principal("bob", List.of("office"), false, false));
+    assertThat(identities.getMountCaller().principal().user()).isEqualTo("ada");
+    assertThat(identities.users.getName(1000)).isEqualTo("ada");
+    assertThat(identities.groups.getName(1001)).isEqualTo("lab");
+  }
+
+  @Test
   void failedLookupIsNotAMissingAccount() {
     IdentityMap users =
-        new IdentityMap(IdentitiesTest::failLookup, IdentitiesTest::failLookup, () -> "root", 0);
+        new IdentityMap(IdentitiesTest::failLookup, IdentitiesTest::failLookup, "root", 0);
     assertThatThrownBy(() -> users.getName(1000)).hasMessageContaining("outage");
     assertThatThrownBy(() -> users.getId("ada")).hasMessageContaining("outage");
   }
@@ -74,7 +85,7 @@ class IdentitiesTest {
         new IdentityMap(
             name -> Optional.of(2000).filter(_ -> name.equals("1000")),
             id -> Optional.of("user" + id),
-            () -> "root",
+            "root",
             0);
     assertThat(users.findAlias(1000)).isEmpty();
     assertThat(users.findAlias(1001)).contains("1001");
