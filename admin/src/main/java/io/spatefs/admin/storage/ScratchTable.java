@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.spatefs.store.disk.DurableFiles;
+import io.spatefs.store.disk.RocksLibrary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ import org.rocksdb.WriteOptions;
 /** A sorted map in a temporary directory, for data that exceeds memory. Thread-safe. */
 public final class ScratchTable implements AutoCloseable {
   static {
-    RocksDB.loadLibrary();
+    RocksLibrary.loadLibrary();
   }
 
   private static final String DIRECTORY_PREFIX = "spate-scratch-";

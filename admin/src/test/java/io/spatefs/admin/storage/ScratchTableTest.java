@@ -20,4 +20,27 @@ class ScratchTableTest {
     }
     assertThat(directory).isEmptyDirectory();
   }
+
+  @Test
+  void killedProcessLeavesNoNativeLibrary(@TempDir Path directory) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                KilledCommand.class.getName())
+            .start();
+    assertThat(process.waitFor()).isZero();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  static final class KilledCommand {
+    private KilledCommand() {}
+
+    public static void main(String[] arguments) throws Exception {
+      new ScratchTable().close();
+      Runtime.getRuntime().halt(0);
+    }
+  }
 }

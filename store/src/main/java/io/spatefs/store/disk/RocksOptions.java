@@ -12,7 +12,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.RocksDB;
 
 /** The RocksDB options and the block cache that all shards of a node share. */
 public final class RocksOptions implements AutoCloseable {
@@ -26,7 +25,7 @@ public final class RocksOptions implements AutoCloseable {
   private static final int BYTES_PER_SYNC = 1 << 20;
 
   static {
-    RocksDB.loadLibrary();
+    RocksLibrary.loadLibrary();
   }
 
   private final LRUCache blockCache;

@@ -1,0 +1,28 @@
+package io.spatefs.store.disk;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** Loads RocksDB without the copy that a killed process would leave in the temporary directory. */
+public final class RocksLibrary {
+  private RocksLibrary() {}
+
+  public static void loadLibrary() {
+    try {
+      Path directory = Files.createTempDirectory("spate-rocksdb-");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      } finally {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException _) {
+      // A store node has loaded it from its data directory. Otherwise the next call fails too.
+    }
+    RocksDB.loadLibrary();
+  }
+}
