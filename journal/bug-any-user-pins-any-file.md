@@ -8,7 +8,7 @@
 A record without a key is held by any pin, so a path that drops the key keeps blobs and deletes none.
 
 **Still open.** A file that was born without contents, as by an import or an earlier version, or that was first closed while empty. It cannot get a key later, because the stored pin of a reader
-that has it open would stop counting. Any user can also delay all reclamation by `content.lease.timeout`, as a burst of opens does. Both only hold space, which the same user can fill, because there are no quotas.
+that has it open would stop counting; `ignoresForeignPinOfFileCreatedWithoutAWriter` is the expected failure. Any user can also delay all reclamation by `content.lease.timeout`, as a burst of opens does. Both only hold space, which the same user can fill, because there are no quotas.
 
 **Rejected on paper.** A permission check by the collector: access may be revoked after an open. A signature from the open: it costs every open an HMAC, and a key that is retired before the pin is stored
 would let the collector delete an open file.

@@ -8,6 +8,9 @@
 **Fix.** The `spate` command provides `SEEK_DATA` as a service, which they all use. A wrong answer of it can only fail a checksum. In any program, a segment whose checksum is that of zeros is not scanned;
 each read still verifies its chunks.
 
+**A regression of this fix**, which its tester found with `java-17-cannot-read-large-adopted-file`: a Java 17 program with `spate.jar` could not load the provider, and its read failed.
+A provider that cannot be linked is now ignored (`InstalledSeekerTest`).
+
 **Still slow.** Other programs read the holes of a segment that has data. A backup's copy has one CRC, which covers its holes.
 
 **Tests.** `LocalHolesTest` and `AdoptedSourceChangeTest.segmentOfZerosIsNotScannedButItsChunksAreVerified` time out without the fix.

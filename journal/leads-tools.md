@@ -24,3 +24,7 @@
   exempt, so its control file now gives its timeline; that file can lag after a failover, which [lost commits](bug-postgres-unseen-promotion-loses-commits.md). A standby with `hot_standby=off`
   counted as stopped. A copied data directory let a second cluster take the schemas. A listed owner became a number on a machine without that account,
   which is now an error. A cut needs no check of a standby's progress, because a server in a promotion has no commits of its own yet (read).
+- **Leads of the testers of `repair-time`.** A client's burst of opens after a repair was real, and is [fixed](bug-collector-after-repair-time-deletes-open-files.md). After a step that is longer than the outcome retention,
+  a request of the old epoch never runs, and a caller's id from before the repair is older than the horizon. Read; `TimeRepairScenarioTest` steps by a year.
+- **Killed commands left RocksDB's library in `TMPDIR`.** Real. The copy is now deleted once it is loaded; `ScratchTableTest.killedProcessLeavesNoNativeLibrary` failed first.
+- **A review of the changes since 453971e3** found no further loss, by reading only.

@@ -1,7 +1,5 @@
 package io.spatefs.client.content;
 
-import java.util.ServiceLoader;
-
 /** {@code lseek(SEEK_DATA)}, which Java 17 cannot call. */
 public interface DataSeeker {
   /** Skips nothing, so holes are read as zeros. */
@@ -9,13 +7,7 @@ public interface DataSeeker {
 
   /** Returns the provider on the class path, which the spate command has, or {@link #NONE}. */
   static DataSeeker getInstalled() {
-    final class Holder {
-      static final DataSeeker SEEKER =
-          ServiceLoader.load(DataSeeker.class, DataSeeker.class.getClassLoader())
-              .findFirst()
-              .orElse(NONE);
-    }
-    return Holder.SEEKER;
+    return InstalledSeeker.INSTANCE;
   }
 
   /** Returns where the hole at {@code offset} ends: {@link Long#MAX_VALUE} if no data follows. */
