@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spatefs.client.DirectoryTimes;
 import io.spatefs.client.Requests;
+import io.spatefs.client.core.ClientMode;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
@@ -135,6 +136,35 @@ class ContentionScenarioTest {
 
     assertThat(getFirstName(earlier.get())).isEqualTo("f0");
     assertThat(later).allMatch(outcome -> getFirstName(outcome.get()).equals("a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pageOfASplitDirectoryHasAttributesByTheModeOfItsOwnInstant(boolean searchable) {
+    splitDirectory();
+    var alice =
+        scenario.cluster.addClient(
+            new Principal("alice", List.of(), false, false), ClientMode.DIRECT);
+    runSuccessfully(
+        scenario.second,
+        Requests.setAttributes(directory, update -> update.setMode(searchable ? 0755 : 0744)));
+    List<ClientReply> replies = new ArrayList<>();
+    alice.startOperation(Requests.list(directory, 1), replies::add);
+    Scenario.Intercepted validation =
+        scenario.interceptNext(envelope -> envelope.getPeer().getRequest().hasValidateFragment());
+    runSuccessfully(scenario.second, createFile(directory.resolve("a")));
+    runSuccessfully(
+        scenario.second,
+        Requests.setAttributes(directory, update -> update.setMode(searchable ? 0744 : 0755)));
+
+    validation.deliverMessage();
+    scenario.waitUntil(() -> !replies.isEmpty());
+
+    // The page precedes the create, and so the chmod.
+    assertThat(getFirstName(replies.getFirst())).isEqualTo("f0");
+    ListingPage page = Messages.parse(ListingPage.parser(), replies.getFirst().getPage());
+    assertThat(Messages.parse(Attributes.parser(), page.getAttributes(0)).getOwner().isEmpty())
+        .isNotEqualTo(searchable);
   }
 
   @ParameterizedTest

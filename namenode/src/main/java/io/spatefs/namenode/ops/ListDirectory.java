@@ -42,14 +42,14 @@ final class ListDirectory extends ClientOperation {
   public ClientReply.Builder run(Transaction transaction) {
     EntryRow directory = resolveDirectory(transaction);
     Permissions.requireAccess(principal, directory, Permissions.READ);
-    ByteString encoded =
+    Transaction.EncodedPage encoded =
         transaction.readEncodedPage(directory, start, limit, page -> encodePage(transaction, page));
     return ClientReply.newBuilder()
         .setStatus(Status.OK)
         .setPage(
-            principal.hasAccess(directory, Permissions.EXECUTE)
-                ? encoded
-                : omitAttributes(encoded));
+            principal.hasAccess(encoded.directory(), Permissions.EXECUTE)
+                ? encoded.page()
+                : omitAttributes(encoded.page()));
   }
 
   private static ByteString encodePage(Transaction transaction, Page read) {

@@ -39,7 +39,8 @@ final class FragmentListing {
   private ListingScheduler.@Nullable Permit permit;
   private @Nullable Candidate candidate;
 
-  private record Candidate(SharedPage page, List<PartitionRequest> validations) {}
+  private record Candidate(
+      EntryRow directory, SharedPage page, List<PartitionRequest> validations) {}
 
   FragmentListing(ListingScheduler scheduler, OwnerTransaction transaction, long directoryId) {
     this.scheduler = scheduler;
@@ -59,9 +60,10 @@ final class FragmentListing {
     }
   }
 
-  ByteString readEncodedPage(
+  Transaction.EncodedPage readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     SharedPage page = permit == null ? null : permit.findSharedPage();
+    EntryRow pageDirectory = directory;
     // With the same path, this listing would have returned the same page at the other's instant.
     if (page == null
         || !CachedEntry.areSameVersions(
@@ -73,14 +75,16 @@ final class FragmentListing {
       }
       ListingScheduler.Permit requested = permit;
       transaction.awaitIfPresent(requested.findWaiters());
-      page = readFragments(directory, start, limit, encoder);
+      Candidate validated = readFragments(directory, start, limit, encoder);
+      page = validated.page;
+      pageDirectory = validated.directory;
       requested.sharePage(page);
     }
     transaction.getReadSet().requireDurable(page.requiredSequence());
-    return page.encoded();
+    return new Transaction.EncodedPage(pageDirectory, page.encoded());
   }
 
-  private SharedPage readFragments(
+  private Candidate readFragments(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     if (priority == 0) {
       // A read's request has no timestamp.
@@ -93,6 +97,7 @@ final class FragmentListing {
       List<CachedEntry> pathVersions = transaction.getReadSet().copyVersions();
       candidate =
           new Candidate(
+              directory,
               new SharedPage(
                   encodePage(page, encoder),
                   transaction.getReadSet().getRequiredSequence(),
@@ -110,7 +115,7 @@ final class FragmentListing {
     if (transaction.callAll(candidate.validations).stream()
             .allMatch(reply -> reply.getStatus() == Status.OK)
         && !candidate.page.encoded().isEmpty()) {
-      return candidate.page;
+      return candidate;
     }
     reads.forEach(transaction.getResults()::discardCall);
     candidate.validations.forEach(transaction.getResults()::discardCall);

@@ -506,7 +506,7 @@ public final class OwnerTransaction implements Transaction, Reader {
   }
 
   @Override
-  public ByteString readEncodedPage(
+  public EncodedPage readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
     if (Fragments.isSplit(directory)) {
       if (partition == null) {
@@ -521,7 +521,8 @@ public final class OwnerTransaction implements Transaction, Reader {
       }
       return fragmentListing.readEncodedPage(directory, start, limit, encoder);
     }
-    return services.resolver().readEncodedPage(this, directory, start, limit, encoder);
+    return new EncodedPage(
+        directory, services.resolver().readEncodedPage(this, directory, start, limit, encoder));
   }
 
   @Override

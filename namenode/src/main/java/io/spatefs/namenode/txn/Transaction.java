@@ -118,11 +118,14 @@ public interface Transaction {
    */
   Page readPage(EntryRow directory, Name start, int limit);
 
+  /** A page, and its directory's entry, as of one instant. That may be before this run (F3). */
+  record EncodedPage(EntryRow directory, ByteString page) {}
+
   /**
    * Like {@link #readPage}. {@code encoder} must be the same for every caller: its result is
    * cached.
    */
-  ByteString readEncodedPage(
+  EncodedPage readEncodedPage(
       EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder);
 
   /**

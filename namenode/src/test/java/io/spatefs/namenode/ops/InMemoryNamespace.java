@@ -216,9 +216,9 @@ final class InMemoryNamespace {
     }
 
     @Override
-    public ByteString readEncodedPage(
+    public EncodedPage readEncodedPage(
         EntryRow directory, Name start, int limit, Function<Page, ByteString> encoder) {
-      return encoder.apply(readPage(directory, start, limit));
+      return new EncodedPage(directory, encoder.apply(readPage(directory, start, limit)));
     }
 
     @Override
