@@ -11,6 +11,7 @@ The hold is in memory and decides nothing: the delete still compares the id.
 
 **Alternatives.** A list of the changed inodes in the root would grow without a limit. Announcing a chown to each waiting delete needs a registry of those. Neither was built.
 
-**Cost.** During such a delete, a chown of any linked file waits for up to 10 s. A visit of over 10 s can still be restarted.
+**Cost.** During such a delete, a chown of any linked file waits for up to 10 s. A visit of over 10 s can still be restarted: `deletesManyOwnLinksAfterLongVisitsWhileALinkedFileChangesOwner` is the expected failure.
+It passes without that limit, but then an outage during a visit would block chowns for twice its length afterwards.
 
 **Test.** `RecursiveDeleteScenarioTest.deletesManyOwnLinksWhileAnUnrelatedLinkedFileChangesOwner`, which was an expected failure, fails with a hold of 0.

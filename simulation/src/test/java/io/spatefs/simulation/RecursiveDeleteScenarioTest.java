@@ -19,6 +19,7 @@ import io.spatefs.simulation.check.ClusterChecker;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.cluster.SimulatedClient;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -338,6 +339,51 @@ class RecursiveDeleteScenarioTest {
 
   @Test
   void deletesManyOwnLinksWhileAnUnrelatedLinkedFileChangesOwner() {
+    SpatePath unrelated = createManyOwnLinksAndUnrelatedFile();
+    alice.startOperation(Requests.delete(TOP, true), _ -> {});
+    long endNanos = scenario.scheduler.getNanos() + 3 * Scheduler.SECOND;
+    for (int index = 0; scenario.scheduler.getNanos() < endNanos; index++) {
+      changeOwner(unrelated, "owner" + index % 2);
+    }
+    assertThat(scenario.getStatStatus(TOP)).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedFailure("a chown waits for 10 s at most, and then restarts a longer visit")
+  void deletesManyOwnLinksAfterLongVisitsWhileALinkedFileChangesOwner() {
+    SpatePath unrelated = createManyOwnLinksAndUnrelatedFile();
+    long slowId =
+        runSuccessfully(superuser, Requests.stat(scenario.makeDirectoryOnOtherInstance(TOP)))
+            .getId();
+    // Each visit gets its reply from that directory 11 s after its first request.
+    long[] replyNanos = {0};
+    scenario
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            (_, envelope) -> {
+              if (envelope.getPeer().getRequest().getDirectory().getId() != slowId) {
+                return false;
+              }
+              long nowNanos = scenario.scheduler.getNanos();
+              if (replyNanos[0] == 0) {
+                replyNanos[0] = nowNanos + 11 * Scheduler.SECOND;
+              } else if (nowNanos >= replyNanos[0]) {
+                replyNanos[0] = 0;
+              }
+              return replyNanos[0] != 0;
+            });
+    alice.startOperation(Requests.delete(TOP, true), _ -> {});
+    long endNanos = scenario.scheduler.getNanos() + 40 * Scheduler.SECOND;
+    for (int index = 0; scenario.scheduler.getNanos() < endNanos; index++) {
+      changeOwner(unrelated, "owner" + index % 2);
+      scenario.scheduler.runFor(Scheduler.SECOND / 4);
+    }
+    assertThat(scenario.getStatStatus(TOP)).isEqualTo(Status.NOT_FOUND);
+  }
+
+  /** Returns a file with two names outside the tree. */
+  private SpatePath createManyOwnLinksAndUnrelatedFile() {
     runSuccessfully(alice, Requests.mkdir(TOP, 0777));
     linkIntoStickyDirectory();
     addOwnedLinks(20_000);
@@ -345,12 +391,7 @@ class RecursiveDeleteScenarioTest {
     runSuccessfully(superuser, Scenario.createFile(unrelated));
     runSuccessfully(superuser, Requests.link(unrelated, SpatePath.parse("/unrelated-link")));
     scenario.scheduler.runFor(10 * Scheduler.SECOND);
-    alice.startOperation(Requests.delete(TOP, true), _ -> {});
-    long endNanos = scenario.scheduler.getNanos() + 3 * Scheduler.SECOND;
-    for (int index = 0; scenario.scheduler.getNanos() < endNanos; index++) {
-      changeOwner(unrelated, "owner" + index % 2);
-    }
-    assertThat(scenario.getStatStatus(TOP)).isEqualTo(Status.NOT_FOUND);
+    return unrelated;
   }
 
   private boolean hasRootWatchId() {
