@@ -1,6 +1,8 @@
 package io.spatefs.client;
 
+import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.ClientReply;
+import io.spatefs.protocol.wire.ClientRequest;
 import io.spatefs.protocol.wire.Status;
 import io.spatefs.protocol.wire.Symlink;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,7 @@ public final class OperationFailedException extends SpateException {
   private static final long serialVersionUID = 1;
 
   private final ClientReply reply;
-  private final long sequence;
+  private final @Nullable ClientRequest request;
   private final boolean tokenRefused;
 
   public OperationFailedException(Status status, String message) {
@@ -18,13 +20,14 @@ public final class OperationFailedException extends SpateException {
   }
 
   OperationFailedException(String message, ClientReply reply) {
-    this(message, reply, 0, false);
+    this(message, reply, null, false);
   }
 
-  OperationFailedException(String message, ClientReply reply, long sequence, boolean tokenRefused) {
+  OperationFailedException(
+      String message, ClientReply reply, @Nullable ClientRequest request, boolean tokenRefused) {
     super(reply.getStatus(), message);
     this.reply = reply;
-    this.sequence = sequence;
+    this.request = request;
     this.tokenRefused = tokenRefused;
   }
 
@@ -42,7 +45,21 @@ public final class OperationFailedException extends SpateException {
 
   /** Returns the sequence under which a namenode gave this error, after any redirects, or 0. */
   long getSequence() {
-    return sequence;
+    return request == null ? 0 : request.getSequence();
+  }
+
+  /** Returns this error of the same request, with other details. */
+  OperationFailedException withDetails(String message, ClientReply details) {
+    return new OperationFailedException(message, details, request, tokenRefused);
+  }
+
+  /** For a read that failed with {@code NOT_FOUND}, returns the missing path, after any links. */
+  public @Nullable SpatePath findMissingPath() {
+    if (request == null || getStatus() != Status.NOT_FOUND) {
+      return null;
+    }
+    SpatePath path = SpatePath.decode(request.getPath());
+    return reply.getMissingDepth() == 0 ? path : path.getPrefix(reply.getMissingDepth());
   }
 
   /** Returns the details of the error, such as the attributes of an entry that already exists. */

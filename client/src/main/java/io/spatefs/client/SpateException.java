@@ -33,18 +33,17 @@ public abstract sealed class SpateException extends IOException
     if (status == Status.OUTCOME_UNKNOWN) {
       return new OutcomeUnknownException(message, request, admitted);
     }
-    long sequence = request == null ? 0 : request.getSequence();
     if (reply.hasSymlink()) {
       return new OperationFailedException(
           message + ": " + reply.getSymlink().getPath() + " is a symbolic link",
           reply,
-          sequence,
+          request,
           false);
     }
     return Statuses.isRetryable(status)
         ? new RetryableException(status, message)
         : new OperationFailedException(
-            message, reply, sequence, status == Status.PERMISSION_DENIED && !admitted);
+            message, reply, request, status == Status.PERMISSION_DENIED && !admitted);
   }
 
   static String formatConstant(Enum<?> constant) {

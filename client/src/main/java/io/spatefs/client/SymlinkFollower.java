@@ -291,7 +291,7 @@ final class SymlinkFollower {
         failure ->
             failedFuture(
                 request.getOperationCase() == purpose.getOperationCase()
-                    ? new OperationFailedException(
+                    ? failure.withDetails(
                         requireNonNull(failure.getMessage()), addPath.apply(failure.getReply()))
                     : failure));
   }
@@ -341,7 +341,7 @@ final class SymlinkFollower {
   private static CompletableFuture<ClientReply> describeLink(
       OperationFailedException failure, Symlink link) {
     return failedFuture(
-        new OperationFailedException(
+        failure.withDetails(
             "%s (followed the symbolic link %s -> %s)"
                 .formatted(failure.getMessage(), link.getPath(), link.getTarget()),
             failure.getReply()));

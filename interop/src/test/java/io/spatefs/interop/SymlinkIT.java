@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.AttributeChanges;
 import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
@@ -84,6 +86,37 @@ class SymlinkIT {
         .isEqualTo("1\n2\n3\n");
     assertThatThrownBy(() -> client.stat(root + "/staged/directory/up"))
         .hasMessageContaining(root + "/staged/directory is a symbolic link");
+  }
+
+  @Test
+  void neverListsLinksAsFilesBecauseTheirDirectoryMoves() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      client.createSymlink(root + "/data/link" + index, index % 2 == 0 ? "sub" : "sub/../sub");
+    }
+    client.createSymlink(root + "/alias", "data");
+    CompletableFuture<Void> renames = CompletableFuture.completedFuture(null);
+    AsyncSpateClient mover = client.getAsyncClient().withoutDirectoryTimes();
+    for (int index = 0; index < 100; index++) {
+      renames =
+          renames
+              .thenCompose(unused -> mover.rename(root + "/data", root + "/moved", false))
+              .thenCompose(unused -> mover.rename(root + "/moved", root + "/data", false))
+              .thenAccept(unused -> {});
+    }
+
+    for (int index = 0; !renames.isDone(); index++) {
+      try {
+        assertThat(
+                hadoop.fileSystem.listStatus(
+                    new org.apache.hadoop.fs.Path(root + (index % 2 == 0 ? "/data" : "/alias"))))
+            .filteredOn(status -> !status.isDirectory())
+            .extracting(status -> status.getPath().getName())
+            .containsExactly("rows");
+      } catch (FileNotFoundException e) {
+        // The directory had its other name.
+      }
+    }
+    renames.join();
   }
 
   @Test

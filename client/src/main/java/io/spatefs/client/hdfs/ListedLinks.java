@@ -6,14 +6,20 @@ import io.spatefs.client.AsyncSpateClient;
 import io.spatefs.client.DirectoryEntry;
 import io.spatefs.client.Futures;
 import io.spatefs.client.OperationFailedException;
+import io.spatefs.client.Requests;
 import io.spatefs.client.SpateClient;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ListingPage;
+import io.spatefs.protocol.wire.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * directory on the listed path, because no recursive listing of Hadoop or fsspec detects a cycle.
  */
 final class ListedLinks {
+  private static final int SEARCH_ACCESS = 1;
+
   private final AsyncSpateClient client;
   private final String directory;
+  private final Queue<OperationFailedException> failures = new ConcurrentLinkedQueue<>();
   private @Nullable CompletableFuture<List<Long>> pathIds;
 
   private ListedLinks(AsyncSpateClient client, String directory) {
@@ -52,7 +61,9 @@ final class ListedLinks {
                 .thenAccept(target -> entries[linkIndex] = new ListedEntry(entry.name(), target)));
       }
     }
-    return Futures.collectResults(lookups).thenApply(unused -> List.of(entries));
+    return Futures.collectResults(lookups)
+        .thenCompose(unused -> links.verifyFailures(page.getDirectoryId()))
+        .thenApply(unused -> List.of(entries));
   }
 
   private CompletableFuture<Attributes> followLink(DirectoryEntry link) {
@@ -66,7 +77,45 @@ final class ListedLinks {
                             .thenApply(
                                 ids -> ids.contains(target.getId()) ? link.attributes() : target)
                         : completedFuture(target)),
-        failure -> completedFuture(link.attributes()));
+        failure -> {
+          failures.add(failure);
+          return completedFuture(link.attributes());
+        });
+  }
+
+  /**
+   * Fails if a link may have failed only because the listed directory was moved, or lost its search
+   * permission.
+   */
+  private CompletableFuture<?> verifyFailures(long directoryId) {
+    if (failures.isEmpty()) {
+      return completedFuture(null);
+    }
+    SpatePath path = SpatePath.parse(directory);
+    return client
+        .execute(Requests.stat(path))
+        .thenCompose(
+            reply -> {
+              Attributes current = Messages.parse(Attributes.parser(), reply.getAttributes());
+              SpatePath resolved = Requests.getResolvedPath(path, reply);
+              // The directory may have returned to its path since.
+              boolean wasMissing =
+                  failures.stream()
+                      .map(OperationFailedException::findMissingPath)
+                      .filter(Objects::nonNull)
+                      .anyMatch(
+                          missing -> path.startsWith(missing) || resolved.startsWith(missing));
+              if (wasMissing || current.getId() != directoryId) {
+                return createFailure(Status.ID_MISMATCH, " was moved during the listing");
+              }
+              return client.getPrincipal().hasAccess(current, SEARCH_ACCESS)
+                  ? completedFuture(null)
+                  : createFailure(Status.PERMISSION_DENIED, " may not be searched");
+            });
+  }
+
+  private CompletableFuture<Void> createFailure(Status status, String reason) {
+    return CompletableFuture.failedFuture(new OperationFailedException(status, directory + reason));
   }
 
   /** Returns the ids of the directories that the prefixes of the listed path lead to. */
