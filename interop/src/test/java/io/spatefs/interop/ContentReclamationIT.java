@@ -267,6 +267,21 @@ class ContentReclamationIT extends ContentsFixture {
   @Test
   void ignoresPinOfUserWhoCannotOpenTheFile() throws IOException {
     alice.writeFile(path, createBytes(10));
+    assertPinOfBobIsIgnored();
+  }
+
+  /** Stands for the files of imports and of earlier versions too. */
+  @Test
+  @ExpectedFailure("a file that was created without a writer has no pin key")
+  void ignoresForeignPinOfFileCreatedWithoutAWriter() throws IOException {
+    alice.client.create(path);
+    try (OpenFile file = alice.contents.openForWrite(path)) {
+      file.write(ByteBuffer.wrap(createBytes(10)), 0);
+    }
+    assertPinOfBobIsIgnored();
+  }
+
+  private void assertPinOfBobIsIgnored() throws IOException {
     setMode(0600);
     ClientRequest.Builder pin = Requests.stat(SpatePath.parse(path));
     pin.getPinFilesBuilder()
