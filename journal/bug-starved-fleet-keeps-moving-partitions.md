@@ -11,3 +11,15 @@
 **Cost.** During those 10 s, an instance that really is frozen stalls its partitions for 1 s instead of 0.25 s.
 
 **Tests.** `FleetTest.briefSilencesThatManyInstancesShareMoveNoPartitions` and `fleetWhoseMedianInstanceIsDelayedEjectsNoneForItsDelay`, seen failing before. [cost-of-fixes.md](cost-of-fixes.md) has runs on a machine with steady CPU time, where the cold start had 13 to 30 ejections instead of 64 to 130.
+
+**Rerun on starved cores.** 13 instances, all other roles, the generator and one busy loop shared four cores, under `bench run pipeline --directories 300 --files 4 --profile 100-1250:25s,1250:25s`.
+
+| | 453971e3, one run | 96a2aa2b, three runs |
+|---|---|---|
+| Operations/s | 87 | 843, 617, 566 |
+| Unfinished, of 48,000 | 38,374 | 0 |
+| Silences | 1,836 | 16, 16, 17 |
+| Ejections | 768 | 6, 0, 1 |
+
+No answer was wrong. With 24 instances and two busy loops, the generator's set-up missed its deadline of 60 s in both runs of 96a2aa2b, with 17 and 27 ejections. 453971e3 reached no measurement either, with 1,285.
+Whether more than the lack of CPU time caused that is not known.

@@ -26,6 +26,10 @@
 | A client with a revoked token gets unknown outcomes once its namenodes are killed | Since [the fix](bug-expired-token-gives-unknown-outcome.md), it was refused within 1 s in 2 of 2 runs |
 | A coordinator without invokers is the assigner for 5 s after a failover | Read: possible while no peer is eligible. It then yields |
 | The training of spares fails under load or faults | Not reproduced or traced. By the code it is then only cold; clusters share the recording under a file lock |
+| One `cluster up --instances 2` had one namenode after 122 s | Not reproduced in 12 starts on starved cores. Two causes that would fit were found by reading, and fixed: [slow starts](bug-slow-starts-are-killed-in-a-loop.md) and [an `Error`](bug-invoker-error-blocks-all-starts.md) |
+| One lease lapses in each run with 100 instances | Cause not found. The counter also counts the resumption of a spare that had served before, as those ejected in the cold run had. The assigner's log would tell: `ACTIVE -> SILENT` against `SUSPENDED -> RESUMING` |
+| `SparePoolIT` and `HugeDirectoryIT` on starved cores | Both passed once on four cores beside four simulator threads, with 14 silences each and one ejection. The first instance that lapses twice is ejected before the others' lapses show a common cause, and may be replaced. That is intended, and can still fail their comparisons of pids |
+| Seeds 100,000 to 105,999 | All passed at 96a2aa2b |
 | The chaos controller ignores an undelivered wake-up | Read: the assigner ends that instance after a minute |
 
 ## Checks that had been loosened

@@ -240,6 +240,8 @@ public final class FleetController {
   private boolean addInstances(long missingCount, long replacedCount, int maxProcessCount) {
     long totalCount = missingCount + replacedCount;
     if (totalCount <= 0) {
+      // A saturated machine needs a second for each, and would stay saturated until the last.
+      processes.cancelQueuedStarts(-totalCount);
       return true;
     }
     long requiredCount = totalCount - countUnreplacedInstances();

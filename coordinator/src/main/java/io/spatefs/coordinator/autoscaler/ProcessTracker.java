@@ -98,6 +98,25 @@ final class ProcessTracker {
     return Collections.unmodifiableSet(failureNanos.keySet());
   }
 
+  /** Cancels up to {@code count} starts that wait in an invoker's queue, the latest first. */
+  void cancelQueuedStarts(long count) {
+    Set<Long> queuedIds =
+        platform.listReachableInstances().stream()
+            .filter(process -> process.getAddress().isEmpty())
+            .map(InstanceProcess::getInstanceId)
+            .filter(id -> !fleet.getStartingSpareIds().contains(id))
+            .collect(Collectors.toSet());
+    for (long instanceId :
+        streamStartingIds().toList().reversed().stream()
+            .filter(queuedIds::contains)
+            .limit(count)
+            .toList()) {
+      silences.remove(instanceId);
+      startAddresses.remove(instanceId);
+      platform.stopInstance(instanceId);
+    }
+  }
+
   /** Omits spares. */
   int countStartingInstances() {
     return (int)

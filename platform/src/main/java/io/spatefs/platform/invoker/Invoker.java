@@ -8,8 +8,10 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.runtime.Network;
 import io.spatefs.protocol.wire.Envelope;
 import io.spatefs.protocol.wire.InstanceProcess;
+import io.spatefs.protocol.wire.InstanceSignal;
 import io.spatefs.protocol.wire.InvokerMessage;
 import io.spatefs.protocol.wire.InvokerState;
+import io.spatefs.protocol.wire.SignalRequest;
 import io.spatefs.protocol.wire.StartRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -159,6 +161,17 @@ public final class Invoker implements AutoCloseable {
     }
   }
 
+  /** A kill also cancels a queued start. If that has just begun, the signal follows it. */
+  private void signalInstance(SignalRequest request, Consumer<Boolean> callback) {
+    if (request.getSignal() == InstanceSignal.KILL
+        && queuedStarts.remove(request.getInstanceId()) != null) {
+      // One state covers a batch of requests.
+      loop.execute(this::publishChanges);
+    }
+    runProcessTask(
+        () -> processes.signalProcess(request.getInstanceId(), request.getSignal()), callback);
+  }
+
   /** Runs {@code task} off the event loop. {@code callback} receives false if it failed. */
   private void runProcessTask(Callable<Boolean> task, Consumer<Boolean> callback) {
     try {
@@ -261,12 +274,7 @@ public final class Invoker implements AutoCloseable {
                 respond.accept(accepted);
               });
         }
-        case SIGNAL ->
-            runProcessTask(
-                () ->
-                    processes.signalProcess(
-                        message.getSignal().getInstanceId(), message.getSignal().getSignal()),
-                respond);
+        case SIGNAL -> signalInstance(message.getSignal(), respond);
         default -> connection.close();
       }
     }

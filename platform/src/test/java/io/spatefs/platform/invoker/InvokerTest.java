@@ -185,6 +185,25 @@ class InvokerTest {
   }
 
   @Test
+  @Timeout(10)
+  void stopCancelsAQueuedStart() throws Exception {
+    CompletableFuture<List<String>> arguments = new CompletableFuture<>();
+    command = (_, _) -> arguments.join();
+    try {
+      waitUntil(() -> pool.startInstance(1));
+      waitUntil(() -> pool.startInstance(2));
+      waitUntil(() -> pool.listInstances().size() == 2);
+
+      poolRuntime.runAndWait(() -> pool.stopInstance(2));
+
+      waitUntil(() -> pool.listInstances().size() == 1);
+      assertThat(poolRuntime.callAndWait(pool::listInstances).getFirst().getInstanceId()).isOne();
+    } finally {
+      arguments.complete(List.of("true"));
+    }
+  }
+
+  @Test
   void suspensionOutlastsInvokerRestart() throws Exception {
     Path statusFile = Path.of("/proc/" + startInstance(1).pid() + "/status");
     assertThat(signalInstance(1, InstanceSignal.SUSPEND)).isTrue();

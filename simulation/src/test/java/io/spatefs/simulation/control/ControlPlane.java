@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three simulated coordinators, and a platform that runs {@link LeaseHolder}s. The round trip is 2
@@ -63,6 +64,11 @@ final class ControlPlane implements FunctionPlatform {
 
   /** The coordinators that reach no invoker. */
   List<Integer> cutOffIndexes = List.of();
+
+  /** If set, starts wait in {@link #queuedIds}, as on a saturated machine. */
+  boolean queuesStarts;
+
+  final List<Long> queuedIds = new ArrayList<>();
 
   private final Settings settings;
 
@@ -181,6 +187,9 @@ final class ControlPlane implements FunctionPlatform {
     if (holders.size() >= capacity) {
       return false;
     }
+    if (queuesStarts) {
+      return queuedIds.add(instanceId);
+    }
     SimulatedProcess process = createProcess("instance" + instanceId + ":1");
     Network attached = network.attachProcess(process);
     var lease = new CoordinatorLease(process, attached, settings, instanceId, process.toString());
@@ -211,6 +220,7 @@ final class ControlPlane implements FunctionPlatform {
 
   @Override
   public void stopInstance(long instanceId) {
+    queuedIds.remove(Long.valueOf(instanceId));
     holders.stream()
         .filter(holder -> holder.id == instanceId && !unreachableIds.contains(instanceId))
         .findAny()
@@ -231,13 +241,15 @@ final class ControlPlane implements FunctionPlatform {
 
   @Override
   public List<InstanceProcess> listInstances() {
-    return holders.stream()
-        .map(
-            holder ->
-                InstanceProcess.newBuilder()
-                    .setInstanceId(holder.id)
-                    .setAddress(holder.process.toString())
-                    .build())
+    return Stream.concat(
+            holders.stream()
+                .map(
+                    holder ->
+                        InstanceProcess.newBuilder()
+                            .setInstanceId(holder.id)
+                            .setAddress(holder.process.toString())),
+            queuedIds.stream().map(id -> InstanceProcess.newBuilder().setInstanceId(id)))
+        .map(InstanceProcess.Builder::build)
         .toList();
   }
 }

@@ -476,6 +476,29 @@ class FleetTest {
   }
 
   @Test
+  void queuedStartsAreCancelledWhenTheLimitsFall() {
+    plane.queuesStarts = true;
+    fixInstanceCount(50);
+    plane.assertWithinMillis(2_000, () -> plane.queuedIds.size() == 45);
+    List<Long> oldestIds = List.copyOf(plane.queuedIds.subList(0, 3));
+
+    fixInstanceCount(8);
+    plane.runForMillis(10_000);
+
+    assertThat(plane.queuedIds).isEqualTo(oldestIds);
+    assertThat(plane.holders).hasSize(5);
+  }
+
+  private void fixInstanceCount(int instanceCount) {
+    CoordinatorMessage.Builder request = CoordinatorMessage.newBuilder();
+    request
+        .getOverrideLimitsBuilder()
+        .setMinInstances(instanceCount)
+        .setMaxInstances(instanceCount);
+    assertThat(plane.callAssigner(request).getSucceeded()).isTrue();
+  }
+
+  @Test
   void instanceThatNoInvokerCanStopExitsAfterItsReplacement() {
     LeaseHolder orphan = plane.holders.getLast();
     plane.unreachableIds = List.of(orphan.id);
