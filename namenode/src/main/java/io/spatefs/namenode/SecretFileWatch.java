@@ -15,6 +15,7 @@ final class SecretFileWatch {
   private static final int MAX_FAILED_CHECK_COUNT = 10;
 
   private final NettyRuntime runtime;
+  private long previousReadCount;
   private int failedCheckCount;
 
   SecretFileWatch(NettyRuntime runtime) {
@@ -26,7 +27,10 @@ final class SecretFileWatch {
   }
 
   private void checkLastRead() {
-    failedCheckCount = runtime.hasRecentCredentials() ? 0 : failedCheckCount + 1;
+    // The age of the last read would prove nothing, because it is high at the end of each pause.
+    long readCount = runtime.getTimelyCredentialReadCount();
+    failedCheckCount = readCount > previousReadCount ? 0 : failedCheckCount + 1;
+    previousReadCount = readCount;
     if (failedCheckCount == MAX_FAILED_CHECK_COUNT) {
       LoggerFactory.getLogger(SecretFileWatch.class)
           .error(

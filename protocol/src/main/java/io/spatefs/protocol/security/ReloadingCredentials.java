@@ -2,6 +2,7 @@ package io.spatefs.protocol.security;
 
 import io.spatefs.protocol.config.ConfigurationException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,7 @@ public final class ReloadingCredentials implements Supplier<Credentials> {
   private final Supplier<Credentials> reader;
   private volatile ReadTime lastReadTime = new ReadTime();
   private volatile Credentials current;
+  private final AtomicLong timelyReadCount = new AtomicLong();
   private boolean failing;
 
   /** Calls {@code reader} now, and at each {@link #reload}. */
@@ -41,6 +43,14 @@ public final class ReloadingCredentials implements Supplier<Credentials> {
       failing = true;
     }
     lastReadTime = startTime;
+    if (isRecent()) {
+      timelyReadCount.incrementAndGet();
+    }
+  }
+
+  /** Returns how many reloads were still {@link #isRecent recent} at their end. */
+  public long getTimelyReadCount() {
+    return timelyReadCount.get();
   }
 
   /**

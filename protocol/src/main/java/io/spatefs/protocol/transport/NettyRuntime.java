@@ -255,8 +255,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return credentials.get();
   }
 
-  /** Returns false while a revocation may be unread. No user's request runs meanwhile. */
-  public boolean hasRecentCredentials() {
+  /** Returns how many reads of the credentials were quick enough to let users' requests run. */
+  public long getTimelyCredentialReadCount() {
+    return credentials.getTimelyReadCount();
+  }
+
+  boolean hasRecentCredentials() {
     return credentials.isRecent();
   }
 
