@@ -28,3 +28,4 @@
   a request of the old epoch never runs, and a caller's id from before the repair is older than the horizon. Read; `TimeRepairScenarioTest` steps by a year.
 - **Killed commands left RocksDB's library in `TMPDIR`.** Real. The copy is now deleted once it is loaded; `ScratchTableTest.killedProcessLeavesNoNativeLibrary` failed first.
 - **A review of the changes since 453971e3** found no further loss, by reading only.
+- **Imports under a full disk and killed store nodes, and an interrupted `--abandon`.** One run on a real cluster ended with equal trees and a clean fsck. Most of its kills preceded the first blob.

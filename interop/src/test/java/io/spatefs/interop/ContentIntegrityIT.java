@@ -13,6 +13,7 @@ import io.spatefs.client.content.DataSeeker;
 import io.spatefs.client.content.ExternalSources;
 import io.spatefs.client.content.FileSnapshot;
 import io.spatefs.client.content.OpenFile;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.SpatePath;
 import io.spatefs.protocol.wire.Attributes;
 import io.spatefs.protocol.wire.ClientRequest;
@@ -246,6 +247,23 @@ class ContentIntegrityIT extends ContentsFixture {
     long fileId = alice.client.delete(path).getId();
     collectUntilNoBlobs(fileId);
     assertThat(source).doesNotExist();
+  }
+
+  @Test
+  void lostRangeLeavesTheOtherBytesReadable() throws IOException {
+    alice.writeFile(path, createBytes(10));
+    FileSnapshot intact =
+        FileSnapshot.decode(alice.client.execute(Requests.openForRead(SpatePath.parse(path))));
+    var reply = intact.reply().toBuilder();
+    reply.getContentBuilder().addExtents(ExtentPages.createMissingExtent(10, 20));
+    try (OpenFile file =
+        alice.contents.openSnapshot(
+            new FileSnapshot(intact.attributes().toBuilder().setSize(20).build(), reply.build()))) {
+      ByteBuffer bytes = ByteBuffer.allocate(10);
+      file.read(bytes, 0);
+      assertThat(bytes.array()).isEqualTo(createBytes(10));
+      assertThatThrownBy(() -> file.read(bytes.clear(), 10)).hasMessageContaining("missing");
+    }
   }
 
   @Test

@@ -49,6 +49,12 @@ public final class ExtentPages {
         .build();
   }
 
+  /** Returns whether {@code extent} is a part of one from {@link #createMissingExtent}. */
+  public static boolean isMissingExtent(Extent extent) {
+    ByteString key = extent.getBlobKey();
+    return !key.isEmpty() && extent.getSeal().getChecksum().equals(key.concat(key));
+  }
+
   /** Returns true only if no bytes of {@code extent} are in a source. */
   public static boolean isSourceFree(Extent extent) {
     return extent.hasPage() ? extent.getPage().getSourceFree() : !ExtentMap.isExternal(extent);
