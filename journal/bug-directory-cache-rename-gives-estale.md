@@ -6,8 +6,10 @@
 
 **Cause.** The mount took the parent `out` for the rename's last name, and gave it a [second node id](bug-moved-directory-gives-estale.md). That mistake costs one `ESTALE`, and the kernel repeats a call only once. The stale cached name had already used that repetition.
 
-**Fix.** A mount that caches names gives no second node id to a name that is also a parent in either path.
+**Fix.** A mount that caches names gives a second node id only to a directory that a process holds, or holds an entry below. The kernel can forget any other. That also ends an `ESTALE` of every `rename` of a moved directory that nothing holds, whose old path such a mount does not follow.
 
-**Cost.** On such a mount, a held directory that has just been moved cannot be renamed through such paths until its new name is looked up, as in 453971e3.
+**Failed attempt.** The mount first gave no second id to a name that is also a parent in either path. A held `done/job` could then not be renamed to `archive/job/run1` (the tester of the mount's fixes, `directory-cache-rename-of-held-directory-gives-estale`).
 
-**Test.** `test_directory_cache_allows_rename_into_replaced_directory_of_same_name` failed before the fix.
+**What remains.** The first case still gives one `ESTALE` if the replacing directory is held.
+
+**Test.** `test_directory_cache_allows_rename_into_replaced_directory_of_same_name` failed before the fix, and `test_directory_cache_allows_rename_of_moved_directory` with the first attempt.

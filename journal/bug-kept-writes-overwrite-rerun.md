@@ -1,4 +1,4 @@
-# The kept writes of a failed job overwrote its rerun
+# The kept writes of a failed job overwrite its rerun (open)
 
 **Found by** the tester of the clients.
 
@@ -6,10 +6,13 @@
 
 **Cause.** The mount [keeps writes](mount-failed-writes.md) whose publication fails, because shells ignore the error of `close`. It published them whatever had happened to the file since.
 
-**Fix.** After a failed `close`, each further attempt first fetches the file. If its version has changed, the writes are discarded, and the job's next change fails. Appends are kept, since they overwrite nothing, and so are the writes of a file that has a writer without such a `close`. If the last attempt had an unknown outcome, one new version may be its own, and does not count.
+**Failed attempt.** 6e01a419 fetched the file before each attempt that followed a failed `close`, and discarded the writes, unless they were appends, if its version had changed. That kept the rerun's output in 3 of 3 runs. A tester showed two losses that it caused, so it was undone:
 
-**Cost.** A job that wrote one range of a shared file and whose `close` failed now loses that range, with an error, if another client writes the file before the cause has ended.
+| Script | Cause |
+|---|---|
+| `child-process-discards-writes-of-open-file` | A child's `close` of an inherited descriptor sends the same FLUSH, although the writer goes on. |
+| `failed-close-discards-after-earlier-change` | A write-only file is not refreshed, so a change from long before the `close` counted as a later one. |
 
-**What remains.** The check and the commit are two requests, so a change between them is still overwritten. So is a single change after an attempt with an unknown outcome; a rerun that truncates and writes makes two. A condition in the commit would not close this: an earlier attempt without it may still be on its way.
+**Left to try.** Waiting for the RELEASE, and discarding only if the other change is newer than the `close` and touches the same bytes.
 
-**Test.** `test_full_disk_keeps_only_appends_of_failed_close_after_other_change` failed before the fix. The case with a revoked token lost the rerun's output before the fix, and kept it in 3 of 3 runs after.
+**Test.** `known_bugs.py`: `test_rerun_after_failed_close`, an expected failure.

@@ -12,7 +12,7 @@
 | An open file shows a false end when a refresh meets a GETATTR | Not reproduced in 491 reads of a byte that another mount had just synced, beside an `fstat` loop. |
 | `sendfile` returns zeros from a truncated log | None in 611,905 calls after [the fix](bug-truncated-log-reads-zeros.md). |
 | A large mapped array passes the limit of a publication's parts | No loss was seen. Storing every second byte of 16 MiB, 8 million ranges, was published correctly in 34 s. Beside another mount's writes to the file, the gaps cannot be filled: that `msync` had not ended after 400 s, at a load average of 80 to 200, and the mount had grown to 19 GB. Past the limit the writes would be discarded with an error. |
-| The frozen-lock case of `MountIT` hung twice | The cause was not found: the old mount passed it 24 of 24 times under load. Two possible causes are gone. The search for a lost lock's holders read every process's `/proc/PID/stat` under the session's monitor, which blocks during an `execve`. And an unchecked exception dropped an unlock for ever. It passed both later runs. A new test did hang like it, because a child that it started during the pause closed an inherited descriptor of the paused mount; no such descriptor was found in this case. In 24 more runs, at a load average of up to 200, it did not hang, and the case beside it showed [a race](bug-lock-loss-fails-write-of-other-job.md). |
+| The frozen-lock case of `MountIT` hung twice | The cause was not found: the old mount passed it 24 of 24 times under load. Two possible causes are gone. The search for a lost lock's holders read every process's `/proc/PID/stat` under the session's monitor, which blocks during an `execve`. And an unchecked exception dropped an unlock for ever. It passed both later runs. A new test did hang like it, because a child that it started during the pause closed an inherited descriptor of the paused mount; no such descriptor was found in this case. In 58 more runs, at a load average of up to 200, it did not hang, and the case beside it showed [a race](bug-lock-loss-fails-write-of-other-job.md). |
 | A lock request that does not wait gets `EAGAIN` after the holder's `close` | [Fixed](bug-nonblocking-lock-fails-after-close.md). |
 | With an expired token, a mutation gives `EIO` and not `EACCES` | [Fixed in the client](bug-expired-token-gives-unknown-outcome.md). The test requires `EACCES` again. |
 | With `--directory-cache-timeout`, a valid rename gave `EINVAL` | Real, and open. It needs no option: the destination is a descriptor or working directory that another client has just moved out of the source. The kernel finds the source among the destination's cached ancestors, and sends no RENAME. A destination that is named by its path is looked up, and works. `test_rename_into_held_former_descendant` is expected to fail. A new node id for the source would avoid the check, but the mount would have to locate every held directory in each lookup of a rename; that was not built, because those ids have caused three regressions and this is an error without an effect. |

@@ -11,7 +11,7 @@ import resource
 import struct
 
 from mount_fixture import require_tracing, run_in_child, run_tests
-from mount_page_cache import PageCacheTest, disable_readahead, get_address, libc, map_shared, repeat_in_background
+from mount_page_cache import PageCacheTest, get_address, libc, repeat_in_background
 
 IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
@@ -176,20 +176,6 @@ class AppendTest(PageCacheTest):
             write_asynchronously(descriptor, b"!", os.RWF_APPEND | os.RWF_DSYNC)
         write_asynchronously(self.open_appender(), b"new", RWF_NOAPPEND | os.RWF_DSYNC)
         self.assert_published(b"new bytes!!")
-
-    def test_submitted_read_into_mapping_survives_invalidation(self):
-        require_tracing()
-        row = os.urandom(MEBIBYTE)
-        (self.first / "input").write_bytes(row)
-        source = self.open_file(self.first / "input", os.O_RDONLY | os.O_DIRECT)
-        output = self.open_file(self.file, os.O_RDWR)
-        os.ftruncate(output, len(row))
-        with map_shared(output, len(row)) as mapping:
-            disable_readahead(mapping)
-            with repeat_in_background(lambda: os.close(os.open(self.file, os.O_RDONLY))):
-                self.assertEqual(submit_transfer(IOCB_CMD_PREAD, source, get_address(mapping), len(row)), len(row))
-        os.fsync(output)
-        self.assertEqual((self.second / "f").read_bytes().count(row), 1)
 
     def test_appends_succeed_during_truncating_opens(self):
         appender = self.open_appender()

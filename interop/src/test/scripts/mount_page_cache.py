@@ -190,13 +190,6 @@ class MappingTest(PageCacheTest):
             os.fsync(descriptor)
             self.assertTrue(is_resident(mapping))
 
-    def test_direct_read_keeps_page_that_another_may_have_pinned(self):
-        (self.first / "input").write_bytes(b"new")
-        source = self.open_file(self.first / "input", os.O_RDONLY | os.O_DIRECT)
-        with map_shared(self.open_file(self.file, os.O_RDWR), 3) as mapping:
-            os.preadv(source, [mapping], 0)
-            self.assertEqual((is_resident(mapping), bytes(mapping)), (True, b"new"))
-
     def test_mapping_restores_bytes_of_cached_append(self):
         descriptor = self.open_file(self.file, os.O_RDWR)
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)

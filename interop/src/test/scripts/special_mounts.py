@@ -15,10 +15,38 @@ import tempfile
 import time
 
 from mount_appends import MEBIBYTE, RWF_NOAPPEND, UNMAPPED_ADDRESS, submit_write
-from mount_fixture import ADA, LAB, ROOT, run_as, run_tests
+from mount_fixture import ADA, LAB, ROOT, TIMEOUT_SECONDS, run_as, run_tests
 from mount_page_cache import PageCacheTest, repeat_in_background
 
 SPATE, CONFIG = sys.argv[3:5]
+
+# Each seek makes the mount invalidate the pages. Both processes end with the mount.
+STORER_AND_SEEKER = """
+import itertools, mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+mapping = mmap.mmap(descriptor, 0)
+mapping[0] = 1
+if os.fork() == 0:
+    while True:
+        mapping[:] = os.urandom(1) * len(mapping)
+for count in itertools.count():
+    os.lseek(descriptor, 0, os.SEEK_HOLE)
+    if count == 10:
+        print(flush=True)
+"""
+
+MAPPING_FILLER = """
+import mmap, os
+mapping = mmap.mmap(os.open("f", os.O_RDWR), 0)
+mapping[:] = b"a" * len(mapping)
+mapping.flush()
+"""
+
+
+def abort_mount(mount_point):
+    """Also ends the threads that wait for a mount which has exited."""
+    if f" {mount_point} " in pathlib.Path("/proc/mounts").read_text():
+        subprocess.run(["umount", "--force", "--lazy", "--no-canonicalize", mount_point], check=True)
 
 
 class ThirdMountTest(PageCacheTest):
@@ -31,13 +59,43 @@ class ThirdMountTest(PageCacheTest):
         self.mount = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, env=environment))
         self.addCleanup(self.mount.kill)
         self.assertRegex(self.mount.stdout.readline(), b"^mounted at ")
-        self.addCleanup(subprocess.run, ["umount", "--lazy", mount_point], check=True)
+        self.addCleanup(abort_mount, mount_point)
         return pathlib.Path(mount_point, self.first.name)
 
     def start_mount_in_pid_namespace(self):
         # The file of performance data is named by the pid, which other namespaces have too.
         prefix = ["unshare", "--pid", "--fork", "--kill-child"]
         return self.start_mount(prefix=prefix, java_options="-XX:-UsePerfData")
+
+    def fill_mapping_as_large_as_heap(self):
+        directory = self.start_mount(java_options="-Xmx96m -XX:+ExitOnOutOfMemoryError")
+        os.truncate(self.file, 96 * MEBIBYTE)
+        filler = subprocess.Popen([sys.executable, "-c", MAPPING_FILLER], cwd=directory)
+        # A mount that has run out of memory may keep a thread, and then leaves the filler waiting.
+        status = pathlib.Path(f"/proc/{self.mount.pid}/status")
+        deadline = time.monotonic() + 3 * TIMEOUT_SECONDS
+        while filler.poll() is None:
+            self.assertLess(time.monotonic(), deadline)
+            self.assertNotIn("State:\tZ", status.read_text())
+            time.sleep(0.1)
+        self.assertEqual(filler.returncode, 0)
+        self.assertEqual(self.file.read_bytes().count(b"a"), 96 * MEBIBYTE)
+
+    def stop_mount_during_invalidations(self, signal_number, timeout_seconds):
+        os.truncate(self.file, MEBIBYTE)
+        directory = self.start_mount()
+        # SIGTERM removes the first mount point.
+        bind_mount_point = tempfile.mkdtemp()
+        self.addCleanup(os.rmdir, bind_mount_point)
+        subprocess.run(["mount", "--bind", directory, bind_mount_point], check=True)
+        self.addCleanup(abort_mount, bind_mount_point)
+        command = [sys.executable, "-c", STORER_AND_SEEKER, directory / "f"]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        with process.stdout:
+            process.stdout.readline()
+        self.mount.send_signal(signal_number)
+        self.mount.wait(timeout_seconds)
+        process.wait(TIMEOUT_SECONDS)
 
     def issue_token(self, user, *options):
         """Replaces the test's token, and returns the option of a mount that selects it."""
@@ -86,6 +144,21 @@ class SpecialMountTest(ThirdMountTest):
         (self.first / "staging/next").rename(self.first / "out")
         (directory / "job/out").rename(directory / "out/result")
         self.assertEqual((self.first / "out/result").read_bytes(), b"new")
+
+    def test_directory_cache_allows_rename_of_moved_directory(self):
+        mount = self.start_mount("--directory-cache-timeout=1h")
+        for index, (held, destination) in enumerate([(True, "job/run"), (False, "other/run"), (False, "work/run")]):
+            with self.subTest(held=held, destination=destination):
+                directory, remote = mount / str(index), self.first / str(index)
+                for name in "work/job", "done", "job", "other":
+                    (directory / name).mkdir(parents=True)
+                if held:
+                    self.open_file(directory / "work/job", os.O_RDONLY)
+                (remote / "work/job").rename(remote / "done/job")
+                (directory / "done/job").rename(directory / destination)
+
+    def test_sigterm_ends_mount_during_invalidations(self):
+        self.stop_mount_during_invalidations(signal.SIGTERM, 2 * TIMEOUT_SECONDS)
 
     def test_private_mount_follows_groups_of_replaced_token(self):
         os.chown(self.file, ROOT, LAB)

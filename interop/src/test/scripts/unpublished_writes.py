@@ -195,16 +195,6 @@ class UnpublishedWritesTest(MountTest):
     def test_full_disk_delays_synchronous_append_whose_second_request_fails(self):
         self.assert_full_disk_delays_append("[b'!'] * 256 + [bytes(1 << 20)]", 256)
 
-    def test_full_disk_keeps_only_appends_of_failed_close_after_other_change(self):
-        for flags, expected_size in (os.O_TRUNC, 3), (os.O_APPEND, 8):
-            descriptor = os.open(self.file, os.O_WRONLY | flags)
-            with fill_disk():
-                os.write(descriptor, b"stale")
-                self.assert_errno(errno.ENOSPC, os.close, descriptor)
-                (self.second / "f").write_bytes(b"new")
-            self.wait_until(lambda: try_call(os.mkdir, self.first / str(flags)))
-            self.assertEqual((self.second / "f").stat().st_size, expected_size)
-
     def test_full_disk_defers_unlock(self):
         with open(self.file, "ab", buffering=0) as log, open(self.first / "lock", "w") as lock:
             with open(self.second / "lock") as contender:

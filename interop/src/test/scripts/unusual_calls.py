@@ -1,7 +1,7 @@
 """Usage, as root: unusual_calls.py MOUNT OTHER_MOUNT
 
 Calls that stall, come from a 32-bit program, or pass through a stacked file system.
-Each test is skipped if the kernel lacks the feature that it needs.
+Each test is skipped if the kernel lacks the feature that it needs, which MountIT takes for a failure.
 """
 
 import concurrent.futures

@@ -63,6 +63,13 @@ final class PageCache {
         .join();
   }
 
+  /** Like {@link #invalidatePages}, from the offset {@code start} up to {@code end}. */
+  void invalidateRange(Inode inode, long start, long end) {
+    synchronized (inode.cacheState) {
+      getSession().startInvalidation(inode.getId(), start, end).join();
+    }
+  }
+
   /** Writes back the dirty pages of shared mappings, and drops all pages. */
   void invalidatePages(Inode inode) {
     State state = inode.cacheState;

@@ -48,7 +48,8 @@ final class ReadCallbacks {
           !descriptor.isDirectRequest(),
           openNanos + Math.max(0, inode.remoteChangeNanos - openNanos));
       if (descriptor.isDirectRequest()) {
-        mount.mappedReads.storeReply(request, id, offset, read.buffer.duplicate().flip());
+        mount.mappedReads.storeReply(
+            request.getThread(), id, offset, read.buffer.duplicate().flip());
       }
       request.replyBuffer(read.buffer);
     }

@@ -33,17 +33,12 @@ abstract class MountFixture {
   }
 
   static void runPythonTests(String script, String... arguments) throws IOException {
-    assertThat(runPythonScript(script, arguments))
-        .containsPattern(IS_ROOT ? "\nOK\n$" : "\nOK( \\(skipped=\\d+\\))?\n$");
-  }
-
-  /** Returns the output of a script that must succeed, but may skip tests. */
-  static String runPythonScript(String script, String... arguments) throws IOException {
     // Every user can execute the system's interpreter, unlike one in root's home directory.
     List<String> command =
         new ArrayList<>(
             List.of("/usr/bin/python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
     Collections.addAll(command, arguments);
-    return TestCluster.runCommand(command.toArray(String[]::new));
+    assertThat(TestCluster.runCommand(command.toArray(String[]::new)))
+        .containsPattern(IS_ROOT ? "\nOK\n$" : "\nOK( \\(skipped=\\d+\\))?\n$");
   }
 }

@@ -91,8 +91,7 @@ class MountIT extends MountFixture {
   @Test
   void servesUnusualCalls() throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
-    assertThat(runPythonScript("unusual_calls.py", getTestMount("shared"), getOperatorMount()))
-        .contains("\nOK");
+    runPythonTests("unusual_calls.py", getTestMount("shared"), getOperatorMount());
   }
 
   @Test

@@ -24,6 +24,8 @@ class MountKnownBugIT extends MountFixture {
       strings = {
         "mapped_store_of_cached_value",
         "msync_beside_store_of_other_thread",
+        "direct_read_beside_pinned_page",
+        "submitted_read_into_mapping",
         "reader_of_fcntl_appends",
         "direct_read_of_local_file_into_mapping"
       })
@@ -59,6 +61,29 @@ class MountKnownBugIT extends MountFixture {
   void keepsStalledAppendAtomic(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can stall a system call with userfaultfd");
     runKnownBug(testName);
+  }
+
+  @Test
+  @ExpectedFailure(
+      value = "a page fault does not wait for the eviction of page copies",
+      racy = true)
+  void boundsMemoryOfLargeMapping() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("stores_fill_mapping_as_large_as_heap");
+  }
+
+  @Test
+  @ExpectedFailure(value = "a thread waits uninterruptibly for its own mount", racy = true)
+  void exitsWhenKilled() throws IOException {
+    assumeTrue(IS_ROOT, "only root can abort a mount's connection");
+    runKnownBug("sigkill_during_invalidations");
+  }
+
+  @Test
+  @ExpectedFailure("kept writes are published whatever has happened to their file")
+  void keepsOutputOfRerun() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("rerun_after_failed_close");
   }
 
   private void runKnownBug(String testName) throws IOException {

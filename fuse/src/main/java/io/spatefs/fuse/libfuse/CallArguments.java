@@ -201,12 +201,6 @@ public record CallArguments(CallingThread thread, int number, List<Long> values,
     return listRenamePaths().stream().anyMatch(path -> path.getLast().equals(name));
   }
 
-  /** Returns whether this is a rename with {@code name} among the parents of either path. */
-  public boolean isRenameBelow(String name) {
-    return listRenamePaths().stream()
-        .anyMatch(path -> path.subList(0, path.size() - 1).contains(name));
-  }
-
   /** Returns the names of each path that has any. */
   private List<List<String>> listRenamePaths() {
     List<Integer> indexes =

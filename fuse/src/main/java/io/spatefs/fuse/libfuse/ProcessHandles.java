@@ -29,9 +29,9 @@ public record ProcessHandles(Path mountPoint) {
   private static final Pattern NAME_SEPARATOR = Pattern.compile("[ /\n]");
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
-  /** The addresses, major and minor number, and inode. Only a line feed ends a line. */
+  /** The addresses, offset, major and minor number, and inode. Only a line feed ends a line. */
   private static final Pattern SHARED_MAPPING =
-      Pattern.compile("(?dm)^(\\w+)-(\\w+) .w.s \\w+ (\\w+):(\\w+) (\\d+)");
+      Pattern.compile("(?dm)^(\\w+)-(\\w+) .w.s (\\w+) (\\w+):(\\w+) (\\d+)");
 
   private static final int AT_FDCWD = -100;
 
@@ -56,7 +56,7 @@ public record ProcessHandles(Path mountPoint) {
   public record WorkingDirectory(long id, String kernelPath) {}
 
   /** A writable shared mapping of the file {@code id}. */
-  public record SharedMapping(long id, long startAddress, long endAddress) {}
+  public record SharedMapping(long id, long startAddress, long endAddress, long fileOffset) {}
 
   /** It waits for the lock of the process's memory, which a page fault may hold. */
   public List<SharedMapping> listSharedMappings(CallingThread thread) {
@@ -76,13 +76,14 @@ public record ProcessHandles(Path mountPoint) {
     return SHARED_MAPPING
         .matcher(readProcFile(maps))
         .results()
-        .filter(line -> devices.contains(parseHex(line, 3) | (parseHex(line, 4) << Integer.SIZE)))
+        .filter(line -> devices.contains(parseHex(line, 4) | (parseHex(line, 5) << Integer.SIZE)))
         .map(
             line ->
                 new SharedMapping(
-                    InodeNumbers.toEntryId(Long.parseUnsignedLong(line.group(5))),
+                    InodeNumbers.toEntryId(Long.parseUnsignedLong(line.group(6))),
                     parseHex(line, 1),
-                    parseHex(line, 2)));
+                    parseHex(line, 2),
+                    parseHex(line, 3)));
   }
 
   private static long parseHex(MatchResult line, int group) {
