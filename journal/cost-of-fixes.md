@@ -87,4 +87,5 @@ No operation was wrong or unfinished. For 600 instances, the cluster had the set
 | Unfinished operations, of 37,000 | 0, 0, 0 | 0, **60**, 0 |
 
 The failed run lost 30% of its CPU time, and stayed below 300 active instances. 90 s after the limit fell it still had 64 processes. The other five were back at 10 active instances within 20 s.
+Queued starts were not cancelled then, which 3fdfaf9f has fixed; this measurement was not repeated.
 A first attempt trusted the load generator's instance count, which includes starts that are only queued. It is not reported.
