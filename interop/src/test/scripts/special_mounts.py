@@ -4,6 +4,7 @@ Each test starts a third mount, with the options or the environment that it need
 """
 
 import concurrent.futures
+import contextlib
 import errno
 import mmap
 import os
@@ -20,7 +21,7 @@ from mount_page_cache import PageCacheTest, repeat_in_background
 
 SPATE, CONFIG = sys.argv[3:5]
 
-# Each seek makes the mount invalidate the pages. Both processes end with the mount.
+# Each seek makes the mount invalidate the pages.
 STORER_AND_SEEKER = """
 import itertools, mmap, os, sys
 descriptor = os.open(sys.argv[1], os.O_RDWR)
@@ -47,6 +48,11 @@ def abort_mount(mount_point):
     """Also ends the threads that wait for a mount which has exited."""
     if f" {mount_point} " in pathlib.Path("/proc/mounts").read_text():
         subprocess.run(["umount", "--force", "--lazy", "--no-canonicalize", mount_point], check=True)
+
+
+def kill_process_group(group_id):
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(group_id, signal.SIGKILL)
 
 
 class ThirdMountTest(PageCacheTest):
@@ -90,7 +96,9 @@ class ThirdMountTest(PageCacheTest):
         subprocess.run(["mount", "--bind", directory, bind_mount_point], check=True)
         self.addCleanup(abort_mount, bind_mount_point)
         command = [sys.executable, "-c", STORER_AND_SEEKER, directory / "f"]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, process_group=0)
+        # Stores to dirty pages need no mount, so the storer would never end.
+        self.addCleanup(kill_process_group, process.pid)
         with process.stdout:
             process.stdout.readline()
         self.mount.send_signal(signal_number)
