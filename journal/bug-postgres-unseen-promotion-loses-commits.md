@@ -1,6 +1,6 @@
 # A promotion that no node saw lost commits
 
-**Found by** the fixer of [the deposed primary](bug-postgres-deposed-primary-acknowledges-commits.md), as that fix's limit. The lagging control file was a lead of its tester.
+**Found by** the fixer of [the deposed primary](bug-postgres-deposed-primary-acknowledges-commits.md), as that fix's limit. The lagging control file was a lead of its tester. The script `postgres-unlisted-asynchronous-promotion-loses-commits` shows it too.
 
 **Symptom.** One of two standbys was promoted beside the running primary, which went on acknowledging commits with the other. That happened if the promoted one was not in the URL, or refused connections.
 It also happened during the promotion of a listed one whose control file still had the previous timeline, if the store node had just restarted.

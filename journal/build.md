@@ -37,3 +37,8 @@ A class data archive for the roles was not tried.
 - The ignore rule `target/` hid the source package `bench.target`, and main did not compile.
 - Maven does not recompile when only compiler options change. After `-Dquick`, the checkers see a module only
   once a source changes, or after `clean`.
+
+## Several test JVMs
+
+CI took 30 minutes on an idle 32-core machine, because three modules on its critical path ran their tests one after another. They now fork, and `MountIT` is four classes.
+The first attempt passed `${surefire.forkNumber}` as a property. Maven evaluated it to nothing, so all forks drew from one set of ports, and `BulkImportTest` took another fork's store node for a running coordinator.
