@@ -101,7 +101,7 @@ class ModuleBoundaryTest {
                 .and(
                     DescribedPredicate.not(
                         HasName.Predicates.nameMatching(
-                            ".*\\.(Transaction(\\$ChildChange)?|Operation|WriteSet|Name|Page|CachedEntry|PeerClient|RemovalRules)"))))
+                            ".*\\.(Transaction(\\$ChildChange|\\$EncodedPage)?|Operation|WriteSet|Name|Page|CachedEntry|PeerClient|RemovalRules)"))))
         .check(CLASSES);
   }
 
