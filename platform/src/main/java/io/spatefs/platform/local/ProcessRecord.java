@@ -67,6 +67,11 @@ public final class ProcessRecord {
     }
   }
 
+  /** Returns whether {@code pid} is a zombie or gone, so that {@link #findProcess} omits it. */
+  static boolean isDead(long pid) throws IOException {
+    return readIdentity(pid).isEmpty();
+  }
+
   private static Optional<String> readIdentity(long pid) throws IOException {
     String bootId = Files.readAllLines(BOOT_ID_FILE).getFirst();
     return ProcessStat.readStat(Path.of("/proc/" + pid))

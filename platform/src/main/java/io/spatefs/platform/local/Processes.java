@@ -62,9 +62,9 @@ public final class Processes {
     LockSupport.parkNanos(POLL_INTERVAL.toNanos());
   }
 
-  private static boolean waitForExit(List<ProcessHandle> processes) {
+  private static boolean waitForExit(List<ProcessHandle> processes) throws IOException {
     long startNanos = System.nanoTime();
-    while (!processes.stream().allMatch(Processes::hasExited)) {
+    while (!haveExited(processes)) {
       if (System.nanoTime() - startNanos > EXIT_TIMEOUT.toNanos()) {
         return false;
       }
@@ -73,13 +73,22 @@ public final class Processes {
     return true;
   }
 
+  private static boolean haveExited(List<ProcessHandle> processes) throws IOException {
+    for (ProcessHandle process : processes) {
+      if (!hasExited(process)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * A container's first process may never reap an orphan, which then stays alive for the JDK. Such
-   * a zombie has no command, and has released its ports and locks once it has a single thread.
+   * a zombie has released its ports and locks once it has a single thread.
    */
-  private static boolean hasExited(ProcessHandle process) {
+  private static boolean hasExited(ProcessHandle process) throws IOException {
     String[] threads = new File("/proc/" + process.pid() + "/task").list();
     return !process.isAlive()
-        || (process.info().command().isEmpty() && (threads == null || threads.length <= 1));
+        || (ProcessRecord.isDead(process.pid()) && (threads == null || threads.length <= 1));
   }
 }
