@@ -10,6 +10,6 @@
 
 **Failed attempt.** The mount first gave no second id to a name that is also a parent in either path. A held `done/job` could then not be renamed to `archive/job/run1` (the tester of the mount's fixes, `directory-cache-rename-of-held-directory-gives-estale`).
 
-**What remains.** The first case still gives one `ESTALE` if the replacing directory is held.
+**What remains.** The first case still gives one `ESTALE` if the replacing directory is held. With a held destination it failed in 4 of 10 tries. `test_cached_rename_below_held_replacement` is an expected failure.
 
 **Test.** `test_directory_cache_allows_rename_into_replaced_directory_of_same_name` failed before the fix, and `test_directory_cache_allows_rename_of_moved_directory` with the first attempt.

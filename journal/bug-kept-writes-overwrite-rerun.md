@@ -1,4 +1,4 @@
-# The kept writes of a failed job overwrite its rerun (open)
+# The kept writes of a failed job overwrite its rerun (open for overwrites in place)
 
 **Found by** the tester of the clients.
 
@@ -13,6 +13,25 @@
 | `child-process-discards-writes-of-open-file` | A child's `close` of an inherited descriptor sends the same FLUSH, although the writer goes on. |
 | `failed-close-discards-after-earlier-change` | A write-only file is not refreshed, so a change from long before the `close` counted as a later one. |
 
-**Left to try.** Waiting for the RELEASE, and discarding only if the other change is newer than the `close` and touches the same bytes.
+**Fix.** The writes are discarded, and the job's next change fails, only if all of this holds:
 
-**Test.** `known_bugs.py`: `test_rerun_after_failed_close`, an expected failure.
+- Each descriptor that wrote has had a failed `close` and its RELEASE.
+- The file's version has changed, and its mtime and ctime are later than the last kept write.
+- The writes are no appends, and would extend a file that was truncated, or replace bytes beyond the size that the mount knew.
+
+The reply to a renewal of the writer has the file's state. Unlike a lookup, it needs no path and no permission, so it fails only when the commit would.
+
+| Other rule, compared on paper | Why not |
+|---|---|
+| Discard at every RELEASE after a failed `close` | A brief lack of space would lose each `echo x > f` that no rerun replaces. |
+| Discard after any later change | It loses one rank's part of a file whose other ranks write other ranges. |
+| Compare the extents below the known size too | Another writer's compaction replaces them without changing a byte. Comparing bytes needs the old version, whose pin a refresh moves. |
+| Publish the bytes that nobody has overwritten | A shorter rerun would get the failed job's tail. For an empty file, no field records a truncation. |
+| Use the ctime alone, which would cover `cp -p` | An earlier write and a later `chmod` would discard the writes. |
+| Give every commit a `required_version` | It would close the race below, but concurrent writers of one file would conflict in normal use. |
+
+**Cost.** One more request before each repeated publication of a closed file. The writes are discarded as a whole, even if the other client replaced few of their bytes. They are also discarded needlessly if it wrote the same bytes or truncated before them, while their descriptor was open, and changed the file again after them.
+
+**What remains.** The kept writes are still published over a rerun that overwrites in place, that sets an old mtime, or that ends with exactly the known size; if their writer may not read the file, unless it has become shorter; and if their commit was already on its way.
+
+**Test.** `test_kept_writes_do_not_damage_later_changes` has eight files: the four reruns failed before the fix, and the other four, which include both cases of the failed attempt, keep their writes. `test_rerun_in_place_after_failed_close` is an expected failure.

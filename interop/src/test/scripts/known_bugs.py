@@ -5,16 +5,18 @@ The mount's open bugs. MountKnownBugIT runs each test alone, and expects it to f
 import errno
 import fcntl
 import os
+import pathlib
+import re
 import signal
 import subprocess
 import tempfile
 import time
 
 from mount_appends import IOCB_CMD_PREAD, MEBIBYTE, RWF_NOAPPEND, submit_transfer
-from mount_fixture import ROOT, run_tests
+from mount_fixture import ADA, ROOT, run_as, run_tests
 from mount_page_cache import PAGE_BYTES, disable_readahead, get_address, is_resident, map_shared, repeat_in_background
 from mount_races import follow_appends_of_two_mounts
-from special_mounts import CONFIG, SPATE, ThirdMountTest
+from special_mounts import CONFIG, ThirdMountTest
 from unusual_calls import CachedAppendTest, StalledWrite
 
 
@@ -115,18 +117,49 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         os.fsync(output)
         self.assertEqual((self.second / "f").read_bytes().count(row), 1)
 
-    def test_rerun_after_failed_close(self):
+    def test_rerun_in_place_after_failed_close(self):
         directory = self.start_mount(self.issue_mount_token("--superuser"))
-        descriptor = os.open(directory / "f", os.O_WRONLY | os.O_TRUNC)
-        subprocess.run([SPATE, "token", "revoke", self.token, f"--config={CONFIG}"], check=True)
-        self.wait_until(lambda: not os.path.exists(directory))
-        os.write(descriptor, b"stale")
+        descriptor = os.open(directory / "f", os.O_WRONLY)
+        self.revoke_token(descriptor)
+        os.write(descriptor, b"bad")
         self.assertRaises(OSError, os.close, descriptor)
-        self.file.write_bytes(b"new")
+        os.write(self.open_file(self.file, os.O_WRONLY | os.O_SYNC), b"new")
         self.issue_mount_token("--superuser")
         # A stat publishes the kept writes.
         self.wait_until(lambda: os.path.exists(directory / "f"))
-        self.assertEqual(self.file.read_bytes(), b"new")
+        self.assertEqual(self.file.read_bytes(), b"new bytes")
+
+    def test_cached_rename_below_held_replacement(self):
+        mount = self.start_mount("--directory-cache-timeout=1h")
+        for index in range(20):
+            directory, remote = mount / str(index), self.first / str(index)
+            for name in "out", "staging/next/result", "job/out":
+                (directory / name).mkdir(parents=True)
+            self.open_file(directory / "staging/next/result", os.O_RDONLY)
+            (remote / "staging/next").rename(remote / "out")
+            (directory / "job/out").rename(directory / "out/result")
+
+    def test_msync_of_separate_ranges_beside_other_writer(self):
+        """Counts the commits, which take the time. Without the other writer, a publication has one."""
+        audit_directory = pathlib.Path(re.search("audit.directory=(.*)", pathlib.Path(CONFIG).read_text())[1])
+
+        def count_requests(operation):
+            lines = (line for log in audit_directory.iterdir() for line in log.read_text().splitlines())
+            return sum(self.first.name in line and f'"user":"root","operation":"{operation}"' in line for line in lines)
+
+        length = 32 * PAGE_BYTES
+        os.truncate(self.file, length + 1)
+        os.chown(self.file, ADA, ADA)
+        descriptor = self.open_file(self.file, os.O_RDWR)
+        with run_as(ADA):
+            other = self.open_file(self.second / "f", os.O_WRONLY | os.O_SYNC)
+        with map_shared(descriptor, length) as mapping:
+            mapping[::2] = b"!" * (length // 2)
+            with repeat_in_background(lambda: os.pwrite(other, b"!", length)):
+                os.fsync(descriptor)
+        self.file.unlink()
+        self.wait_until(lambda: count_requests("DELETE") > 0)
+        self.assertLess(count_requests("COMMIT_CONTENT"), 32)
 
     def test_stale_pages_without_service(self):
         directory = self.start_mount(self.issue_mount_token("--superuser", "--lifetime=10s"))

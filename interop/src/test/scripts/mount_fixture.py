@@ -17,6 +17,8 @@ import traceback
 import unittest
 
 TIMEOUT_SECONDS = 20
+# Servers close the connections of an expired or revoked token within this time.
+DISCONNECT_SECONDS = 2
 ROOT, ADA, BOB, LAB = 0, 54321, 54322, 54400
 
 

@@ -16,7 +16,7 @@ import tempfile
 import time
 
 from mount_appends import MEBIBYTE, RWF_NOAPPEND, UNMAPPED_ADDRESS, submit_write
-from mount_fixture import ADA, LAB, ROOT, TIMEOUT_SECONDS, run_as, run_tests
+from mount_fixture import ADA, DISCONNECT_SECONDS, LAB, ROOT, TIMEOUT_SECONDS, run_as, run_tests
 from mount_page_cache import PageCacheTest, repeat_in_background
 
 SPATE, CONFIG = sys.argv[3:5]
@@ -116,6 +116,12 @@ class ThirdMountTest(PageCacheTest):
     def issue_mount_token(self, *options):
         return self.issue_token("node", "--mount", *options)
 
+    def revoke_token(self, descriptor):
+        subprocess.run([SPATE, "token", "revoke", self.token, f"--config={CONFIG}"], check=True)
+        # Each namenode learns of it on its own.
+        time.sleep(DISCONNECT_SECONDS)
+        self.wait_until(lambda: not os.path.exists(descriptor))
+
 
 class SpecialMountTest(ThirdMountTest):
     def test_directory_cache_verifies_names_and_permissions(self):
@@ -164,6 +170,47 @@ class SpecialMountTest(ThirdMountTest):
                     self.open_file(directory / "work/job", os.O_RDONLY)
                 (remote / "work/job").rename(remote / "done/job")
                 (directory / "done/job").rename(directory / destination)
+
+    def test_kept_writes_do_not_damage_later_changes(self):
+        def write_at(name, data, offset):
+            os.pwrite(self.open_file(self.first / name, os.O_WRONLY | os.O_SYNC), data, offset)
+
+        expected_contents = {
+            "shorter_rerun": b"new",
+            "longer_rerun": b"new bytes",
+            "empty_rerun": b"",
+            "partly_published": b"new",
+            "other_range": b"kept!new",
+            "earlier_change": b"kept!",
+            "append": b"newkept!",
+            "still_open": b"kept!",
+        }
+        directory = self.start_mount(self.issue_mount_token("--superuser"))
+        descriptors = {
+            name: os.open(directory / name, os.O_WRONLY | os.O_CREAT | (os.O_APPEND if name == "append" else 0))
+            for name in expected_contents
+        }
+        os.write(descriptors["partly_published"], b"published")
+        os.fsync(descriptors["partly_published"])
+        write_at("earlier_change", b"old", 0)
+        duplicate = os.dup(descriptors["still_open"])
+        self.revoke_token(duplicate)
+        for descriptor in descriptors.values():
+            os.write(descriptor, b"kept!")
+            self.assert_errno(errno.EACCES, os.close, descriptor)
+
+        for name in "shorter_rerun", "longer_rerun", "empty_rerun", "partly_published":
+            (self.first / name).write_bytes(expected_contents[name])
+        write_at("other_range", b"new", 5)
+        (self.first / "earlier_change").chmod(0o600)
+        for name in "append", "still_open":
+            (self.first / name).write_bytes(b"new")
+        self.issue_mount_token("--superuser")
+        # A stat publishes or discards the kept writes.
+        self.wait_until(lambda: all(os.path.exists(directory / name) for name in expected_contents))
+        os.close(duplicate)
+        self.assertEqual({name: (self.first / name).read_bytes() for name in expected_contents}, expected_contents)
+        self.assert_errno(errno.EIO, os.mkdir, directory / "done")
 
     def test_sigterm_ends_mount_during_invalidations(self):
         self.stop_mount_during_invalidations(signal.SIGTERM, 2 * TIMEOUT_SECONDS)

@@ -14,17 +14,30 @@ import pathlib
 import shutil
 import subprocess
 import sys
+import time
 
-from mount_fixture import ADA, BOB, ROOT, MountTest, run_as, run_tests, set_identity
+from mount_fixture import ADA, BOB, DISCONNECT_SECONDS, ROOT, MountTest, run_as, run_tests, set_identity
 
 MOUNT_POINT, _, SPATE, CONFIG, CONTENT_DIRECTORY, AUDIT_DIRECTORY = map(pathlib.Path, sys.argv[1:7])
 SMALL_DIRECTORY = MOUNT_POINT.with_suffix(".contents")
 TOKEN_FILE = MOUNT_POINT.with_suffix(".token")
 
+# After this time without a refresh, a read asks the service.
+MAX_SNAPSHOT_AGE_SECONDS = 10
+
 
 def issue_token(lifetime):
     options = ["--mount", "--superuser", f"--lifetime={lifetime}", f"--output={TOKEN_FILE}", f"--config={CONFIG}"]
     subprocess.run([SPATE, "token", "issue", "expiring", *options], check=True, stdout=subprocess.DEVNULL)
+
+
+def expire_token():
+    """Makes the mount reconnect with a token of 5 s, and returns when no server accepts that one."""
+    previous_token = shutil.copy(TOKEN_FILE, TOKEN_FILE.with_suffix(".previous"))
+    issue_token("5s")
+    expiry_time = time.monotonic() + 5
+    subprocess.run([SPATE, "token", "revoke", previous_token, f"--config={CONFIG}"], check=True)
+    time.sleep(max(0, expiry_time - time.monotonic()) + DISCONNECT_SECONDS)
 
 
 @contextlib.contextmanager
@@ -39,7 +52,7 @@ def start_mount():
                 (SMALL_DIRECTORY / entry.name).mkdir()
             else:
                 shutil.copy2(entry, SMALL_DIRECTORY)
-        issue_token("20s")
+        issue_token("1h")
         settings = [f"--set=token.file={TOKEN_FILE}", f"--set=content.directory={SMALL_DIRECTORY}"]
         command = [SPATE, "mount", f"--config={CONFIG}", *settings, MOUNT_POINT]
         mount = cleanup.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
@@ -70,8 +83,6 @@ def try_call(function, *arguments):
 
 
 class UnpublishedWritesTest(MountTest):
-    """The tests run in the order of their names, and the first one renews the token."""
-
     def tearDown(self):
         shutil.rmtree(self.first)
 
@@ -94,7 +105,10 @@ class UnpublishedWritesTest(MountTest):
         daemon.wait()
         with open(self.file, "r+b", buffering=0) as file, open(other, "r+b", buffering=0) as truncated:
             self.assertEqual(os.pread(truncated.fileno(), 3, 0), b"old")
+            with run_as(ROOT):
+                expire_token()
             self.wait_until(lambda: not try_call(os.fstat, file.fileno()))
+            snapshot_expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS
             with self.subTest("directory attributes"):
                 self.assert_errno(errno.EACCES, os.fstat, directory)
             with self.subTest("cached pages"):
@@ -102,6 +116,8 @@ class UnpublishedWritesTest(MountTest):
             with self.subTest("cached pages of an O_RDWR descriptor"):
                 self.wait_until(lambda: not try_call(os.pread, truncated.fileno(), 3, 0))
             with self.subTest("inherited descriptor"):
+                # The child reads once, and its file may have been refreshed later than the others.
+                time.sleep(max(0, snapshot_expiry_time - time.monotonic()))
                 self.assertEqual(daemon.communicate()[0], b"")
             self.assert_errno(errno.EACCES, os.ftruncate, truncated.fileno(), 0)
             file.write(b"new")

@@ -41,6 +41,9 @@ final class Descriptor {
   /** It has not written since a close(2), so its release may be on the way. */
   volatile boolean flushed;
 
+  /** The kernel has released it, so no process can write or sync through it again. */
+  volatile boolean released;
+
   /** Its open sets the kernel's size, and no later request has shown that it is complete. */
   volatile boolean resettingSize;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,12 +34,17 @@ abstract class MountFixture {
   }
 
   static void runPythonTests(String script, String... arguments) throws IOException {
+    runPythonTests(TestCluster.COMMAND_TIMEOUT, script, arguments);
+  }
+
+  static void runPythonTests(Duration timeout, String script, String... arguments)
+      throws IOException {
     // Every user can execute the system's interpreter, unlike one in root's home directory.
     List<String> command =
         new ArrayList<>(
             List.of("/usr/bin/python3", "-B", TestCluster.SCRIPTS.resolve(script).toString()));
     Collections.addAll(command, arguments);
-    assertThat(TestCluster.runCommand(command.toArray(String[]::new)))
+    assertThat(TestCluster.runCommand(timeout, command.toArray(String[]::new)))
         .containsPattern(IS_ROOT ? "\nOK\n$" : "\nOK( \\(skipped=\\d+\\))?\n$");
   }
 }

@@ -80,10 +80,24 @@ class MountKnownBugIT extends MountFixture {
   }
 
   @Test
-  @ExpectedFailure("kept writes are published whatever has happened to their file")
-  void keepsOutputOfRerun() throws IOException {
+  @ExpectedFailure("a file's extents do not tell an overwrite from a compaction")
+  void keepsOutputOfRerunInPlace() throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
-    runKnownBug("rerun_after_failed_close");
+    runKnownBug("rerun_in_place_after_failed_close");
+  }
+
+  @Test
+  @ExpectedFailure(value = "the kernel repeats a call only once after ESTALE", racy = true)
+  void renamesBelowReplacedCachedParent() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("cached_rename_below_held_replacement");
+  }
+
+  @Test
+  @ExpectedFailure(value = "after a conflict, each range is published as an extent", racy = true)
+  void syncsSeparateRangesInFewCommits() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("msync_of_separate_ranges_beside_other_writer");
   }
 
   private void runKnownBug(String testName) throws IOException {

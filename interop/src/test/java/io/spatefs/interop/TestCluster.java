@@ -28,7 +28,7 @@ public final class TestCluster {
   static final Path SCRIPTS = REPOSITORY.resolve("interop/src/test/scripts");
 
   static final String SPATE = REPOSITORY.resolve("bin/spate").toString();
-  private static final long COMMAND_TIMEOUT_MINUTES = 3;
+  static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(3);
   private static TestCluster shared;
 
   private final Path directory;
@@ -151,6 +151,10 @@ public final class TestCluster {
 
   /** Returns the output and error streams of a command that must succeed. */
   static String runCommand(String... command) throws IOException {
+    return runCommand(COMMAND_TIMEOUT, command);
+  }
+
+  static String runCommand(Duration timeout, String... command) throws IOException {
     Path outputFile = Files.createTempFile("spate-interop", ".log");
     Process process =
         new ProcessBuilder(command)
@@ -159,7 +163,7 @@ public final class TestCluster {
             .start();
     try {
       process.getOutputStream().close();
-      process.onExit().completeOnTimeout(process, COMMAND_TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
+      process.onExit().completeOnTimeout(process, timeout.toSeconds(), TimeUnit.SECONDS).join();
       String output = new String(Files.readAllBytes(outputFile), UTF_8);
       if (process.isAlive() || process.exitValue() != 0) {
         throw new IOException(String.join(" ", command) + " failed or timed out:\n" + output);

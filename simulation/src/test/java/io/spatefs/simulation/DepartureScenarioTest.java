@@ -15,6 +15,7 @@ import io.spatefs.protocol.wire.LocateReply;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,21 @@ class DepartureScenarioTest {
     assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.UNKNOWN);
     assertThat(reply.getContent().getReadable()).isTrue();
     assertThat(reply.getHandle().getSignaturesList()).isEmpty();
+  }
+
+  /** For an unknown location, the mount gives ESTALE, and SIGBUS in a page fault. */
+  @Test
+  @ExpectedFailure("only a record that expires leads from an id to a renamed entry")
+  void findsFileAfterRecordOfRenameHasExpired() {
+    runSuccessfully(
+        scenario.second, Requests.rename(FILE, FILE.getParent().resolve("moved"), false));
+    scenario.scheduler.runFor(17 * 60 * Scheduler.SECOND);
+    // A commit deletes the expired records of its partition.
+    runSuccessfully(scenario.second, createFile(FILE.getParent().resolve("later")));
+
+    ClientReply reply = scenario.first.runOperation(Requests.locateEntry(FILE, handle, lastPath));
+
+    assertThat(reply.getLocation().getResult()).isEqualTo(LocateReply.Result.FOUND);
   }
 
   @Test

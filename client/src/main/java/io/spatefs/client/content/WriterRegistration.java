@@ -185,8 +185,9 @@ final class WriterRegistration {
     return System.nanoTime() - renewalNanos >= duration.toNanos();
   }
 
-  synchronized void renewLease() throws SpateException {
-    sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder());
+  /** Returns the file's current state. */
+  synchronized FileSnapshot renewLease() throws SpateException {
+    return sendCommit(client::execute, commitTemplate, CommitContentRequest.newBuilder());
   }
 
   synchronized void unregister() throws SpateException {
