@@ -11,4 +11,12 @@ By the code, so did the checks that keep a rename from replacing a file with its
 
 **Cost.** None. The status stays, because programs rely on it.
 
-**Test.** `ContentOutageIT.recoversFromDeniedEntryButNotFromRefusedToken` fails without the fix. The checks that need a replaced token have no test. The script passed 3 of 3 runs.
+**Test.** `ContentOutageIT.recoversFromDeniedEntryButNotFromRefusedToken` fails without the fix. `RefusedTokenIT` covers the checks that need a replaced token. A proxy refuses each request of a call in turn, and forwards the others. Each check was removed on trial:
+
+| Check removed from | The test's result |
+|---|---|
+| `HdfsOperations.isSymlinkTo`; `MvCommand`; `SpateClient.statTargetOrLink` | A link replaced its target, in each case |
+| `HdfsOperations.findAttributes` | `setPermission` cleared the setgid bit, and a new ancestor got mode 755 below one of 700 |
+| `DuCommand` | A nested operand was counted twice, with exit status 0 |
+| `PutCommand` | A writable file was replaced by one with another id |
+| `Entries.ignoreStatus` | `put -f` changed mode 440 to 400 | The script passed 3 of 3 runs.

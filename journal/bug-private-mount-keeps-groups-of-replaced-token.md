@@ -12,4 +12,4 @@
 
 **Rejected.** Following a token that gains `--superuser`. Open connections keep the old token until it is revoked or expires, and would refuse all of root's requests, with those of the mount's own child processes.
 
-**Test.** `test_private_mount_follows_groups_of_replaced_token` failed before the fix. `IdentitiesTest.squashesRootOnceTokenNoLongerCoversIt` covers a shared mount, and `privateMountKeepsItsUserAndItsIds` the failed attempt.
+**Test.** `test_private_mount_follows_groups_of_replaced_token` failed before the fix. `IdentitiesTest.squashesRootOnceTokenNoLongerCoversIt` covers a shared mount, and fails if only the first token decides. `privateMountKeepsItsUserAndItsIds` fails with the code of the failed attempt.

@@ -10,7 +10,7 @@
 | A writer loses its file by an idle renewal, a first hard link, or a pause over `namenode.outcome.retention` | Not reproduced on a real cluster, in one run with a retention of 4 s. A process with 12 open files was stopped for 15 s while they were renamed, linked, or linked and unlinked, and then idled for 15 s. All had both appends. |
 | `du` needs much memory in huge directories | Read: with several operands it kept the id of every entry. It now keeps only those of operands and of files with several names. `duCountsNestedOperandOnce` covers both orders. `duKeepsOnlyTheIdsOfOperandsAndLinkedFiles` counts the kept ids, and fails without the change. |
 | Operands with a trailing slash; an HTTP trailer | Both real: [one](bug-fs-ignores-trailing-slash.md), [the other](bug-gateway-rejects-http-trailer.md). |
-| The collector survives only `IOException`, although it compacts users' files | Read: `ContentMaintenance` catches any exception of one file. |
-| A publication with an audit log can pass 64 KiB | Read: the path that it sends is [limited](bug-audited-write-fails-after-deep-rename.md), and an oversized request [is refused](bug-oversized-request-is-retried-until-deadline.md) by the client. |
+| The collector survives only `IOException`, although it compacts users' files | `ContentMaintenance` catches any exception of one file. In two runs, 40 blobs of files with 30 extents were truncated, overwritten or removed, and the files were then deleted. The collector kept running, and its backlog reached 0 in the run whose `content.lease.timeout` let the exited client's pins expire. |
+| A publication with an audit log can pass 64 KiB | The path that it sends is [limited](bug-audited-write-fails-after-deep-rename.md), whose script passed again, and an oversized request [is refused](bug-oversized-request-is-retried-until-deadline.md) by the client. |
 | fsck once found a file with a size and no contents after `chaos run` | Read: that load sets sizes as attributes. |
-| A deleted open file never frees overwritten bytes; each open file can hold 32 descriptors | Read: true. They cost space until the close, or give an error. No answer is wrong. |
+| A deleted open file never frees overwritten bytes; each open file can hold 32 descriptors | True. They cost space until the close, or give an error. With a limit of 100 descriptors, 2 of 12 open files of 30 blobs each were read correctly and the others gave "Too many open files". After the closes, all 12 were correct. |

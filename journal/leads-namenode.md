@@ -1,4 +1,4 @@
-# Leads in the namenode that needed no fix, or were not tried
+# Leads in the namenode that have no file of their own
 
 **The margin of `RecursiveDeleteScenarioTest.blocksNobodyAndEndsWhileAForeignTreeKeepsChanging`.** It requires more than five successes of each loop before the delete ends it.
 That count is the delete's duration divided by the loop's latency. The delete took about 105 ms and the renames 14, 15, 13, 7, 14 and 13 ms, so six fitted; none starved.
@@ -20,14 +20,14 @@ The test now runs the rename once before the stream, and allows 1,550 links. Ove
 
 **A store scan had no byte limit.** [Fixed](bug-store-scan-has-no-byte-limit.md).
 
-**Not tried.** 
+**Other leads.**
 
 | Lead | Result |
 |---|---|
 | With `namenode.pending.max=24`, mutations took 50 to 70 s | Real, and [fixed](bug-refused-mutations-starve.md) |
 | An mtime set between a rename's prepare and its decision hides the rename | [Fixed](bug-directory-mtime-lost-after-namenode-kill.md) with the decision's time; `stepReplacesAnMtimeThatWasSetBeforeItsDecision` has the case |
-| A page over 16 MiB closes a connection between namenodes | Read: shared and relayed pages have the same [byte limit](bug-listing-page-exceeds-frame-limit.md), whose test has a split directory |
+| A page over 16 MiB closes a connection between namenodes | Not reproduced: shared and relayed pages have the same [byte limit](bug-listing-page-exceeds-frame-limit.md). With `namenode.split.rate=1` and three instances, light and direct clients listed all 6,600 names of a directory with 72 MB of link targets, in 18 pages of at most 4.2 MB |
 | An orderly handoff ends a delete's wait for link counts early | Real in the simulator, and [fixed](bug-link-count-includes-deleted-tree.md) |
 | A rename of another user's 0700 directory between two writable parents succeeds | Read: true. POSIX and HDFS allow it, and it gives no access to the contents |
 | A read-only handle can take an exclusive `fcntl` lock through the API | Read: true. A shared lock already lets it block writers, and no answer is wrong |
-| 128 files with 1,024 writers each halt their reclamation | Read: a commit is [limited by bytes](bug-reclamation-commit-crashes-every-namenode.md), whatever makes its rows large |
+| 128 files with 1,024 writers each halt their reclamation | Not reproduced: a commit is [limited by bytes](bug-reclamation-commit-crashes-every-namenode.md), whatever makes its rows large. In two runs, such a tree was reclaimed after a recursive delete, no namenode exited, and fsck was clean |

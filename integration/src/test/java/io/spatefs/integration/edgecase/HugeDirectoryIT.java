@@ -1,7 +1,9 @@
 package io.spatefs.integration.edgecase;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
@@ -14,7 +16,9 @@ import io.spatefs.platform.local.LocalCluster;
 import io.spatefs.protocol.config.Setting;
 import io.spatefs.protocol.wire.ListingPage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.Test;
 /** A directory that is larger than a namenode's cache and, at full size, than every heap. */
 @Tag(FreshCluster.TAG)
 class HugeDirectoryIT extends NamespaceFixture {
+  private static final int INSTANCE_COUNT = 2;
   private static final int FILE_COUNT = TestSize.select(20_000, 20_000_000);
   private static final int PAGE_SIZE = TestSize.select(100, 1_000);
 
@@ -40,10 +45,20 @@ class HugeDirectoryIT extends NamespaceFixture {
         FreshCluster.start(
             "huge-directory",
             new ClusterOptions()
-                .setInstanceCount(2)
+                .setInstanceCount(INSTANCE_COUNT)
                 .set(Setting.INSTANCE_LIFETIME, "1d")
                 .set(Setting.CACHE_MEBIBYTES, TestSize.select(1, 16))
                 .set(Setting.INSTANCE_JVM_OPTIONS, "-Xmx160m"));
+    // On busy cores, a starting instance can lapse twice. It is then replaced after its probation.
+    await().atMost(Duration.ofMinutes(2)).pollDelay(Duration.ZERO).until(this::isFleetStable);
+  }
+
+  private boolean isFleetStable() throws IOException {
+    String status = Cli.runInProcess(cluster, "status", "--json").output();
+    List<String> states =
+        new ObjectMapper().readTree(status).path("instances").findValuesAsText("state");
+    return states.equals(Collections.nCopies(INSTANCE_COUNT, "ACTIVE"))
+        && cluster.findNamenodes().size() == INSTANCE_COUNT;
   }
 
   @Override
