@@ -9,6 +9,7 @@ import io.spatefs.protocol.runtime.EventLoop;
 import io.spatefs.protocol.transport.NettyRuntime;
 import io.spatefs.store.disk.DataDirectory;
 import io.spatefs.store.disk.DiskMonitor;
+import io.spatefs.store.disk.RocksLibrary;
 import io.spatefs.store.disk.RocksOptions;
 import io.spatefs.store.postgres.PostgresStoreNode;
 import io.spatefs.store.raft.HeartbeatSender;
@@ -148,13 +149,13 @@ public final class StoreNode implements AutoCloseable {
   }
 
   /** By default every killed process would leave a copy in the temporary directory. */
-  private static void loadNativeLibrary(Path root) throws IOException {
+  private static void loadNativeLibrary(Path root) {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(root.toString());
     } catch (IOException | RuntimeException | UnsatisfiedLinkError _) {
       // The disk is full, or is mounted with noexec.
       var _ = root.resolve(Environment.getJniLibraryFileName("rocksdb")).toFile().delete();
-      NativeLibraryLoader.getInstance().loadLibrary(null);
+      RocksLibrary.loadLibrary();
     }
   }
 

@@ -106,6 +106,7 @@ class StoreNodeTest {
         0, List.of("-Xmx512m", "-Djava.io.tmpdir=" + cluster.getConfigFile().getParent()));
     assertThat(cluster.waitUntil(status -> !status.nodes().isEmpty()).nodes())
         .containsOnlyKeys(cluster.getAddress(0));
+    assertThat(cluster.getConfigFile().getParent()).isDirectoryNotContaining("glob:**rocksdb*");
   }
 
   @Test

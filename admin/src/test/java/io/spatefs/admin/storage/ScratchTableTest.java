@@ -2,6 +2,8 @@ package io.spatefs.admin.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,16 +25,33 @@ class ScratchTableTest {
 
   @Test
   void killedProcessLeavesNoNativeLibrary(@TempDir Path directory) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djava.io.tmpdir=" + directory,
-                "-cp",
-                System.getProperty("java.class.path"),
-                KilledCommand.class.getName())
-            .start();
-    assertThat(process.waitFor()).isZero();
+    runKilledCommand(directory, "");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void loadsTheNativeLibraryFromTheConfiguredDirectory(
+      @TempDir Path directory, @TempDir Path libraryDirectory) throws Exception {
+    assertThat(runKilledCommand(directory, libraryDirectory.toString()))
+        .contains(libraryDirectory.toRealPath() + "/");
+    assertThat(libraryDirectory).isEmptyDirectory();
+  }
+
+  /** Returns the memory mappings of the process. */
+  private static String runKilledCommand(Path temporaryDirectory, String libraryDirectory)
+      throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djava.io.tmpdir=" + temporaryDirectory,
+            "-cp",
+            System.getProperty("java.class.path"),
+            KilledCommand.class.getName());
+    builder.environment().put("ROCKSDB_SHAREDLIB_DIR", libraryDirectory);
+    Process process = builder.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
   }
 
   static final class KilledCommand {
@@ -40,6 +59,7 @@ class ScratchTableTest {
 
     public static void main(String[] arguments) throws Exception {
       new ScratchTable().close();
+      System.out.println(Files.readString(Path.of("/proc/self/maps")));
       Runtime.getRuntime().halt(0);
     }
   }

@@ -13,8 +13,13 @@ public final class RocksLibrary {
   private RocksLibrary() {}
 
   public static void loadLibrary() {
+    // RocksDB's own variable, for a temporary directory that is mounted with noexec.
+    String parent = System.getenv("ROCKSDB_SHAREDLIB_DIR");
+    if (parent == null || parent.isEmpty()) {
+      parent = System.getProperty("java.io.tmpdir");
+    }
     try {
-      Path directory = Files.createTempDirectory("spate-rocksdb-");
+      Path directory = Files.createTempDirectory(Path.of(parent), "spate-rocksdb-");
       try {
         NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
       } finally {
