@@ -130,7 +130,8 @@ final class CollectorCommand implements Callable<Integer> {
           deletedCount += collector.collectPartition(partition);
         } catch (ForeignDirectoryException e) {
           throw e;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
+          // A directory stream reports an I/O error as an unchecked exception.
           LOGGER.warn("partition {} is left for the next pass: {}", partition, e.toString());
           afterOutage |= e instanceof RetryableException || e instanceof OutcomeUnknownException;
           Thread.sleep(FAILURE_DELAY);
