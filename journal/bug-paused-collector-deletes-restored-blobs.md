@@ -5,7 +5,7 @@ deleted about 100 live blobs.
 
 **Cause.** It checked the directory's cluster once per page of garbage, and held nothing while it deleted.
 
-**Fix.** It holds `deletion.lock` shared from that check to the page's end. A restore replaces the directory's id, and then refuses to go on if the
+**Fix.** It holds [a byte of `collection.lock`](bug-collector-stops-without-free-inodes.md) shared from that check to the page's end. A restore replaces the directory's id, and then refuses to go on if the
 lock is held.
 
 **Test.** `BackupRetentionTest.restoreRevivesNoBlobWhileACollectorIsDeleting` failed before the fix, and passes with it.

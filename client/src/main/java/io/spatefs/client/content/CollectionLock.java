@@ -26,14 +26,17 @@ import org.jspecify.annotations.Nullable;
  * The kernel keeps the lock of a paused process and frees that of a dead one, so no clock matters.
  *
  * <p>The first byte stands for all files, and each later one for a file id. Once the reader knows
- * the ids of its cut, it locks their bytes and then releases the first.
+ * the ids of its cut, it locks their bytes and then releases the first. A byte above all of them is
+ * a collector's lock against a restore: a full disk may have no inode for a second file.
  */
 public final class CollectionLock implements Closeable {
   private static final String FILE_NAME = "collection.lock";
-  private static final String DELETION_FILE_NAME = "deletion.lock";
 
   /** The bytes of one partition. The last stands for all higher id counts too. */
   private static final long PARTITION_BYTES = 1L << 46;
+
+  private static final long DELETION_POSITION =
+      1 + Partitioning.MAX_PARTITION_COUNT * PARTITION_BYTES;
 
   /**
    * Closing any descriptor of a file releases all of a process's locks on it, so they share one.
@@ -41,7 +44,20 @@ public final class CollectionLock implements Closeable {
   private static final Map<Path, LockFile> OPEN_FILES = new HashMap<>();
 
   private final LockFile file;
-  private boolean limited;
+
+  /** Null once it is released. */
+  private @Nullable SharedByte heldByte;
+
+  /** A byte that is locked while it has a holder in this process. */
+  private static final class SharedByte {
+    final long position;
+    @Nullable FileLock lock;
+    int holderCount;
+
+    SharedByte(long position) {
+      this.position = position;
+    }
+  }
 
   /** The locks of this process on one file. Guarded by {@link #OPEN_FILES}. */
   private static final class LockFile {
@@ -51,10 +67,10 @@ public final class CollectionLock implements Closeable {
     /** By partition: the position after its locked bytes. */
     final Map<Integer, Long> endPositions = new HashMap<>();
 
-    @Nullable FileLock firstByteLock;
+    final SharedByte firstByte = new SharedByte(0);
+    final SharedByte deletionByte = new SharedByte(DELETION_POSITION);
     @Nullable FileChannel testChannel;
     int holderCount;
-    int unlimitedHolderCount;
 
     LockFile(Path path) throws IOException {
       this.path = path;
@@ -69,18 +85,24 @@ public final class CollectionLock implements Closeable {
       return testChannel;
     }
 
-    boolean isIdLocked(long position) {
-      return position > 0
-          && position < endPositions.getOrDefault((int) ((position - 1) / PARTITION_BYTES), 0L);
+    boolean isLocked(long position) {
+      if (position == DELETION_POSITION) {
+        return deletionByte.holderCount > 0;
+      }
+      return firstByte.holderCount > 0
+          || (position > 0
+              && position
+                  < endPositions.getOrDefault((int) ((position - 1) / PARTITION_BYTES), 0L));
     }
   }
 
-  private CollectionLock(LockFile file) throws IOException {
+  private CollectionLock(LockFile file, SharedByte sharedByte) throws IOException {
     this.file = file;
+    heldByte = sharedByte;
     file.holderCount++;
-    if (file.unlimitedHolderCount++ == 0) {
+    if (sharedByte.holderCount++ == 0) {
       try {
-        file.firstByteLock = file.channel.lock(0, 1, true);
+        sharedByte.lock = file.channel.lock(sharedByte.position, 1, true);
       } catch (IOException e) {
         close();
         throw new IOException("cannot lock " + file.path + ": " + e.getMessage(), e);
@@ -90,16 +112,16 @@ public final class CollectionLock implements Closeable {
 
   /** Needs read access to the lock file, which is private at first. Close the result once. */
   public static CollectionLock acquireShared(Path contentDirectory) throws IOException {
-    return lockFile(contentDirectory, FILE_NAME);
+    return lockFile(contentDirectory, /* forDeletion= */ false);
   }
 
   /** A collector holds this from its check of the directory's cluster to its last deletion. */
   public static CollectionLock acquireForDeletion(Path contentDirectory) throws IOException {
-    return lockFile(contentDirectory, DELETION_FILE_NAME);
+    return lockFile(contentDirectory, /* forDeletion= */ true);
   }
 
   public static boolean isDeleting(Path contentDirectory) throws IOException {
-    return isFirstByteLocked(contentDirectory, DELETION_FILE_NAME);
+    return isByteLocked(contentDirectory, DELETION_POSITION);
   }
 
   /**
@@ -122,17 +144,16 @@ public final class CollectionLock implements Closeable {
           file.endPositions.put(partition, end);
         }
       }
-      releaseFirstByte();
+      releaseByte();
     }
   }
 
-  private void releaseFirstByte() throws IOException {
-    if (!limited) {
-      limited = true;
-      if (--file.unlimitedHolderCount == 0 && file.firstByteLock != null) {
-        file.firstByteLock.release();
-        file.firstByteLock = null;
-      }
+  private void releaseByte() throws IOException {
+    SharedByte released = heldByte;
+    heldByte = null;
+    if (released != null && --released.holderCount == 0 && released.lock != null) {
+      released.lock.release();
+      released.lock = null;
     }
   }
 
@@ -146,17 +167,17 @@ public final class CollectionLock implements Closeable {
         Long.divideUnsigned(fileId, Partitioning.MAX_PARTITION_COUNT));
   }
 
-  private static CollectionLock lockFile(Path contentDirectory, String fileName)
+  private static CollectionLock lockFile(Path contentDirectory, boolean forDeletion)
       throws IOException {
     synchronized (OPEN_FILES) {
       try {
-        Path path = prepareFile(contentDirectory, fileName);
+        Path path = prepareFile(contentDirectory);
         LockFile file = OPEN_FILES.get(path);
         if (file == null) {
           file = new LockFile(path);
           OPEN_FILES.put(path, file);
         }
-        return new CollectionLock(file);
+        return new CollectionLock(file, forDeletion ? file.deletionByte : file.firstByte);
       } catch (AccessDeniedException e) {
         throw new AccessDeniedException(
             e.getFile(),
@@ -168,38 +189,37 @@ public final class CollectionLock implements Closeable {
 
   /** Returns whether any process holds the lock for all files. Needs the directory's owner. */
   public static boolean isHeld(Path contentDirectory) throws IOException {
-    return isFirstByteLocked(contentDirectory, FILE_NAME);
+    return isByteLocked(contentDirectory, 0);
   }
 
   /** Returns the {@code fileIds} that a limited lock covers. Call it after {@link #isHeld}. */
   static Set<Long> selectLockedIds(Path contentDirectory, Set<Long> fileIds) throws IOException {
-    return selectLocked(contentDirectory, FILE_NAME, fileIds, CollectionLock::getPosition);
+    return selectLocked(contentDirectory, fileIds, CollectionLock::getPosition);
   }
 
-  private static boolean isFirstByteLocked(Path contentDirectory, String fileName)
-      throws IOException {
-    return !selectLocked(contentDirectory, fileName, Set.of(0L), position -> position).isEmpty();
+  private static boolean isByteLocked(Path contentDirectory, long position) throws IOException {
+    return !selectLocked(contentDirectory, Set.of(position), item -> item).isEmpty();
   }
 
   private static Set<Long> selectLocked(
-      Path contentDirectory, String fileName, Set<Long> items, LongUnaryOperator positionFunction)
+      Path contentDirectory, Set<Long> items, LongUnaryOperator positionFunction)
       throws IOException {
     synchronized (OPEN_FILES) {
-      Path path = prepareFile(contentDirectory, fileName);
+      Path path = prepareFile(contentDirectory);
       LockFile own = OPEN_FILES.get(path);
-      if (own != null && own.unlimitedHolderCount > 0) {
-        return items;
-      }
       FileChannel channel =
           own == null ? FileChannel.open(path, StandardOpenOption.WRITE) : own.getTestChannel();
       try {
         Set<Long> locked = new HashSet<>();
-        if (own != null || !isRangeFree(channel, 0, Long.MAX_VALUE)) {
-          for (long item : items) {
-            long position = positionFunction.applyAsLong(item);
-            if ((own != null && own.isIdLocked(position)) || !isRangeFree(channel, position, 1)) {
-              locked.add(item);
-            }
+        // One test spares those of all ids. Java refuses one that overlaps a lock of this process.
+        boolean readerAbsent =
+            (own == null || (own.firstByte.holderCount == 0 && own.endPositions.isEmpty()))
+                && isRangeFree(channel, 0, DELETION_POSITION);
+        for (long item : items) {
+          long position = positionFunction.applyAsLong(item);
+          if ((!readerAbsent || position == DELETION_POSITION)
+              && ((own != null && own.isLocked(position)) || !isRangeFree(channel, position, 1))) {
+            locked.add(item);
           }
         }
         return locked;
@@ -220,11 +240,7 @@ public final class CollectionLock implements Closeable {
 
   /** Other users cannot open the file, because a lock of theirs would stop all reclamation. */
   static Path prepareFile(Path contentDirectory) throws IOException {
-    return prepareFile(contentDirectory, FILE_NAME);
-  }
-
-  private static Path prepareFile(Path contentDirectory, String fileName) throws IOException {
-    Path file = contentDirectory.toRealPath().resolve(fileName);
+    Path file = contentDirectory.toRealPath().resolve(FILE_NAME);
     if (!Files.exists(file)) {
       FileChannel.open(
               file,
@@ -241,7 +257,7 @@ public final class CollectionLock implements Closeable {
   public void close() throws IOException {
     synchronized (OPEN_FILES) {
       if (--file.holderCount > 0) {
-        releaseFirstByte();
+        releaseByte();
         return;
       }
       OPEN_FILES.remove(file.path);
