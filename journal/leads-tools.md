@@ -29,3 +29,5 @@
 - **Killed commands left RocksDB's library in `TMPDIR`.** Real. The copy is now deleted once it is loaded; `ScratchTableTest.killedProcessLeavesNoNativeLibrary` failed first.
 - **A review of the changes since 453971e3** found no further loss, by reading only.
 - **Imports under a full disk and killed store nodes, and an interrupted `--abandon`.** One run on a real cluster ended with equal trees and a clean fsck. Most of its kills preceded the first blob.
+- **Tests of the known backlogs.** A paused backup or fsck, which take the same lock, and foreign pins have expected failures in `ContentReclamationIT`. Reclamation has a fixed rate, so it now has one too:
+  in `ReclamationScenarioTest.backlogStopsGrowingWhileTreesAreCreatedAndDeleted`, 19 and then 37 trees were pending. The collector has no rate limit. It falls behind only if the disk deletes more slowly than clients do, which no deterministic test shows.

@@ -13,6 +13,7 @@ import io.spatefs.protocol.wire.Status;
 import io.spatefs.simulation.check.StoredNamespace;
 import io.spatefs.simulation.cluster.ClusterOptions;
 import io.spatefs.simulation.runtime.Scheduler;
+import io.spatefs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +83,33 @@ class ReclamationScenarioTest {
     runSuccessfully(scenario.first, Requests.delete(later, true));
     assertThat(readNamespace(scenario).getPendingRecords()).hasSizeGreaterThan(1_000);
     awaitReclamation(scenario);
+  }
+
+  @Test
+  @ExpectedFailure("reclamation has a fixed rate, and its backlog slows no client")
+  void backlogStopsGrowingWhileTreesAreCreatedAndDeleted() {
+    Scenario scenario =
+        new Scenario(ClusterOptions.createDefault(1, 1).withSetting(Setting.SPLIT_RATE, 0));
+    createAndDeleteTrees(scenario);
+    int earlierCount = readNamespace(scenario).getPendingRecords().size();
+
+    createAndDeleteTrees(scenario);
+
+    assertThat(readNamespace(scenario).getPendingRecords().size())
+        .isLessThanOrEqualTo(earlierCount + 2);
+  }
+
+  private static void createAndDeleteTrees(Scenario scenario) {
+    for (int round = 0; round < 20; round++) {
+      scenario.makeDirectory(TOP);
+      assertThat(
+              scenario.runConcurrently(
+                  IntStream.range(0, 1_000)
+                      .mapToObj(index -> createFile(TOP.resolve("f" + index)))
+                      .toList()))
+          .containsOnly(Status.OK);
+      runSuccessfully(scenario.first, Requests.delete(TOP, true));
+    }
   }
 
   private static List<SpatePath> makeSubdirectories(Scenario scenario, int count) {
