@@ -76,6 +76,34 @@ class PostgresSetupTest {
     }
   }
 
+  /** The sessions of a copy differ from this machine's only in the second key of their lock. */
+  @Test
+  void startIsRefusedWhileACopyOnAnotherMachineRuns() throws Exception {
+    String url = createDatabase("copied");
+    try (TestCluster cluster = createCluster("cluster", url);
+        var connection = DriverManager.getConnection(url);
+        var statement = connection.createStatement()) {
+      cluster.startInProcess(0);
+      cluster.getStore().claim(0, 0, 1);
+      var lock =
+          statement.executeQuery(
+              "SELECT classid, objid FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE objsubid = 2 AND datname = 'copied' AND application_name = 'spate'");
+      assertThat(lock.next()).isTrue();
+      String ownKeys = "(%s, %s)".formatted(lock.getInt(1), lock.getInt(2));
+      String remoteKeys = "(%s, %s)".formatted(lock.getInt(1), lock.getInt(2) ^ 1);
+      cluster.stopNodes(0);
+
+      statement.execute("SELECT pg_advisory_lock_shared" + remoteKeys);
+      assertThatThrownBy(() -> cluster.startInProcess(0)).hasMessageContaining("another machine");
+
+      statement.execute("SELECT pg_advisory_unlock_shared" + remoteKeys);
+      // A stale session of this machine blocks no restart.
+      statement.execute("SELECT pg_advisory_lock_shared" + ownKeys);
+      cluster.startInProcess(0);
+      assertThat(cluster.getStore().readState(0).getEpoch()).isOne();
+    }
+  }
+
   /** Leaves the schemas, and the data directory of node 0, as format 3 had them after a claim. */
   private static void createFormat3(TestCluster cluster, String url) throws IOException {
     cluster.startInProcess(0);
@@ -120,6 +148,21 @@ class PostgresSetupTest {
       createFormat3(owner, url);
       assertStartRefused(intruder, url, "has never served it");
       owner.startInProcess(0, 1);
+      assertThat(owner.getStore().readState(0).getEpoch()).isOne();
+    }
+  }
+
+  @Test
+  void nodeOfAnotherStoreDoesNotUpgradeTheSchemasOfAnEarlierVersion() throws IOException {
+    String url = createDatabase("production");
+    try (TestCluster owner = createCluster("owner", url);
+        TestCluster intruder = createCluster("intruder", url)) {
+      createFormat3(owner, url);
+      Settings staging =
+          intruder.getSettings().with(Setting.POSTGRES_URLS, createDatabase("staging"));
+      StoreNode.start(staging, intruder.getAddress(0), intruder.getDataDirectory(0)).close();
+      assertStartRefused(intruder, url, "has never served it");
+      owner.startInProcess(0);
       assertThat(owner.getStore().readState(0).getEpoch()).isOne();
     }
   }

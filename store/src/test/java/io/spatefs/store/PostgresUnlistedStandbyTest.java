@@ -7,8 +7,11 @@ import static io.spatefs.store.TestPostgres.SECOND_STANDBY;
 import static io.spatefs.store.TestPostgres.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spatefs.protocol.config.Setting;
+import io.spatefs.protocol.config.Settings;
 import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -120,6 +123,51 @@ class PostgresUnlistedStandbyTest extends PostgresFixture {
     try (TestCluster cluster = startCluster(postgres.getUrl(PRIMARY))) {
       claimAndPromote(cluster);
       assertCommitRefused(cluster, "commits are refused");
+    }
+  }
+
+  /** Starts node 1 with the source of a cascaded standby in its URL, which node 0 lacks. */
+  private StoreNode startNodeWithLongerUrl(TestCluster cluster) {
+    Settings changed =
+        cluster.getSettings().with(Setting.POSTGRES_URLS, postgres.getUrl(PRIMARY, STANDBY));
+    return StoreNode.start(changed, cluster.getAddress(1), directory.resolve("changed"));
+  }
+
+  private void waitUntilCascadeIsRecorded() {
+    TestCluster.pollUntil(
+        "the cascaded standby is recorded",
+        () -> postgres.executeSql("SELECT FROM spate_shard_0.standbys WHERE name = 'server2'"));
+  }
+
+  @Test
+  void nodeCommitsOnlyOnceItsUrlHasTheSourceOfARecordedStandby() throws IOException {
+    createAsynchronousStandby(STANDBY);
+    try (TestCluster cluster = startCluster(postgres.getUrl(PRIMARY))) {
+      cluster.getStore().claim(0, 0, 1);
+      try (StoreNode _ = startNodeWithLongerUrl(cluster)) {
+        waitUntilCascadeIsRecorded();
+      }
+      var commit = cluster.getStore().submitCommit(createCommit(0, 1, 1));
+      PostgresFaultTest.assertRefused(cluster, commit, "the same store.postgres.urls");
+      cluster.stopNodes(0);
+      try (StoreNode _ = startNodeWithLongerUrl(cluster)) {
+        assertThat(commit.join()).isEqualTo(DURABLE);
+      }
+    }
+  }
+
+  /** Node 1 commits if one of its polls of node 0 times out. */
+  @Test
+  @ExpectedFailure(value = "a node that cannot see a recorded standby keeps leading", racy = true)
+  void commitsContinueWhileTheUrlGainsTheSourceOfACascadedStandby() throws IOException {
+    createAsynchronousStandby(STANDBY);
+    try (TestCluster cluster = startCluster(postgres.getUrl(PRIMARY))) {
+      cluster.getStore().claim(0, 0, 1);
+      try (StoreNode _ = startNodeWithLongerUrl(cluster)) {
+        waitUntilCascadeIsRecorded();
+        assertThat(cluster.getStore().submitCommit(createCommit(0, 1, 1)))
+            .succeedsWithin(Duration.ofSeconds(3));
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The connections to one PostgreSQL primary. Thread-safe. */
@@ -32,6 +33,7 @@ final class PostgresServer implements AutoCloseable {
       Settings settings,
       String url,
       String applicationName,
+      @Nullable String sessionInitSql,
       int poolSize,
       Path timelineFile,
       int firstShard)
@@ -52,6 +54,7 @@ final class PostgresServer implements AutoCloseable {
             return selectPrimary().openConnection();
           }
         });
+    config.setConnectionInitSql(sessionInitSql);
     config.setMaximumPoolSize(poolSize);
     config.setMinimumIdle(1);
     config.setInitializationFailTimeout(-1);

@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A running store node that keeps its shards in PostgreSQL, and has no data of its own. */
 public final class PostgresStoreNode {
@@ -64,7 +65,7 @@ public final class PostgresStoreNode {
           "store address is " + address + "; expected one of store.addresses");
     }
     ShardLayout layout = ShardLayout.fromSettings(settings);
-    List<ShardSchema> schemas = openSchemas(settings, layout, dataDirectory);
+    List<ShardSchema> schemas = openSchemas(settings, layout, address, dataDirectory);
     NettyRuntime runtime = NettyRuntime.createServer(settings);
     resources.register(runtime::close);
     List<PostgresShard> shards =
@@ -77,7 +78,8 @@ public final class PostgresStoreNode {
     shards.forEach(shard -> scheduleRepeating(shard::probeServer));
   }
 
-  private List<ShardSchema> openSchemas(Settings settings, ShardLayout layout, Path dataDirectory)
+  private List<ShardSchema> openSchemas(
+      Settings settings, ShardLayout layout, String address, Path dataDirectory)
       throws IOException, SQLException {
     Path marker = dataDirectory.resolve(MARKER_NAME);
     DurableFiles.createDirectory(dataDirectory);
@@ -93,6 +95,8 @@ public final class PostgresStoreNode {
       }
     }
     String knownId = Files.notExists(marker) ? null : Files.readString(marker).strip();
+    LoopbackGuard guard = LoopbackGuard.createGuard(address);
+    String sessionInitSql = guard == null ? null : guard.formatLockSql();
     try (Closer startResources = Closer.create()) {
       List<ShardSchema> schemas =
           connectSchemas(
@@ -100,13 +104,22 @@ public final class PostgresStoreNode {
               layout,
               dataDirectory,
               PostgresServer.STARTING_APPLICATION_NAME,
+              sessionInitSql,
               startResources);
+      if (guard != null) {
+        guard.requireNoRemoteSession(schemas.getFirst());
+      }
       String storeId = ShardSchema.openSchemas(schemas, knownId);
       SchemaOwner.fromSettings(settings).claimSchema(schemas.getFirst(), storeId.equals(knownId));
       DurableFiles.replaceFile(marker, storeId.getBytes(StandardCharsets.UTF_8));
     }
     return connectSchemas(
-        settings, layout, dataDirectory, PostgresServer.SERVING_APPLICATION_NAME, resources);
+        settings,
+        layout,
+        dataDirectory,
+        PostgresServer.SERVING_APPLICATION_NAME,
+        sessionInitSql,
+        resources);
   }
 
   private static List<ShardSchema> connectSchemas(
@@ -114,6 +127,7 @@ public final class PostgresStoreNode {
       ShardLayout layout,
       Path dataDirectory,
       String applicationName,
+      @Nullable String sessionInitSql,
       Closer resources)
       throws IOException, SQLException {
     List<String> urls = List.of(settings.getString(Setting.POSTGRES_URLS).split("\\s+"));
@@ -126,6 +140,7 @@ public final class PostgresStoreNode {
               settings,
               url,
               applicationName,
+              sessionInitSql,
               poolSize,
               dataDirectory.resolve(FILE_PREFIX + "timeline-" + servers.size()),
               servers.size());

@@ -58,11 +58,12 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
       schema.createTables(used);
     }
     String storeId = Strings.nullToEmpty(knownId);
+    boolean servedEarlierFormat = knownId != null && knownId.isEmpty();
     for (ShardSchema schema : schemas) {
       String actualId =
           schema.upgradeFormat(
               storeId.isEmpty() ? UUID.randomUUID() : UUID.fromString(storeId),
-              used && knownId == null);
+              used && !servedEarlierFormat);
       if (!storeId.isEmpty() && !storeId.equals(actualId)) {
         throw new StoreException(
             schema.qualifySql(
@@ -126,7 +127,7 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     if (usedByOthers) {
       throw new StoreException(
           qualifySql(
-              "schema $shard belongs to a cluster of an earlier version, and this node has never served it; check store.postgres.urls, or first start a node of that cluster or, if their data directories are lost, create the empty file %s in this one's"
+              "schema $shard belongs to a cluster of an earlier version, and this node has never served it; check store.postgres.urls, or first start a node of that cluster or, if their data directories are lost or the database is restored, make %s an empty file in this one's"
                   .formatted(PostgresStoreNode.MARKER_NAME)));
     }
   }

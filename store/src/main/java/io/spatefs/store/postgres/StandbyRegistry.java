@@ -106,7 +106,7 @@ record StandbyRegistry(String tableName, Set<String> ignoredNames) {
     while (standbys.values().stream().anyMatch(Counts::isLagging)) {
       if (!DurabilityCheck.sleepBeforePoll(startNanos)) {
         throw new DurabilityCheck.NotDurableException(
-            "the PostgreSQL standbys %s have not flushed the last commit, and may have been promoted; bring them back, %s"
+            "the PostgreSQL standbys %s have not flushed the last commit, and may have been promoted; bring them back, give all store nodes the same store.postgres.urls, %s"
                 .formatted(
                     Maps.filterValues(standbys, Counts::isLagging).keySet(), describeRemoval()));
       }
