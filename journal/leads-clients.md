@@ -3,7 +3,7 @@
 | Lead | Result |
 |---|---|
 | JDK-8385993 in users' JVMs | Not reproduced: ten JVMs of 25.0.3 without the flag each checked 200,000 small reads across holes, with heap and direct buffers. The flag is not manageable at run time, so a library cannot set it. docs/client.md names it. Six more JVMs, four of them with other compiler modes or C2's stress options, each checked 1.2 million reads whose paths changed after compilation: no failure. The buffer that was once null was a slice made by `OpenFile.read`, which now passes the caller's buffer instead. No test can show that this helps, and the optimization applies to any merge of allocations, in Netty and Protocol Buffers too, so the flag stays; see [the attempts](bug-jdk-miscompiles-client-read.md). |
-| `OPEN` sends 200 before it reads, and urllib3 1.x accepts a short body | Real: from 453971e3, urllib3 1.26.12 streamed 1 MiB of a damaged file of 3 MiB with no error. It now raises one. The first 128 KiB are read before the headers, and a longer body is chunked, which costs it its `Content-Length`. `GatewayIT.sendsLongDownloadInChunks` checks only the framing. |
+| `OPEN` sends 200 before it reads, and urllib3 1.x accepts a short body | Real: from 453971e3, urllib3 1.26.12 streamed 1 MiB of a damaged file of 3 MiB with no error. It now raises one. The first 128 KiB are read before the headers, and a longer body is chunked, [but only for such clients](bug-webhdfs-download-is-silently-short-after-gateway-stop.md). |
 | A full disk gives 500 | It does. The manual now lists that status. |
 | `PIN_FILES` checks no permission and has no bound | Read, not run. A pin returns nothing and only delays collection, so it causes no loss or wrong answer. A user can still hold space and grow the collector's heap while renewing. |
 | A user can publish a blob that does not exist | Not changed. It needs write permission, with which the bytes can be destroyed anyway, and the read error and fsck's report are true. |

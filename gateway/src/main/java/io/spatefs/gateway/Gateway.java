@@ -104,15 +104,14 @@ public final class Gateway implements AutoCloseable {
     // Some operations call no server, and under a key a refused token is an unknown outcome.
     client.verifyToken();
     FileContents contents = client.getContents();
-    if (key != null) {
-      key.requireNotInFuture(contents.getClient());
-      // An append removes nothing. DistCp's would extend a file outside its operand, but has no
-      // key.
-      if (request.getOperation().equals("POST APPEND")) {
-        contents = contents.withSymlinksFollowed();
-      }
+    // An append removes nothing. DistCp's would extend a file outside its operand, but has no key.
+    if (key != null && request.getOperation().equals("POST APPEND")) {
+      contents = contents.withSymlinksFollowed();
     }
     try {
+      if (key != null) {
+        key.requireNotInFuture(contents.getClient());
+      }
       new WebHdfsCall(
               request,
               response,

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.ProtocolException;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,13 @@ final class WebHdfsResponse {
       JsonMapper.builder()
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET, StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .build();
+
+  /**
+   * urllib and urllib3 1.x accept a body that is shorter than its Content-Length, but not a missing
+   * chunk. These clients do not use HTTP/2.
+   */
+  private static final Pattern LENGTH_IGNORING_USER_AGENT =
+      Pattern.compile("(?i)python-(requests|urllib)");
 
   private static final long CHUNKED = 0;
   private static final long NO_BODY = -1;
@@ -66,10 +74,17 @@ final class WebHdfsResponse {
   }
 
   OutputStream startDownload(long length, boolean mayFail) throws IOException {
-    // urllib3 1.x accepts a body that is shorter than its Content-Length, but not a missing chunk.
-    long framing = mayFail && exchange.getProtocol().equals("HTTP/1.1") ? CHUNKED : length;
+    // Only a length protects an HTTP/2 client of a proxy that completes a truncated chunked body.
+    long framing = mayFail && needsChunks() ? CHUNKED : length;
     return startBody(
         HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : framing);
+  }
+
+  private boolean needsChunks() {
+    String userAgent = exchange.getRequestHeaders().getFirst("User-Agent");
+    return exchange.getProtocol().equals("HTTP/1.1")
+        && userAgent != null
+        && LENGTH_IGNORING_USER_AGENT.matcher(userAgent).find();
   }
 
   /** If the body has started, throws so that the connection ends without completing it. */

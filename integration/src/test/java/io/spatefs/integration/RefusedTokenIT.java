@@ -14,8 +14,13 @@ import io.spatefs.protocol.config.Settings;
 import io.spatefs.protocol.security.Token;
 import io.spatefs.protocol.wire.EntryType;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -26,8 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A call of several requests, of which one meets a refused token and the next a new token. The call
- * may fail, but must not take the refusal for a fact about an entry.
+ * A call of several requests, of which one meets a refused token. The call may fail, but must not
+ * take the refusal for a fact about an entry.
  */
 class RefusedTokenIT {
   private Path tokenFile;
@@ -135,6 +140,37 @@ class RefusedTokenIT {
           runForcedPut(file);
           assertThat(alice.stat(file).getMode()).isEqualTo(0440);
         });
+  }
+
+  /** A client renews its token after 401, and gives up after 403. */
+  @Test
+  void keyedWebHdfsRequestNeverReportsAnExpiryAsADeniedEntry() throws IOException {
+    proxy.makeRefusalsPersistent();
+    Process gateway =
+        Cli.buildCommand(
+                SharedCluster.get(),
+                "gateway",
+                "--listen=127.0.0.1:0",
+                "--set=client.mode=light",
+                "--set=coordinator.addresses=" + proxy.getAddress())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      String rootUrl = gateway.inputReader().readLine().substring("serving ".length());
+      refuseEachRequest(
+          root -> {
+            HttpRequest request =
+                HttpRequest.newBuilder(URI.create(rootUrl + root + "/directory?op=MKDIRS"))
+                    .header("Authorization", "Bearer " + Token.read(tokenFile).encode())
+                    .header("Idempotency-Key", Instant.now().getEpochSecond() + "-nonce")
+                    .PUT(HttpRequest.BodyPublishers.noBody())
+                    .build();
+            assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .isIn(proxy.hasRefused() ? List.of(401, 504) : List.of(200));
+          });
+    } finally {
+      gateway.destroyForcibly();
+    }
   }
 
   /** Runs {@code check} in a new directory for each request of its call, and once without fault. */

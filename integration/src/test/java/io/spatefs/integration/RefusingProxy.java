@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The coordinator and only namenode of light clients. It forwards their requests under one token,
- * and fails a chosen one as if that token had been refused and then replaced at once.
+ * and fails a chosen one as if that token had been refused and, by default, replaced at once.
  */
 final class RefusingProxy implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -27,6 +27,7 @@ final class RefusingProxy implements AutoCloseable {
   private final NettyRuntime runtime;
   private final RpcClient rpc;
   private final AtomicInteger requestsUntilRefusal = new AtomicInteger();
+  private volatile boolean persistent;
   private String namenodeAddress = "";
 
   RefusingProxy(Settings settings, Token token) throws IOException {
@@ -45,6 +46,11 @@ final class RefusingProxy implements AutoCloseable {
     requestsUntilRefusal.set(forwardedCount + 1);
   }
 
+  /** Makes each refusal last until the next {@link #scheduleRefusal}, as an expiry does. */
+  void makeRefusalsPersistent() {
+    persistent = true;
+  }
+
   /** Returns whether the scheduled refusal has happened. */
   boolean hasRefused() {
     return requestsUntilRefusal.get() <= 0;
@@ -54,7 +60,8 @@ final class RefusingProxy implements AutoCloseable {
     // A retry is never refused, because its first attempt may have taken effect.
     boolean firstAttempt =
         request.hasClientRequest() && request.getClientRequest().getAttempt() <= 1;
-    if (firstAttempt && requestsUntilRefusal.decrementAndGet() == 0) {
+    if (firstAttempt
+        && (requestsUntilRefusal.decrementAndGet() == 0 || (persistent && hasRefused()))) {
       // After refused handshakes, the client core ends a call with this reply: it has no timestamp.
       ClientReply.Builder refusal =
           ClientReply.newBuilder().setStatus(Status.PERMISSION_DENIED).setMessage("token refused");

@@ -23,6 +23,7 @@ import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.PageReference;
 import io.spatefs.protocol.wire.ReadExtentPageRequest;
 import io.spatefs.protocol.wire.Status;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -326,5 +327,43 @@ class ContentIntegrityIT extends ContentsFixture {
       request.getSetAttributesBuilder().setAdopted(content).setSize(Files.size(source));
     }
     return request;
+  }
+
+  @Test
+  void urllibReportsDownloadThatFailsMidway() throws IOException {
+    assertThat(downloadDamagedFileWithUrllib("HTTP/1.1")).isEqualTo("incomplete\n");
+  }
+
+  /** By default, nginx forwards requests as HTTP/1.0. */
+  @Test
+  @ExpectedFailure("HTTP/1.0 has no chunks, and urllib accepts a body shorter than its length")
+  void urllibReportsDownloadThatFailsMidwayOverHttp10() throws IOException {
+    assertThat(downloadDamagedFileWithUrllib("HTTP/1.0")).isEqualTo("incomplete\n");
+  }
+
+  private String downloadDamagedFileWithUrllib(String protocol) throws IOException {
+    alice.writeFile(path, createBytes(4 << 20));
+    try {
+      Path blob = findBlobs(alice.client.stat(path).getId()).get(0);
+      byte[] bytes = Files.readAllBytes(blob);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(blob, bytes);
+      String script =
+          """
+          import http.client, sys, urllib.request
+          http.client.HTTPConnection._http_vsn_str = sys.argv[2]
+          response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(sys.argv[1])
+          try:
+              while response.read(65536):
+                  pass
+          except http.client.IncompleteRead:
+              print("incomplete")
+          """;
+      String url =
+          cluster.getGatewayUrl(0) + path + "?op=OPEN&delegation=" + cluster.getToken("alice");
+      return TestCluster.runCommand("python3", "-c", script, url, protocol);
+    } finally {
+      alice.client.delete(path);
+    }
   }
 }

@@ -372,12 +372,24 @@ class GatewayIT {
         cluster.getOperatorConfig(), "import", "--tree=" + sources, directory + "/imported");
   }
 
-  /** Some clients accept a body that is shorter than its {@code Content-Length}. */
-  @Test
-  void sendsLongDownloadInChunks() throws IOException {
-    sendWithKey(first, "POST", "APPEND", "b".repeat(200_000));
-    assertThat(sendRawRequest("GET", "OPEN", "\r\n").substring(0, 300))
+  /** HAProxy 2.6 gives an HTTP/2 client a truncated chunked body as a complete one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Accept: */*", "User-Agent: curl/8.5.0", "User-Agent: python-httpx/0.28"})
+  void sendsLengthOfLongDownload(String header) throws IOException {
+    assertThat(fetchLongDownloadHeaders(header)).containsIgnoringCase("Content-Length: 200001");
+  }
+
+  /** These clients can accept a body that is shorter than its {@code Content-Length}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"python-requests/2.28.1", "python-urllib3/1.26.12", "Python-urllib/3.11"})
+  void sendsLongDownloadInChunks(String userAgent) throws IOException {
+    assertThat(fetchLongDownloadHeaders("User-Agent: " + userAgent))
         .containsIgnoringCase("Transfer-Encoding: chunked");
+  }
+
+  private String fetchLongDownloadHeaders(String header) throws IOException {
+    sendWithKey(first, "POST", "APPEND", "b".repeat(200_000));
+    return sendRawRequest("GET", "OPEN", header + "\r\n\r\n").substring(0, 300);
   }
 
   private void interruptUpload(String method, String operation, String header) throws IOException {

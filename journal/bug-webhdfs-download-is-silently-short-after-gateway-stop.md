@@ -1,0 +1,21 @@
+# Behind HAProxy, a download that was cut off succeeded over HTTP/2
+
+**Found by** the operator's tester, also with `webhdfs-download-is-silently-short-behind-proxy`.
+
+**Symptom.** curl downloaded a file through HAProxy 2.6 over HTTP/2. The gateway was stopped or met a damaged blob, and curl exited with 0 and a short file. 453971e3 gave an error.
+
+**Cause.** A [fix for urllib3 1.x](leads-clients.md), which ignores a `Content-Length`, had replaced the length by chunks. This HAProxy passes a truncated chunked body on as a complete HTTP/2 stream, so only the length had protected its client.
+
+**Fix.** Chunks go only to the `User-Agent` of requests, urllib3 and urllib, none of which uses HTTP/2. Every other client gets the length, as in 453971e3.
+
+| Rejected on paper | Why |
+|---|---|
+| The length for all, and a reset in place of a close (`SO_LINGER` 0) | A proxy ends its client's connection in its own way, and the JDK's server has no option for it |
+| For HTTP/1.0, no length and a reset | A relay that turns the reset into a close would hide the error from the clients that now detect it |
+| Refusing long downloads over HTTP/1.0 | Every Python client behind a default nginx would stop working |
+
+**Cost.** Python's downloads over 128 KiB have no `Content-Length`.
+
+**What remains,** as in 453971e3. urllib and urllib3 1.x accept a short body if they send another `User-Agent`, or if a proxy forwards the request as HTTP/1.0, as nginx does by default. The second script still fails for that case.
+
+**Test.** `GatewayIT.sendsLengthOfLongDownload` fails without the fix. `ContentIntegrityIT.urllibReportsDownloadThatFailsMidway` keeps the earlier fix, and its form for HTTP/1.0 is an expected failure.
