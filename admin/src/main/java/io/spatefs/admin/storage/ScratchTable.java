@@ -24,11 +24,12 @@ import org.rocksdb.WriteOptions;
 
 /** A sorted map in a temporary directory, for data that exceeds memory. Thread-safe. */
 public final class ScratchTable implements AutoCloseable {
-  static {
+  private static final String DIRECTORY_PREFIX = "spate-scratch-";
+
+  // Not static, which would turn a failure into an Error. The fields below need the library.
+  {
     RocksLibrary.loadLibrary();
   }
-
-  private static final String DIRECTORY_PREFIX = "spate-scratch-";
 
   private final BloomFilter filter = new BloomFilter();
   private final Options options =

@@ -25,7 +25,7 @@ class ScratchTableTest {
 
   @Test
   void killedProcessLeavesNoNativeLibrary(@TempDir Path directory) throws Exception {
-    runKilledCommand(directory, "");
+    assertThat(runKilledCommand(directory, "")).contains("librocksdbjni");
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -37,7 +37,14 @@ class ScratchTableTest {
     assertThat(libraryDirectory).isEmptyDirectory();
   }
 
-  /** Returns the memory mappings of the process. */
+  @Test
+  void unusableTemporaryDirectoryGivesAnExceptionThatNamesIt(@TempDir Path directory)
+      throws Exception {
+    Path missing = directory.resolve("missing");
+    assertThat(runKilledCommand(missing, "")).contains("native library from " + missing);
+  }
+
+  /** Returns the memory mappings of the process, or the message of its exception. */
   private static String runKilledCommand(Path temporaryDirectory, String libraryDirectory)
       throws Exception {
     ProcessBuilder builder =
@@ -58,8 +65,12 @@ class ScratchTableTest {
     private KilledCommand() {}
 
     public static void main(String[] arguments) throws Exception {
-      new ScratchTable().close();
-      System.out.println(Files.readString(Path.of("/proc/self/maps")));
+      try {
+        new ScratchTable().close();
+        System.out.println(Files.readString(Path.of("/proc/self/maps")));
+      } catch (IllegalStateException e) {
+        System.out.println(e.getMessage());
+      }
       Runtime.getRuntime().halt(0);
     }
   }
