@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.salvage.SalvageCommand;
 import io.spatefs.protocol.ExtentMap;
 import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.Partitioning;
@@ -24,7 +25,6 @@ import io.spatefs.protocol.wire.Table;
 import io.spatefs.store.PartitionLoader;
 import io.spatefs.store.RestoreMarker;
 import io.spatefs.store.StoreAdmin;
-import io.spatefs.store.StoreCommand;
 import io.spatefs.store.StoreCut;
 import java.io.Closeable;
 import java.io.PrintWriter;
@@ -92,8 +92,7 @@ class BackupRetentionTest {
         assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
             .hasMessageContaining("incomplete salvage");
       }
-      String config = "--config=" + directory.resolve("source/cluster.properties");
-      assertThat(new CommandLine(new StoreCommand()).execute("salvage", config, address)).isZero();
+      source.runCommand(new SalvageCommand(), address);
 
       assertThatThrownBy(() -> source.runCommand(new BackupCommand(), "--keep=1", backup))
           .hasMessageContaining("a salvage");

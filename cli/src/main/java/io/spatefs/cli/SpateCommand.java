@@ -4,6 +4,7 @@ import io.spatefs.admin.backup.BackupCommand;
 import io.spatefs.admin.backup.RestoreCommand;
 import io.spatefs.admin.fsck.FsckCommand;
 import io.spatefs.admin.importer.ImportCommand;
+import io.spatefs.admin.salvage.SalvageCommand;
 import io.spatefs.admin.time.RepairTimeCommand;
 import io.spatefs.cli.cluster.ClusterCommand;
 import io.spatefs.cli.fs.FsCommand;
@@ -124,6 +125,11 @@ public final class SpateCommand {
     }
     CommandLine commandLine = new CommandLine(new SpateCommand());
     subcommands.forEach(commandLine::addSubcommand);
+    CommandLine store = commandLine.getSubcommands().get("store");
+    if (store != null) {
+      // It repairs the namespace, whose format the store module does not know.
+      store.addSubcommand(SalvageCommand.class);
+    }
     addHelpOptions(commandLine);
     commandLine
         .getCommandSpec()

@@ -15,8 +15,6 @@ import picocli.CommandLine.Parameters;
 /** {@code spate store}: runs a store node, and administers the store. */
 @Command(name = "store", description = "Run a store node, or administer the store.")
 public final class StoreCommand {
-  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofMinutes(2);
-
   @Command(name = "run", description = "Run a store node until it is terminated.")
   void runNode(
       @Mixin ConfigOptions config,
@@ -134,33 +132,6 @@ public final class StoreCommand {
           String address) {
     try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
       admin.forceRecovery(address);
-    }
-  }
-
-  @Command(
-      name = "salvage",
-      description = {
-        "Continue the shards that have lost two disks from the one that is left.",
-        "Writes that had not reached it are lost, so stop the namenodes first and run fsck."
-      })
-  void salvageShards(
-      @Mixin ConfigOptions config,
-      @Parameters(paramLabel = "NODE", description = "HOST:PORT of the remaining node.")
-          String address) {
-    try (StoreAdmin admin = new StoreAdmin(config.loadSettings())) {
-      if (!admin.getStatus().isAvailable() || !SalvageCompletion.completeSalvage(admin)) {
-        System.out.println("salvaged shards " + admin.salvageShards(address));
-        StoreStatus status =
-            admin.waitUntil(
-                polled -> polled.isAvailable() || polled.needsSalvage(), AVAILABILITY_TIMEOUT);
-        if (!status.isAvailable()) {
-          System.out.println("other shards need a salvage too; see 'spate store status'");
-          return;
-        }
-        var _ = SalvageCompletion.completeSalvage(admin);
-      }
-      System.out.println(
-          "the salvage is complete; restart all mounts, gateways and programs, and back up to a new directory");
     }
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * ids of one counter consecutive. Accesses are random, so pages are grouped into chunks, which
  * keeps the hash table small enough for the processor's cache.
  */
-final class IdSet {
+public final class IdSet {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int PARTITION_BITS =
       Integer.numberOfTrailingZeros(Partitioning.MAX_PARTITION_COUNT);
@@ -30,16 +30,16 @@ final class IdSet {
   /** A page is its bitmap, followed by the rank of the first member of each block. */
   private final Map<Long, AtomicReferenceArray<long[]>> chunks = new ConcurrentHashMap<>();
 
-  static long toPosition(long id) {
+  public static long toPosition(long id) {
     return Long.rotateRight(id, PARTITION_BITS);
   }
 
-  static long toId(long position) {
+  public static long toId(long position) {
     return Long.rotateLeft(position, PARTITION_BITS);
   }
 
   /** Adds consecutive positions, and passes those already present to {@code duplicateConsumer}. */
-  void addRun(long start, int length, LongConsumer duplicateConsumer) {
+  public void addRun(long start, int length, LongConsumer duplicateConsumer) {
     for (long position = start; position != start + length; ) {
       int bitIndex = Math.floorMod(position, Long.SIZE);
       long bitCount = Math.min(Long.SIZE - bitIndex, start + length - position);

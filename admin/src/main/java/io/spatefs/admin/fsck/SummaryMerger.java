@@ -1,6 +1,7 @@
 package io.spatefs.admin.fsck;
 
 import com.google.protobuf.ByteString;
+import io.spatefs.admin.storage.Intents;
 import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.protocol.Partitioning;
@@ -154,7 +155,7 @@ final class SummaryMerger {
             EntryRow entry = name.hasStored() ? name.getStored() : null;
             for (Intent intent : name.getIntentsList()) {
               openIntents.add(new FsckReport.OpenIntent(partition, intent));
-              if (isDecided(partition, intent)) {
+              if (decisions.contains(Intents.getDecision(partition, intent))) {
                 entry = intent.hasAttributes() ? intent.getAttributes() : null;
               }
             }
@@ -165,15 +166,6 @@ final class SummaryMerger {
           writer.flush();
         });
     return openIntents;
-  }
-
-  private boolean isDecided(int partition, Intent intent) {
-    return decisions.contains(
-        Decision.newBuilder()
-            .setTransactionId(intent.getTransactionId())
-            .setDestinationPartition(partition)
-            .setIntentId(intent.getIntentId())
-            .build());
   }
 
   private void checkIdCounters() {

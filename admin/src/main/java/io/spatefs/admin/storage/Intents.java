@@ -3,6 +3,7 @@ package io.spatefs.admin.storage;
 import com.google.protobuf.ByteString;
 import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.Intent;
@@ -39,6 +40,15 @@ public final class Intents {
                   .build();
             })
         .toList();
+  }
+
+  /** Returns the decision that commits {@code intent} of {@code partition}, without its time. */
+  public static Decision getDecision(int partition, Intent intent) {
+    return Decision.newBuilder()
+        .setTransactionId(intent.getTransactionId())
+        .setDestinationPartition(partition)
+        .setIntentId(intent.getIntentId())
+        .build();
   }
 
   /** Maps each value that {@code intent} would store in the NAMESPACE table, given with its key. */

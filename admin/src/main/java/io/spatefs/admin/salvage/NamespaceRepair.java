@@ -1,0 +1,338 @@
+package io.spatefs.admin.salvage;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.fsck.IdSet;
+import io.spatefs.admin.fsck.LinkCounts;
+import io.spatefs.admin.salvage.ResolvedEntries.Location;
+import io.spatefs.admin.storage.NamespaceRows;
+import io.spatefs.admin.storage.ScratchTable;
+import io.spatefs.admin.task.Problems;
+import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.LinkBalance;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Repairs the transactions of which a salvage has kept only the part in one shard, as far as they
+ * endanger other entries. The removal of a stale copy of an entry would reclaim the blobs or
+ * children of the current copy, and a link count that is too low would reclaim a file that has a
+ * name. So copies are removed here, without garbage or reclamation records.
+ *
+ * <p>Whatever the root reaches stays reachable after any subset of the writes, so an interrupted
+ * repair can be repeated.
+ */
+final class NamespaceRepair {
+  /** Where the ancestors of an entry end, from worst to best. */
+  private enum Reachability {
+    ORPHANED,
+    DELETED,
+    REACHABLE
+  }
+
+  private record ResolvedPath(Reachability reachability, String text) {}
+
+  /** One row with the attributes of an id. Its names are its location, or the links to an inode. */
+  private record Copy(
+      Location location, EntryRow attributes, List<Location> names, boolean hasAllPages) {}
+
+  private final NamespaceRows rows;
+  private final ResolvedEntries entries;
+  private final Consumer<String> output;
+
+  /**
+   * Has a key for each directory entry: the directory's id, and the partition and key of the entry.
+   */
+  private final ScratchTable directories;
+
+  /** An empty value is a removal. */
+  private final Map<Location, ByteString> newValues = new HashMap<>();
+
+  private NamespaceRepair(
+      NamespaceRows rows,
+      ResolvedEntries entries,
+      ScratchTable directories,
+      Consumer<String> output) {
+    this.rows = rows;
+    this.entries = entries;
+    this.directories = directories;
+    this.output = output;
+  }
+
+  /**
+   * Returns the rows to write, by partition and key, and describes each change to {@code output}.
+   * An empty value is a deletion.
+   */
+  static Map<Integer, Map<ByteString, ByteString>> planWrites(
+      NamespaceRows rows, IntPredicate salvagedPartitions, int threadCount, Consumer<String> output)
+      throws IOException {
+    ResolvedEntries entries = new ResolvedEntries(rows, threadCount);
+    Set<Long> ids = findInconsistentIds(entries);
+    if (ids.isEmpty()) {
+      return Map.of();
+    }
+    try (ScratchTable directories = new ScratchTable()) {
+      NamespaceRepair repair = new NamespaceRepair(rows, entries, directories, output);
+      repair.repairIds(ids, salvagedPartitions);
+      return entries.encodeWrites(repair.newValues);
+    }
+  }
+
+  private static Set<Long> findInconsistentIds(ResolvedEntries entries) {
+    Set<Long> ids = ConcurrentHashMap.newKeySet();
+    IdSet visitedIds = new IdSet();
+    LinkCounts linkCounts = new LinkCounts();
+    entries.scanEntries(
+        (location, entry) -> {
+          long id = entry.getId();
+          if (HardLinks.isLink(entry)) {
+            addBalance(linkCounts, id, entry.getInodePartition(), -1);
+            return;
+          }
+          if (isInode(location)) {
+            addBalance(linkCounts, id, location.partition(), entry.getLinkCount());
+          }
+          visitedIds.addRun(IdSet.toPosition(id), 1, _ -> ids.add(id));
+          if (entries.isBeingReclaimed(id)) {
+            ids.add(id);
+          }
+        });
+    linkCounts
+        .listMismatches(entries.getUnpublishedImports())
+        .forEach(file -> ids.add(file.getFileId()));
+    return ids;
+  }
+
+  private static void addBalance(LinkCounts counts, long id, int inodePartition, int difference) {
+    counts.addBalances(
+        List.of(
+            LinkBalance.newBuilder()
+                .setFileId(id)
+                .setInodePartition(inodePartition)
+                .setDifference(difference)
+                .build()));
+  }
+
+  private void repairIds(Set<Long> ids, IntPredicate salvagedPartitions) {
+    Map<Long, Map<Location, EntryRow>> entriesById = new ConcurrentHashMap<>();
+    entries.scanEntries(
+        (location, entry) -> {
+          if (entry.getType() == EntryType.DIRECTORY) {
+            directories.putRow(
+                encodeId(entry.getId())
+                    .concat(ByteString.copyFrom(Ints.toByteArray(location.partition())))
+                    .concat(location.key()),
+                ByteString.EMPTY);
+          }
+          if (ids.contains(entry.getId())) {
+            entriesById
+                .computeIfAbsent(entry.getId(), _ -> new ConcurrentHashMap<>())
+                .put(location, entry);
+          }
+        });
+    Map<Long, List<Copy>> copiesById = new TreeMap<>();
+    new TreeMap<>(entriesById)
+        .forEach((id, idEntries) -> copiesById.put(id, collectCopies(id, idEntries)));
+
+    // A shard that was not salvaged has the last state. Otherwise the ctime decides, which every
+    // rename and link raises. Pages stay where they were written, so a later state may lack some.
+    Comparator<Copy> preference =
+        Comparator.comparing(Copy::hasAllPages)
+            .thenComparing(copy -> !salvagedPartitions.test(copy.location().partition()))
+            .thenComparingLong(copy -> copy.attributes().getContent().getVersion())
+            .thenComparingLong(copy -> copy.attributes().getCtimeMicros());
+    copiesById.values().stream()
+        .flatMap(List::stream)
+        .sorted(preference)
+        .toList()
+        .forEach(
+            copy ->
+                removeIfRedundant(
+                    copy, copiesById.getOrDefault(copy.attributes().getId(), List.of())));
+
+    for (List<Copy> copies : copiesById.values()) {
+      List<Copy> remaining = copies.stream().filter(copy -> !isRemoved(copy.location())).toList();
+      remaining.forEach(this::correctLinkCount);
+      if (remaining.size() > 1) {
+        remaining.forEach(
+            copy ->
+                printLine(
+                    "keeping %s: no entry with id %d is reachable"
+                        .formatted(
+                            resolvePath(copy.location()).text(), copy.attributes().getId())));
+      }
+    }
+  }
+
+  /**
+   * Removes the entries of {@code id} that no commit can have left valid, and returns the others.
+   */
+  private List<Copy> collectCopies(long id, Map<Location, EntryRow> idEntries) {
+    List<Copy> copies = new ArrayList<>();
+    idEntries.forEach(
+        (location, entry) -> {
+          if (entries.isBeingReclaimed(id)) {
+            removeEntry(location, "the directory was deleted under another name");
+          } else if (!HardLinks.isLink(entry)) {
+            List<Location> names =
+                isInode(location)
+                    ? idEntries.entrySet().stream()
+                        .filter(
+                            link ->
+                                HardLinks.isLink(link.getValue())
+                                    && locateInode(link.getValue()).equals(location))
+                        .map(Map.Entry::getKey)
+                        .toList()
+                    : List.of(location);
+            copies.add(new Copy(location, entry, names, hasAllPages(entry)));
+          } else if (!idEntries.containsKey(locateInode(entry))) {
+            removeEntry(location, "the hard link has no inode");
+          }
+        });
+    return copies;
+  }
+
+  /**
+   * Removes {@code copy} unless that lowers the reachability of its id. The preferred copy may be
+   * in a lost or deleted directory, or below itself, and is then the one that is removed.
+   */
+  private void removeIfRedundant(Copy copy, List<Copy> copies) {
+    if (copies.size() == 1) {
+      return;
+    }
+    Reachability reachability = resolveBestPath(copies).reachability();
+    newValues.put(copy.location(), ByteString.EMPTY);
+    ResolvedPath remainingPath = resolveBestPath(copies);
+    newValues.remove(copy.location());
+    if (reachability != Reachability.ORPHANED && remainingPath.reachability() == reachability) {
+      String reason =
+          "id %d is also at %s".formatted(copy.attributes().getId(), remainingPath.text());
+      copy.names().forEach(name -> removeEntry(name, reason));
+      newValues.put(copy.location(), ByteString.EMPTY);
+    }
+  }
+
+  /** An inode without links stays as it is, because it is the only record of its file. */
+  private void correctLinkCount(Copy copy) {
+    int linkCount = copy.names().size();
+    if (isInode(copy.location())
+        && linkCount > 0
+        && linkCount != copy.attributes().getLinkCount()) {
+      printLine(
+          "changing the link count of %s from %d to %d"
+              .formatted(
+                  resolveBestPath(List.of(copy)).text(),
+                  copy.attributes().getLinkCount(),
+                  linkCount));
+      newValues.put(
+          copy.location(),
+          copy.attributes().toBuilder().setLinkCount(linkCount).build().toByteString());
+    }
+  }
+
+  private void removeEntry(Location location, String reason) {
+    printLine("removing " + resolvePath(location).text() + ": " + reason);
+    newValues.put(location, ByteString.EMPTY);
+  }
+
+  private boolean isRemoved(Location location) {
+    return ByteString.EMPTY.equals(newValues.get(location));
+  }
+
+  private ResolvedPath resolveBestPath(List<Copy> copies) {
+    return copies.stream()
+        .filter(copy -> !isRemoved(copy.location()))
+        .flatMap(copy -> copy.names().stream())
+        .map(this::resolvePath)
+        .max(Comparator.comparing(ResolvedPath::reachability))
+        .orElse(new ResolvedPath(Reachability.ORPHANED, ""));
+  }
+
+  /** Searches all remaining entries of the ancestors of {@code location} for its best path. */
+  private ResolvedPath resolvePath(Location location) {
+    Map<Long, String> relativePaths =
+        new HashMap<>(Map.of(location.getDirectoryId(), formatName(location)));
+    Deque<Long> queue = new ArrayDeque<>(relativePaths.keySet());
+    ResolvedPath best = new ResolvedPath(Reachability.ORPHANED, "");
+    while (!queue.isEmpty()) {
+      long id = queue.remove();
+      String path = Objects.requireNonNull(relativePaths.get(id));
+      if (id == RecordKeys.ROOT_ID) {
+        return new ResolvedPath(Reachability.REACHABLE, path);
+      }
+      if (entries.isBeingReclaimed(id)) {
+        best = new ResolvedPath(Reachability.DELETED, "<deleted directory " + id + ">" + path);
+        continue;
+      }
+      if (best.reachability() == Reachability.ORPHANED) {
+        best = new ResolvedPath(Reachability.ORPHANED, "<directory " + id + ">" + path);
+      }
+      directories.scanPrefix(
+          encodeId(id),
+          (key, _) -> {
+            Location parent =
+                new Location(
+                    key.substring(Long.BYTES).asReadOnlyByteBuffer().getInt(),
+                    key.substring(Long.BYTES + Integer.BYTES));
+            if (!isRemoved(parent)
+                && relativePaths.putIfAbsent(parent.getDirectoryId(), formatName(parent) + path)
+                    == null) {
+              queue.add(parent.getDirectoryId());
+            }
+          });
+    }
+    return best;
+  }
+
+  private boolean hasAllPages(EntryRow entry) {
+    FileScanner.PageRows pages = rows::readRow;
+    try {
+      StoredContents.visitExtents(entry.getContent().getExtentsList(), pages::loadPage, _ -> {});
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void printLine(String line) {
+    output.accept(Problems.escapeControls(line));
+  }
+
+  private static boolean isInode(Location location) {
+    return location.getDirectoryId() == HardLinks.INODE_DIRECTORY_ID;
+  }
+
+  private static Location locateInode(EntryRow link) {
+    return new Location(
+        link.getInodePartition(),
+        RecordKeys.encodeEntryKey(
+            HardLinks.INODE_DIRECTORY_ID, HardLinks.getInodeName(link.getId())));
+  }
+
+  private static String formatName(Location location) {
+    return "/" + new String(RecordKeys.decodeName(location.key()), StandardCharsets.UTF_8);
+  }
+
+  private static ByteString encodeId(long id) {
+    return ByteString.copyFrom(Longs.toByteArray(id));
+  }
+}

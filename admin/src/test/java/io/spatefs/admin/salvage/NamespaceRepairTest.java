@@ -1,0 +1,331 @@
+package io.spatefs.admin.salvage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spatefs.admin.fsck.Fsck;
+import io.spatefs.admin.fsck.FsckReport;
+import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.RecordKeys;
+import io.spatefs.protocol.wire.Decision;
+import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.ImportPlan;
+import io.spatefs.protocol.wire.Intent;
+import io.spatefs.protocol.wire.PartitionHeader;
+import io.spatefs.protocol.wire.PendingRecord;
+import io.spatefs.protocol.wire.ProblemGroup;
+import io.spatefs.protocol.wire.ProblemKind;
+import io.spatefs.protocol.wire.Reclamation;
+import io.spatefs.protocol.wire.TransactionId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All partitions are salvaged, except for {@link #INTACT_PARTITION}. */
+class NamespaceRepairTest {
+  private static final int PARTITION_COUNT = 4;
+  private static final int INTACT_PARTITION = 3;
+  private static final EntryRow ROOT = RecordKeys.DEFAULT_ROOT;
+
+  private final InMemoryRows rows = new InMemoryRows(PARTITION_COUNT);
+  private final EntryRow source = createDirectory(1, 1);
+  private final EntryRow target = createDirectory(2, 2);
+  private final EntryRow file = EntryRow.newBuilder().setId(RecordKeys.composeId(0, 3)).build();
+  private final EntryRow link = HardLinks.createLink(file, 2);
+
+  @BeforeEach
+  void createDirectories() {
+    putEntry(ROOT, "source", source);
+    putEntry(ROOT, "target", target);
+  }
+
+  @Test
+  void keepsTheEntryWithTheLatestCtime() throws IOException {
+    putEntry(source, "old\n", file);
+    putEntry(target, "new", setCtime(file, 1));
+    assertThat(repairRows())
+        .containsExactly("removing /source/old\\x0a: id 196608 is also at /target/new");
+    assertThat(hasEntry(target, "new")).isTrue();
+    assertProblems();
+  }
+
+  @Test
+  void prefersAnIntactPartitionToAnImportedFutureCtime() throws IOException {
+    EntryRow intact = createDirectory(4, INTACT_PARTITION);
+    putEntry(ROOT, "intact", intact);
+    putEntry(source, "old", setCtime(file, Long.MAX_VALUE));
+    putEntry(intact, "new", file);
+    repairRows();
+    assertThat(hasEntry(intact, "new")).isTrue();
+    assertProblems();
+  }
+
+  @Test
+  void keepsTheOlderEntryIfTheNewerOneHasLostAPage() throws IOException {
+    EntryRow.Builder paged = setCtime(file, 1).toBuilder();
+    paged
+        .getContentBuilder()
+        .addExtentsBuilder()
+        .getPageBuilder()
+        .setKey(ByteString.copyFromUtf8("lost"));
+    putEntry(source, "old", file);
+    putEntry(target, "new", paged.build());
+    repairRows();
+    assertThat(hasEntry(source, "old")).isTrue();
+    assertProblems();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOlderEntryIfTheNewerOneIsUnreachable(boolean deleted) throws IOException {
+    EntryRow unreachable = createDirectory(4, INTACT_PARTITION);
+    if (deleted) {
+      putReclamation(unreachable, false);
+    }
+    putEntry(source, "old", file);
+    putEntry(unreachable, "new", setCtime(file, 1));
+    repairRows();
+    assertThat(hasEntry(source, "old")).isTrue();
+    assertProblems();
+  }
+
+  @Test
+  void keepsOrphanedDuplicates() throws IOException {
+    putEntry(createDirectory(4, 1), "old", file);
+    putEntry(createDirectory(5, 2), "new", setCtime(file, 1));
+    assertThat(repairRows()).hasSize(2).allMatch(line -> line.startsWith("keeping <directory "));
+    assertProblems(ProblemKind.DUPLICATE_ID, ProblemKind.ORPHAN);
+  }
+
+  @Test
+  void createsNoCycle() throws IOException {
+    EntryRow child = createDirectory(4, INTACT_PARTITION);
+    putEntry(source, "child", child);
+    putEntry(child, "source", setCtime(source, 1));
+    repairRows();
+    assertThat(hasEntry(ROOT, "source")).isTrue();
+    assertProblems();
+  }
+
+  @Test
+  void removesTheStaleChildOfADeletedDirectory() throws IOException {
+    EntryRow deleted = createDirectory(4, 1);
+    EntryRow moved = createDirectory(5, 1);
+    putReclamation(deleted, false);
+    putEntry(deleted, "old", moved);
+    putEntry(target, "new", setCtime(moved, 1));
+    putEntry(moved, "file", file);
+    repairRows();
+    assertThat(assertProblems().fileCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesTheEntryOfADirectoryThatIsBeingReclaimed(boolean fragment) throws IOException {
+    putReclamation(source, fragment);
+    assertThat(repairRows())
+        .containsExactly("removing /source: the directory was deleted under another name");
+    assertThat(hasEntry(ROOT, "source")).isFalse();
+    assertProblems();
+  }
+
+  @Test
+  void ignoresAnUndecidedIntent() throws IOException {
+    putEntry(source, "old", file);
+    putIntent(target, "new", setCtime(file, 1), false);
+    assertThat(repairRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void comparesADecidedIntentWithAnEntry(int intentCtimeMicros) throws IOException {
+    putEntry(source, "stored", file);
+    putIntent(target, "prepared", setCtime(file, intentCtimeMicros), true);
+    repairRows();
+    assertThat(hasEntry(source, "stored")).isEqualTo(intentCtimeMicros < 0);
+    assertThat(assertProblems().fileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void ignoresAnEntryThatADecidedIntentRemoves() throws IOException {
+    putEntry(source, "old", setCtime(file, 1));
+    putIntent(source, "old", EntryRow.getDefaultInstance(), true);
+    putEntry(target, "new", file);
+    assertThat(repairRows()).isEmpty();
+  }
+
+  @Test
+  void keepsTheInodeOfAFileThatWasLinkedAfterItsRename() throws IOException {
+    putEntry(source, "old", file);
+    putInode(2);
+    putEntry(target, "first", link);
+    putEntry(target, "second", link);
+    repairRows();
+    assertThat(assertProblems().fileCount()).isEqualTo(2);
+  }
+
+  @Test
+  void removesAnInodeWithoutLinksOnlyIfTheFileHasAnEntry() throws IOException {
+    putInode(1);
+    assertThat(repairRows()).isEmpty();
+    putEntry(source, "old", file);
+    repairRows();
+    assertThat(assertProblems().fileCount()).isEqualTo(1);
+  }
+
+  @Test
+  void removesALinkWhoseInodeWasLost() throws IOException {
+    putEntry(target, "first", file);
+    putEntry(source, "second", link);
+    assertThat(repairRows()).containsExactly("removing /source/second: the hard link has no inode");
+    assertProblems();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void correctsTheLinkCount(int linkCount) throws IOException {
+    putInode(linkCount);
+    putEntry(source, "first", link);
+    putEntry(target, "second", link);
+    repairRows();
+    assertThat(assertProblems().fileCount()).isEqualTo(2);
+  }
+
+  @Test
+  void ignoresTheLinksOfAnUnpublishedImport() throws IOException {
+    ImportPlan plan = ImportPlan.newBuilder().setTop(target).setEntryCount(2).build();
+    rows.getRows(0)
+        .put(
+            RecordKeys.encodeImportKey(RecordKeys.IMPORT_PLAN_TAG, target.getId()),
+            plan.toByteString());
+    putEntry(target, "link", link);
+    assertThat(repairRows()).isEmpty();
+  }
+
+  @Test
+  void reducesARandomGraphToATreeOfAllItsDirectories() throws IOException {
+    Random random = new Random(1);
+    List<EntryRow> directories = new ArrayList<>(List.of(ROOT, source, target));
+    for (int index = 4; index < 300; index++) {
+      EntryRow directory = createDirectory(index, random.nextInt(PARTITION_COUNT));
+      putEntry(directories.get(random.nextInt(directories.size())), "d" + index, directory);
+      directories.add(directory);
+    }
+    for (int index = 1; index < 600; index++) {
+      EntryRow moved = directories.get(random.nextInt(1, directories.size()));
+      putEntry(
+          directories.get(random.nextInt(directories.size())), "m" + index, setCtime(moved, index));
+    }
+    repairRows();
+    assertThat(assertProblems().directoryCount()).isEqualTo(directories.size());
+  }
+
+  /** Applies the repair, expects a second one to have no writes, and returns the output. */
+  private List<String> repairRows() throws IOException {
+    List<String> lines = new ArrayList<>();
+    planWrites(lines)
+        .forEach(
+            (partition, writes) -> {
+              rows.getRows(partition).putAll(writes);
+              rows.getRows(partition).values().removeIf(ByteString::isEmpty);
+            });
+    assertThat(planWrites(new ArrayList<>())).isEmpty();
+    return lines;
+  }
+
+  private Map<Integer, Map<ByteString, ByteString>> planWrites(List<String> lines)
+      throws IOException {
+    return NamespaceRepair.planWrites(
+        rows, partition -> partition != INTACT_PARTITION, 2, lines::add);
+  }
+
+  private FsckReport assertProblems(ProblemKind... expected) {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      int recordCount = rows.getRows(partition).tailMap(RecordKeys.PENDING_START).size();
+      rows.setHeader(
+          partition,
+          PartitionHeader.newBuilder()
+              .setIdCount(1000)
+              .setPendingRecordCount(recordCount)
+              .build()
+              .toByteString());
+    }
+    FsckReport report = Fsck.checkRows(rows, 1);
+    assertThat(report.problems()).extracting(ProblemGroup::getKind).containsExactly(expected);
+    return report;
+  }
+
+  private void putIntent(EntryRow parent, String name, EntryRow entry, boolean decided) {
+    TransactionId id = TransactionId.newBuilder().setSequence(7).build();
+    Intent.Builder intent = Intent.newBuilder().setTransactionId(id).setIntentId(1);
+    intent
+        .getWritesBuilder()
+        .addEntriesBuilder()
+        .setDirectoryId(parent.getId())
+        .setName(ByteString.copyFromUtf8(name))
+        .setValue(entry.toByteString());
+    putRecord(parent.getChildPartition(), PendingRecord.newBuilder().setIntent(intent).build());
+    if (decided) {
+      Decision.Builder decision =
+          Decision.newBuilder()
+              .setTransactionId(id)
+              .setIntentId(1)
+              .setDestinationPartition(parent.getChildPartition())
+              .setTimeMicros(5);
+      putRecord(0, PendingRecord.newBuilder().setDecision(decision).build());
+    }
+  }
+
+  private void putReclamation(EntryRow directory, boolean fragment) {
+    Reclamation.Builder reclamation =
+        Reclamation.newBuilder()
+            .setDirectoryId(directory.getId())
+            .setChildPartition(directory.getChildPartition())
+            .setFragment(fragment);
+    putRecord(INTACT_PARTITION, PendingRecord.newBuilder().setReclamation(reclamation).build());
+  }
+
+  private void putRecord(int partition, PendingRecord record) {
+    rows.getRows(partition).put(RecordKeys.encodePendingKey(record), record.toByteString());
+  }
+
+  private void putInode(int linkCount) {
+    putEntry(
+        HardLinks.getInodeDirectory(link.getInodePartition()),
+        Long.toString(file.getId()),
+        file.toBuilder().setCtimeMicros(1).setLinkCount(linkCount).build());
+  }
+
+  private void putEntry(EntryRow parent, String name, EntryRow entry) {
+    rows.getRows(parent.getChildPartition()).put(encodeKey(parent, name), entry.toByteString());
+  }
+
+  private boolean hasEntry(EntryRow parent, String name) {
+    return rows.getRows(parent.getChildPartition()).containsKey(encodeKey(parent, name));
+  }
+
+  private static ByteString encodeKey(EntryRow parent, String name) {
+    return RecordKeys.encodeEntryKey(parent.getId(), name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static EntryRow setCtime(EntryRow entry, long ctimeMicros) {
+    return entry.toBuilder().setCtimeMicros(ctimeMicros).build();
+  }
+
+  private static EntryRow createDirectory(long idCount, int childPartition) {
+    return EntryRow.newBuilder()
+        .setId(RecordKeys.composeId(0, idCount))
+        .setType(EntryType.DIRECTORY)
+        .setChildPartition(childPartition)
+        .build();
+  }
+}
