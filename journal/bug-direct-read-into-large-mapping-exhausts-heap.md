@@ -8,6 +8,17 @@
 
 **Fix.** That change of direct reads was undone.
 
-**Why it is open for stores.** The READ of a page fault holds the lock of a page for which the invalidation waits, so it cannot wait in turn, and its only error is `SIGBUS`. Delaying it for a bounded time was not tried. The default heap is a quarter of the machine's memory.
+**Why it is open for stores.** The READ of a page fault holds the lock of a page for which the invalidation waits, so it cannot wait in turn, and its only error is `SIGBUS`. The default heap is a quarter of the machine's memory. Loads can exhaust it too: four processes that read a mapping of 384 MiB through `O_RDWR` descriptors exhausted 96 MiB in 2 of 3 runs.
+
+**Failed attempts.** Each delayed a READ while the copies exceeded their limit by a quarter. The heap had 96 MiB, and the mappings 96 to 512 MiB. Times are single runs at a load average of 15 to 100.
+
+| Attempt | Result |
+|---|---|
+| Delay each READ by 100 ms during an eviction | The test passed 3 of 3 times. But four readers took about 18 s instead of 3, and still exhausted the heap in 3 of 10 runs. Probably the invalidation follows the delayed readers, and it frees no copy until it ends. |
+| Also evict in ranges of 4 MiB | All 7 runs ended, of readers and of sequential and random stores. A constant delay bounds nothing if writeback is slower, as under load. |
+| Make the delay proportional to the excess | The test passed 4 of 4 times beside 24 busy loops. The eviction waits for the pages of delayed READs: 16 processes took 46 s for sequential stores, and over 70 s for random ones. |
+| Wait up to a second for the eviction, unless it is in the READ's range | Eight runs took 2 to 7 s, but with random stores of 16 processes the mount still exited. |
+
+The last is the one to continue. It was left out because it is incomplete, and changes when copies are dropped, where a mistake overwrites other clients' bytes.
 
 **Test.** `test_stores_fill_mapping_as_large_as_heap` is expected to fail.
