@@ -1,6 +1,7 @@
 package io.spatefs.client.content;
 
 import io.spatefs.protocol.ExtentMap;
+import io.spatefs.protocol.ExtentPages;
 import io.spatefs.protocol.wire.Extent;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,7 +34,11 @@ interface ExtentReader extends Closeable {
     } catch (NoSuchFileException e) {
       throw new ContentException(
           ContentException.Kind.MISSING,
-          "the blob for offset %d of file %d is missing".formatted(extent.getFileOffset(), fileId));
+          ExtentPages.isMissingExtent(extent)
+              ? "the bytes [%d, %d) of file %d are missing, because their extent is lost"
+                  .formatted(extent.getFileOffset(), ExtentMap.getEnd(extent), fileId)
+              : "the blob for offset %d of file %d is missing"
+                  .formatted(extent.getFileOffset(), fileId));
     }
   }
 }
