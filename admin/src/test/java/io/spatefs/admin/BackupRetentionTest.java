@@ -178,7 +178,7 @@ class BackupRetentionTest {
     assertThat(source.runCommand(1, new BackupCommand(), backup)).contains(problem);
     try (TestStore target = new TestStore(directory.resolve("target"))) {
       assertThat(target.runCommand(1, new RestoreCommand(), backup)).contains(problem);
-      assertThatThrownBy(() -> target.readFile("/adopted/file")).hasMessageContaining("offset 2");
+      assertThatThrownBy(() -> target.readFile("/adopted/file")).hasMessageContaining("[2, 5)");
     }
   }
 
