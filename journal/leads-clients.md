@@ -14,3 +14,5 @@
 | A publication with an audit log can pass 64 KiB | The path that it sends is [limited](bug-audited-write-fails-after-deep-rename.md), whose script passed again, and an oversized request [is refused](bug-oversized-request-is-retried-until-deadline.md) by the client. |
 | fsck once found a file with a size and no contents after `chaos run` | Read: that load sets sizes as attributes. |
 | A deleted open file never frees overwritten bytes; each open file can hold 32 descriptors | True. They cost space until the close, or give an error. With a limit of 100 descriptors, 2 of 12 open files of 30 blobs each were read correctly and the others gave "Too many open files". After the closes, all 12 were correct. |
+| A keyed upload that is retried after `content.lease.timeout` gets 404 | Real with a timeout of 8 s, for an interrupted `CREATE`, overwrite and `APPEND`. The message names the expiry, and no file had changed. Completed uploads still returned their first outcome. Under the defaults the key expires first, with 504. Not changed: a new registration would lack the commit number that keeps a delayed first attempt from being applied too. The manual states it. |
+| `spate fs` at a token's expiry | Real, and [fixed](bug-fs-continues-after-token-expiry.md). |

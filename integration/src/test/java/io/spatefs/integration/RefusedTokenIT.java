@@ -142,6 +142,24 @@ class RefusedTokenIT {
         });
   }
 
+  /** Each further entry would cost three refused handshakes, and print one more error. */
+  @Test
+  void fsCommandEndsAtTheFirstRefusal() throws IOException {
+    proxy.makeRefusalsPersistent();
+    refuseEachRequest(
+        root -> {
+          alice.mkdirs(root + "/a/x", 0755);
+          alice.mkdirs(root + "/a/y", 0755);
+          alice.mkdirs(root + "/b", 0755);
+          Cli.Result result = runFs("du", "-s", root + "/a", root + "/b");
+          if (proxy.hasRefused()) {
+            result.assertError("token refused");
+          } else {
+            result.requireOutput();
+          }
+        });
+  }
+
   /** A client renews its token after 401, and gives up after 403. */
   @Test
   void keyedWebHdfsRequestNeverReportsAnExpiryAsADeniedEntry() throws IOException {

@@ -97,6 +97,9 @@ abstract class OperandCommand implements Callable<Integer> {
         | FileSystemException
         | ContentException
         | IllegalArgumentException e) {
+      if (e instanceof OperationFailedException failure) {
+        failure.throwIfTokenRefused();
+      }
       exitStatus = ErrorReporter.reportFailure(e, spec.commandLine());
     }
   }
