@@ -6,7 +6,7 @@
 
 **Cause.** A refused token counted as the failure of one entry. Each remaining entry then cost three refused handshakes.
 
-**Fix.** It ends the command, as an outage does.
+**Fix.** It ends the command, as an outage does. On a real cluster, `ls -R`, `du`, `chmod -R`, `mv` and `rm` then exited with 1 within a second of the expiry. `put -f` kept the old bytes, `put` left only its temporary file for the collector, and a `cat` in progress completed.
 
 **Cost.** A command no longer continues if the token is replaced only after that refusal. It had already failed.
 

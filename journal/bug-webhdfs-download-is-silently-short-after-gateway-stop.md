@@ -6,7 +6,9 @@
 
 **Cause.** A [fix for urllib3 1.x](leads-clients.md), which ignores a `Content-Length`, had replaced the length by chunks. This HAProxy passes a truncated chunked body on as a complete HTTP/2 stream, so only the length had protected its client.
 
-**Fix.** Chunks go only to the `User-Agent` of requests, urllib3 and urllib, none of which uses HTTP/2. Every other client gets the length, as in 453971e3.
+**Fix.** Chunks go only to the `User-Agent` of requests, urllib3, urllib and Java's `HttpURLConnection`, none of which uses HTTP/2. Every other client gets the length, as in 453971e3.
+
+The first form of the fix omitted Java, whose version 17 ignores the length too (the tester of the fixes, `webhdfs-download-is-silently-short-on-java-17`; 453971e3 fails as well). `sendsLongDownloadInChunks` failed for it.
 
 | Rejected on paper | Why |
 |---|---|
@@ -14,8 +16,8 @@
 | For HTTP/1.0, no length and a reset | A relay that turns the reset into a close would hide the error from the clients that now detect it |
 | Refusing long downloads over HTTP/1.0 | Every Python client behind a default nginx would stop working |
 
-**Cost.** Python's downloads over 128 KiB have no `Content-Length`.
+**Cost.** Those clients' downloads over 128 KiB have no `Content-Length`.
 
-**What remains,** as in 453971e3. urllib and urllib3 1.x accept a short body if they send another `User-Agent`, or if a proxy forwards the request as HTTP/1.0, as nginx does by default. The second script still fails for that case.
+**What remains,** as in 453971e3. Any other client that ignores the length accepts a short body. So do these, if they send another `User-Agent`, or if a proxy forwards the request as HTTP/1.0, as nginx does by default. The second script still fails for that case.
 
 **Test.** `GatewayIT.sendsLengthOfLongDownload` fails without the fix. `ContentIntegrityIT.urllibReportsDownloadThatFailsMidway` keeps the earlier fix, and its form for HTTP/1.0 is an expected failure.

@@ -30,11 +30,11 @@ final class WebHdfsResponse {
           .build();
 
   /**
-   * urllib and urllib3 1.x accept a body that is shorter than its Content-Length, but not a missing
-   * chunk. These clients do not use HTTP/2.
+   * urllib, urllib3 1.x and Java 17's HttpURLConnection accept a body that is shorter than its
+   * Content-Length, but not a missing chunk. These clients do not use HTTP/2.
    */
   private static final Pattern LENGTH_IGNORING_USER_AGENT =
-      Pattern.compile("(?i)python-(requests|urllib)");
+      Pattern.compile("(?i)python-(requests|urllib)|^Java/");
 
   private static final long CHUNKED = 0;
   private static final long NO_BODY = -1;

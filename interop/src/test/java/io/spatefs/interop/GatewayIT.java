@@ -374,14 +374,26 @@ class GatewayIT {
 
   /** HAProxy 2.6 gives an HTTP/2 client a truncated chunked body as a complete one. */
   @ParameterizedTest
-  @ValueSource(strings = {"Accept: */*", "User-Agent: curl/8.5.0", "User-Agent: python-httpx/0.28"})
+  @ValueSource(
+      strings = {
+        "Accept: */*",
+        "User-Agent: curl/8.5.0",
+        "User-Agent: python-httpx/0.28",
+        "User-Agent: Apache-HttpClient/5.3 (Java/17.0.15)"
+      })
   void sendsLengthOfLongDownload(String header) throws IOException {
     assertThat(fetchLongDownloadHeaders(header)).containsIgnoringCase("Content-Length: 200001");
   }
 
   /** These clients can accept a body that is shorter than its {@code Content-Length}. */
   @ParameterizedTest
-  @ValueSource(strings = {"python-requests/2.28.1", "python-urllib3/1.26.12", "Python-urllib/3.11"})
+  @ValueSource(
+      strings = {
+        "python-requests/2.28.1",
+        "python-urllib3/1.26.12",
+        "Python-urllib/3.11",
+        "Java/17.0.15"
+      })
   void sendsLongDownloadInChunks(String userAgent) throws IOException {
     assertThat(fetchLongDownloadHeaders("User-Agent: " + userAgent))
         .containsIgnoringCase("Transfer-Encoding: chunked");
