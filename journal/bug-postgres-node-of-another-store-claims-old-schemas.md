@@ -8,6 +8,6 @@
 
 **Fix.** A used schema without a store id is upgraded only by a node with an empty marker. An interrupted upgrade can be repeated, because the marker is replaced last.
 
-**Cost.** After a database is restored from before its upgrade, the operator empties a marker, as the error says.
+**Cost.** After a database is restored from before its upgrade, the operator empties [every marker](bug-postgres-restored-database-remedy-strands-other-nodes.md), as the error says.
 
 **Test.** `PostgresSetupTest.nodeOfAnotherStoreDoesNotUpgradeTheSchemasOfAnEarlierVersion` failed before the fix.

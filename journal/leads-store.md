@@ -18,3 +18,4 @@
 | `store status` once showed a PostgreSQL shard without a leader, on an overloaded machine | Read: a node whose poll of itself times out defers to a peer that defers back, until its next poll. Leaders affect only speed there |
 | A copy of a stopped cluster of 453971e3 upgrades the original's PostgreSQL schemas | True, and harmless to the data: the copy is the same cluster, and the earlier formats record nothing that tells it from a move. In `postgres-copy-of-earlier-cluster-upgrades-schemas`, both versions of the original were refused beside the copy. After the `UPDATE` that the error names, the original read its file and `fsck` passed. The manual now says so. A copy on another machine was [a bug](bug-postgres-copy-on-another-machine-shares-schemas.md) |
 | A rolling change of the PostgreSQL URL with cascaded standbys refuses commits | [True, and open](bug-postgres-rolling-url-change-stops-commits.md) |
+| After PostgreSQL failovers, `store status` said that a running node does not answer | Not the node: its peers still deferred to it. A healthy default store gave the same two lines in 1 of 3 runs of the command on a core with 10 busy loops, and none without them. Probably the command's own start uses up the 2 s of its first request. Not fixed; `--wait` polls again |

@@ -168,6 +168,20 @@ class PostgresSetupTest {
   }
 
   @Test
+  void databaseFromBeforeTheUpgradeIsAcceptedOnceEveryMarkerIsEmpty() throws IOException {
+    String url = createDatabase("restored");
+    try (TestCluster cluster = createCluster("cluster", url)) {
+      cluster.startInProcess(1);
+      cluster.stopNodes(1);
+      createFormat3(cluster, url);
+      assertThatThrownBy(() -> cluster.startInProcess(1)).hasMessageContaining("of every node");
+      Files.writeString(cluster.getDataDirectory(1).resolve("postgres-formatted"), "");
+      cluster.startInProcess(0, 1);
+      assertThat(cluster.getStore().readState(0).getEpoch()).isOne();
+    }
+  }
+
+  @Test
   void upgradeIsRefusedWhileANodeOfAnEarlierVersionRuns() throws Exception {
     String url = createDatabase("running");
     try (TestCluster cluster = createCluster("cluster", url)) {

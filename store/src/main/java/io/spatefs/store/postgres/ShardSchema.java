@@ -127,7 +127,7 @@ record ShardSchema(PostgresServer server, ShardLayout layout, int shard) {
     if (usedByOthers) {
       throw new StoreException(
           qualifySql(
-              "schema $shard belongs to a cluster of an earlier version, and this node has never served it; check store.postgres.urls, or first start a node of that cluster or, if their data directories are lost or the database is restored, make %s an empty file in this one's"
+              "schema $shard belongs to a cluster of an earlier version, and this node has never served it; check store.postgres.urls, or first start a node of that cluster or, if their data directories are lost or the database is restored, make %s an empty file in the data directory of every node"
                   .formatted(PostgresStoreNode.MARKER_NAME)));
     }
   }
