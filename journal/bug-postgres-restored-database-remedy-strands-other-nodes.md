@@ -6,6 +6,6 @@
 
 **Cause.** The repeated upgrade draws a new store id, and the other markers have the previous one.
 
-**Fix.** The error names the markers of all nodes.
+**Fix.** The error names the markers of all nodes. The script passes with `CONTROL=1`, which follows the new text. Without it, it still empties one marker and fails.
 
 **Test.** `PostgresSetupTest.databaseFromBeforeTheUpgradeIsAcceptedOnceEveryMarkerIsEmpty` failed before the fix.
