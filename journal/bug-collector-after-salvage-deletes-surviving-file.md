@@ -10,7 +10,7 @@ When that writer expired, the collector deleted the moved file's blob. In `salva
 **Fix.** Before it clears its markers, the command scans one cut, with decided intents applied, and writes no garbage or reclamation record:
 
 - It visits the copies of an id from the least preferred, and removes each one without which the id is as reachable as before. That creates no orphan or cycle, and neither does an interruption.
-  It prefers a copy with all its pages, then one in a shard that was not salvaged, then the higher content version and ctime.
+  It prefers a copy with all its pages and its filter, then a split one, the higher content version, a shard that was not salvaged, and the higher ctime.
 - It removes the entry of a directory that has a reclamation record, and a link without an inode, and sets each link count to the number of links.
 
 The command moved to the `admin` module, which knows the rows' format.

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.spatefs.admin.content.FileScanner;
+import io.spatefs.admin.content.StorageKeys;
 import io.spatefs.admin.fsck.IdSet;
 import io.spatefs.admin.fsck.LinkCounts;
 import io.spatefs.admin.salvage.ResolvedEntries.Location;
@@ -11,21 +12,28 @@ import io.spatefs.admin.storage.NamespaceRows;
 import io.spatefs.admin.storage.ScratchTable;
 import io.spatefs.admin.task.Problems;
 import io.spatefs.client.content.StoredContents;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
+import io.spatefs.protocol.Messages;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Extent;
+import io.spatefs.protocol.wire.FileContent;
 import io.spatefs.protocol.wire.LinkBalance;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,18 +59,55 @@ final class NamespaceRepair {
 
   private record ResolvedPath(Reachability reachability, String text) {}
 
-  /** One row with the attributes of an id. Its names are its location, or the links to an inode. */
+  /**
+   * One row with the attributes of an id.
+   *
+   * @param names its location, or the links to an inode
+   * @param complete whether its pages of extents, or its filter, exist
+   * @param storageKeys the blobs and sources that it references or has reserved
+   */
   private record Copy(
-      Location location, EntryRow attributes, List<Location> names, boolean hasAllPages) {}
+      Location location,
+      EntryRow attributes,
+      List<Location> names,
+      boolean complete,
+      Set<ByteString> storageKeys) {
+    /**
+     * A salvage of an earlier version reused ids, and a file has no creation time. So files with
+     * bytes are equal only if they share some, or their random pin key.
+     */
+    boolean isSameFile(Copy other) {
+      EntryRow otherAttributes = other.attributes;
+      if (attributes.getType() != otherAttributes.getType()
+          || attributes.getCreationTimeMicros() != otherAttributes.getCreationTimeMicros()
+          || attributes.getChildPartition() != otherAttributes.getChildPartition()
+          || !attributes.getSymlinkTarget().equals(otherAttributes.getSymlinkTarget())) {
+        return false;
+      }
+      long pinKey = attributes.getContent().getPinKey();
+      long otherPinKey = otherAttributes.getContent().getPinKey();
+      if (pinKey != 0 && otherPinKey != 0) {
+        return pinKey == otherPinKey;
+      }
+      return !hasReadableVersion()
+          || !other.hasReadableVersion()
+          || !Collections.disjoint(storageKeys, other.storageKeys);
+    }
+
+    private boolean hasReadableVersion() {
+      FileContent content = attributes.getContent();
+      return complete && (content.getVersion() > 0 || content.getExtentsCount() > 0);
+    }
+  }
 
   private final NamespaceRows rows;
   private final ResolvedEntries entries;
   private final Consumer<String> output;
 
-  /**
-   * Has a key for each directory entry: the directory's id, and the partition and key of the entry.
-   */
+  /** Has each directory entry, under the directory's id and the partition and key of the entry. */
   private final ScratchTable directories;
+
+  private final Map<Location, Optional<ByteString>> baseFilters = new HashMap<>();
 
   /** An empty value is a removal. */
   private final Map<Location, ByteString> newValues = new HashMap<>();
@@ -112,7 +157,7 @@ final class NamespaceRepair {
             addBalance(linkCounts, id, location.partition(), entry.getLinkCount());
           }
           visitedIds.addRun(IdSet.toPosition(id), 1, _ -> ids.add(id));
-          if (entries.isBeingReclaimed(id)) {
+          if (entries.isBeingReclaimed(entry)) {
             ids.add(id);
           }
         });
@@ -141,7 +186,7 @@ final class NamespaceRepair {
                 encodeId(entry.getId())
                     .concat(ByteString.copyFrom(Ints.toByteArray(location.partition())))
                     .concat(location.key()),
-                ByteString.EMPTY);
+                entry.toBuilder().clearXattrs().build().toByteString());
           }
           if (ids.contains(entry.getId())) {
             entriesById
@@ -151,23 +196,31 @@ final class NamespaceRepair {
         });
     Map<Long, List<Copy>> copiesById = new TreeMap<>();
     new TreeMap<>(entriesById)
-        .forEach((id, idEntries) -> copiesById.put(id, collectCopies(id, idEntries)));
+        .forEach((id, idEntries) -> copiesById.put(id, collectCopies(idEntries)));
 
-    // A shard that was not salvaged has the last state. Otherwise the ctime decides, which every
-    // rename and link raises. Pages stay where they were written, so a later state may lack some.
+    // Splits and content versions only advance, and a shard that was not salvaged has the last
+    // state. Otherwise the ctime decides, which every rename and link raises. Pages and filters
+    // stay where they were written, so a later state may lack them.
     Comparator<Copy> preference =
-        Comparator.comparing(Copy::hasAllPages)
-            .thenComparing(copy -> !salvagedPartitions.test(copy.location().partition()))
+        Comparator.comparing(Copy::complete)
+            .thenComparing(copy -> Fragments.isSplit(copy.attributes()))
             .thenComparingLong(copy -> copy.attributes().getContent().getVersion())
+            .thenComparing(copy -> !salvagedPartitions.test(copy.location().partition()))
             .thenComparingLong(copy -> copy.attributes().getCtimeMicros());
-    copiesById.values().stream()
-        .flatMap(List::stream)
-        .sorted(preference)
-        .toList()
-        .forEach(
-            copy ->
-                removeIfRedundant(
-                    copy, copiesById.getOrDefault(copy.attributes().getId(), List.of())));
+    // The remaining copy of a split directory decides which of its children are reachable.
+    for (boolean splitPass : new boolean[] {true, false}) {
+      copiesById.values().stream()
+          .filter(
+              copies ->
+                  splitPass == copies.stream().map(Copy::attributes).anyMatch(Fragments::isSplit))
+          .flatMap(List::stream)
+          .sorted(preference)
+          .toList()
+          .forEach(
+              copy ->
+                  removeIfRedundant(
+                      copy, copiesById.getOrDefault(copy.attributes().getId(), List.of())));
+    }
 
     for (List<Copy> copies : copiesById.values()) {
       List<Copy> remaining = copies.stream().filter(copy -> !isRemoved(copy.location())).toList();
@@ -176,21 +229,19 @@ final class NamespaceRepair {
         remaining.forEach(
             copy ->
                 printLine(
-                    "keeping %s: no entry with id %d is reachable"
+                    "keeping %s: the entries with id %d are unreachable or different files"
                         .formatted(
                             resolvePath(copy.location()).text(), copy.attributes().getId())));
       }
     }
   }
 
-  /**
-   * Removes the entries of {@code id} that no commit can have left valid, and returns the others.
-   */
-  private List<Copy> collectCopies(long id, Map<Location, EntryRow> idEntries) {
+  /** Removes the entries of one id that no commit can have left valid, and returns the others. */
+  private List<Copy> collectCopies(Map<Location, EntryRow> idEntries) {
     List<Copy> copies = new ArrayList<>();
     idEntries.forEach(
         (location, entry) -> {
-          if (entries.isBeingReclaimed(id)) {
+          if (entries.isBeingReclaimed(entry)) {
             removeEntry(location, "the directory was deleted under another name");
           } else if (!HardLinks.isLink(entry)) {
             List<Location> names =
@@ -203,7 +254,7 @@ final class NamespaceRepair {
                         .map(Map.Entry::getKey)
                         .toList()
                     : List.of(location);
-            copies.add(new Copy(location, entry, names, hasAllPages(entry)));
+            copies.add(loadCopy(location, entry, names));
           } else if (!idEntries.containsKey(locateInode(entry))) {
             removeEntry(location, "the hard link has no inode");
           }
@@ -215,7 +266,11 @@ final class NamespaceRepair {
    * Removes {@code copy} unless that lowers the reachability of its id. The preferred copy may be
    * in a lost or deleted directory, or below itself, and is then the one that is removed.
    */
-  private void removeIfRedundant(Copy copy, List<Copy> copies) {
+  private void removeIfRedundant(Copy copy, List<Copy> idCopies) {
+    List<Copy> copies =
+        idCopies.stream()
+            .filter(other -> other.location().equals(copy.location()) || copy.isSameFile(other))
+            .toList();
     if (copies.size() == 1) {
       return;
     }
@@ -269,47 +324,76 @@ final class NamespaceRepair {
 
   /** Searches all remaining entries of the ancestors of {@code location} for its best path. */
   private ResolvedPath resolvePath(Location location) {
-    Map<Long, String> relativePaths =
-        new HashMap<>(Map.of(location.getDirectoryId(), formatName(location)));
-    Deque<Long> queue = new ArrayDeque<>(relativePaths.keySet());
+    Map<Location, String> relativePaths = new HashMap<>(Map.of(location, formatName(location)));
+    Deque<Location> queue = new ArrayDeque<>(relativePaths.keySet());
     ResolvedPath best = new ResolvedPath(Reachability.ORPHANED, "");
     while (!queue.isEmpty()) {
-      long id = queue.remove();
-      String path = Objects.requireNonNull(relativePaths.get(id));
+      Location child = queue.remove();
+      long id = child.getDirectoryId();
+      String path = Objects.requireNonNull(relativePaths.get(child));
       if (id == RecordKeys.ROOT_ID) {
         return new ResolvedPath(Reachability.REACHABLE, path);
       }
       if (entries.isBeingReclaimed(id)) {
         best = new ResolvedPath(Reachability.DELETED, "<deleted directory " + id + ">" + path);
-        continue;
-      }
-      if (best.reachability() == Reachability.ORPHANED) {
+      } else if (best.reachability() == Reachability.ORPHANED) {
         best = new ResolvedPath(Reachability.ORPHANED, "<directory " + id + ">" + path);
       }
       directories.scanPrefix(
           encodeId(id),
-          (key, _) -> {
+          (key, value) -> {
             Location parent =
                 new Location(
                     key.substring(Long.BYTES).asReadOnlyByteBuffer().getInt(),
                     key.substring(Long.BYTES + Integer.BYTES));
             if (!isRemoved(parent)
-                && relativePaths.putIfAbsent(parent.getDirectoryId(), formatName(parent) + path)
-                    == null) {
-              queue.add(parent.getDirectoryId());
+                && isVisible(child, Messages.parse(EntryRow.parser(), value))
+                && relativePaths.putIfAbsent(parent, formatName(parent) + path) == null) {
+              queue.add(parent);
             }
           });
     }
     return best;
   }
 
-  private boolean hasAllPages(EntryRow entry) {
+  /**
+   * Returns whether a lookup in {@code directory}, whose split may be lost, finds {@code child}.
+   */
+  private boolean isVisible(Location child, EntryRow directory) {
+    return loadBaseFilter(directory)
+        .map(
+            loaded ->
+                Fragments.selectPartition(loaded, RecordKeys.decodeName(child.key()))
+                    == child.partition())
+        .orElse(false);
+  }
+
+  /** Returns {@code entry}, with its filter if it is split, or nothing if that filter is lost. */
+  private Optional<EntryRow> loadBaseFilter(EntryRow entry) {
+    if (!Fragments.isSplit(entry)) {
+      return Optional.of(entry);
+    }
+    return baseFilters
+        .computeIfAbsent(
+            new Location(entry.getFilterPartition(), RecordKeys.encodeBaseFilterKey(entry.getId())),
+            filter -> Optional.ofNullable(rows.readRow(filter.partition(), filter.key())))
+        .map(filter -> entry.toBuilder().setBaseFilter(filter).build());
+  }
+
+  private Copy loadCopy(Location location, EntryRow entry, List<Location> names) {
     FileScanner.PageRows pages = rows::readRow;
+    FileContent content = entry.getContent();
+    Set<ByteString> keys = new HashSet<>();
+    content.getWritersList().forEach(writer -> keys.addAll(writer.getReservedKeysList()));
     try {
-      StoredContents.visitExtents(entry.getContent().getExtentsList(), pages::loadPage, _ -> {});
-      return true;
+      for (List<Extent> extents :
+          List.of(content.getExtentsList(), content.getDetachedPagesList())) {
+        StoredContents.visitExtents(
+            extents, pages::loadPage, extent -> keys.add(StorageKeys.getKey(extent)));
+      }
+      return new Copy(location, entry, names, loadBaseFilter(entry).isPresent(), keys);
     } catch (IOException _) {
-      return false;
+      return new Copy(location, entry, names, false, keys);
     }
   }
 

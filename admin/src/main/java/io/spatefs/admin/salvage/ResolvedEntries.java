@@ -1,5 +1,7 @@
 package io.spatefs.admin.salvage;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -11,6 +13,7 @@ import io.spatefs.admin.task.TaskForker;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.EntryRow;
+import io.spatefs.protocol.wire.EntryType;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PendingRecord;
@@ -41,7 +44,9 @@ final class ResolvedEntries {
   /** By the entries that they write. */
   private final Map<Location, Intent> decidedIntents = new HashMap<>();
 
-  private final Set<Long> reclaimedIds = new HashSet<>();
+  /** The creation times in reclamation records, by directory id. */
+  private final SetMultimap<Long, Long> reclamations = HashMultimap.create();
+
   private final List<ImportPlan> unpublishedImports = new ArrayList<>();
 
   ResolvedEntries(NamespaceRows rows, int threadCount) {
@@ -65,18 +70,27 @@ final class ResolvedEntries {
             decisions.add(record.getDecision().toBuilder().clearTimeMicros().build());
           } else if (record.hasIntent()) {
             intents.put(Intents.getDecision(partition, record.getIntent()), record.getIntent());
-          } else if (record.hasReclamation()) {
-            reclaimedIds.add(record.getReclamation().getDirectoryId());
+          } else {
+            addReclamation(record);
           }
         });
     intents.keySet().retainAll(decisions);
     intents.forEach(
         (decision, intent) -> {
+          intent.getWrites().getRecordsList().forEach(this::addReclamation);
           for (Intent write : Intents.splitByEntry(intent)) {
             decidedIntents.put(
                 new Location(decision.getDestinationPartition(), encodeKey(write)), intent);
           }
         });
+  }
+
+  private void addReclamation(PendingRecord record) {
+    if (record.hasReclamation()) {
+      reclamations.put(
+          record.getReclamation().getDirectoryId(),
+          record.getReclamation().getCreationTimeMicros());
+    }
   }
 
   /** Calls {@code visitor} on one thread at a time. */
@@ -103,7 +117,13 @@ final class ResolvedEntries {
 
   /** Returns whether the directory {@code id} has a reclamation record. */
   boolean isBeingReclaimed(long id) {
-    return reclaimedIds.contains(id);
+    return reclamations.containsKey(id);
+  }
+
+  /** Also compares the creation time, because a salvage of an earlier version reused ids. */
+  boolean isBeingReclaimed(EntryRow entry) {
+    return entry.getType() == EntryType.DIRECTORY
+        && reclamations.containsEntry(entry.getId(), entry.getCreationTimeMicros());
   }
 
   List<ImportPlan> getUnpublishedImports() {

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.spatefs.admin.fsck.Fsck;
 import io.spatefs.admin.fsck.FsckReport;
 import io.spatefs.admin.storage.InMemoryRows;
+import io.spatefs.protocol.BaseFilter;
+import io.spatefs.protocol.Fragments;
 import io.spatefs.protocol.HardLinks;
 import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Decision;
@@ -28,6 +30,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All partitions are salvaged, except for {@link #INTACT_PARTITION}. */
@@ -96,6 +99,69 @@ class NamespaceRepairTest {
     repairRows();
     assertThat(hasEntry(source, "old")).isTrue();
     assertProblems();
+  }
+
+  @Test
+  void keepsTheVisibleEntryIfTheSplitOfTheDestinationWasLost() throws IOException {
+    putEntry(source, "old", file);
+    rows.getRows(INTACT_PARTITION).put(encodeKey(target, "new"), setCtime(file, 1).toByteString());
+    repairRows();
+    assertThat(hasEntry(source, "old")).isTrue();
+    assertProblems();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSplitCopyOfADirectoryOnlyWithItsFilter(boolean filterLost) throws IOException {
+    ByteString filter = BaseFilter.encode(new long[0]);
+    EntryRow split =
+        setCtime(target, 1).toBuilder()
+            .addAllFragmentPartitions(Fragments.placeFragments(2, 16, PARTITION_COUNT))
+            .build();
+    if (!filterLost) {
+      rows.getRows(split.getFilterPartition())
+          .put(RecordKeys.encodeBaseFilterKey(split.getId()), filter);
+    }
+    putEntry(source, "split", split);
+    EntryRow loaded = split.toBuilder().setBaseFilter(filter).build();
+    for (int index = 10; index < 30; index++) {
+      String name = "f" + index;
+      EntryRow moved = file.toBuilder().setId(RecordKeys.composeId(0, index)).build();
+      putEntry(source, name, moved);
+      putEntry(
+          Fragments.selectFragment(loaded, name.getBytes(StandardCharsets.UTF_8)),
+          name,
+          setCtime(moved, 1));
+    }
+    repairRows();
+    assertThat(hasEntry(ROOT, "target")).isEqualTo(filterLost);
+    assertThat(assertProblems().fileCount()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, b, false",
+    "0, 0, b, false",
+    "0, 2, b, false",
+    "1, 1, b, true",
+    "0, 0, a, true"
+  })
+  void distinguishesFilesWithAReusedId(
+      long firstPinKey, long secondPinKey, String secondBlobKey, boolean removed)
+      throws IOException {
+    putEntry(source, "first", setContent(file, firstPinKey, "a"));
+    putEntry(target, "second", setContent(setCtime(file, 1), secondPinKey, secondBlobKey));
+    repairRows();
+    assertThat(hasEntry(source, "first")).isEqualTo(!removed);
+    assertThat(hasEntry(target, "second")).isTrue();
+  }
+
+  @Test
+  void distinguishesDirectoriesWithAReusedId() throws IOException {
+    putEntry(ROOT, "other", source.toBuilder().setCreationTimeMicros(1).build());
+    putReclamation(target.toBuilder().setCreationTimeMicros(1).build(), false);
+    repairRows();
+    assertThat(List.of("source", "other", "target")).allMatch(name -> hasEntry(ROOT, name));
   }
 
   @Test
@@ -290,6 +356,7 @@ class NamespaceRepairTest {
         Reclamation.newBuilder()
             .setDirectoryId(directory.getId())
             .setChildPartition(directory.getChildPartition())
+            .setCreationTimeMicros(directory.getCreationTimeMicros())
             .setFragment(fragment);
     putRecord(INTACT_PARTITION, PendingRecord.newBuilder().setReclamation(reclamation).build());
   }
@@ -315,6 +382,16 @@ class NamespaceRepairTest {
 
   private static ByteString encodeKey(EntryRow parent, String name) {
     return RecordKeys.encodeEntryKey(parent.getId(), name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static EntryRow setContent(EntryRow entry, long pinKey, String blobKey) {
+    EntryRow.Builder written = entry.toBuilder();
+    written
+        .getContentBuilder()
+        .setPinKey(pinKey)
+        .addExtentsBuilder()
+        .setBlobKey(ByteString.copyFromUtf8(blobKey));
+    return written.build();
   }
 
   private static EntryRow setCtime(EntryRow entry, long ctimeMicros) {
