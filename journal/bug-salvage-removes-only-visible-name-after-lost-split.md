@@ -11,7 +11,8 @@ The review also found that it would remove one of two different files whose id a
 Directories, and reclamation records, match by their creation time too. A file has none, so two files with bytes match only by their pin key or a shared blob or source. Others stay, and deleting one destroys no byte of the other.
 
 **Not repaired.** A file that was never written cannot be told from an earlier state of another file with its reused id, so one of the two names is removed. No byte is lost.
+`keepsAnUnwrittenFileWithAReusedId` is expected to fail.
 
 **Cost.** An imported file that was moved and wholly overwritten keeps its stale name, which `fsck` reports.
 
-**Test.** The cases of `NamespaceRepairTest` for lost splits and reused ids fail without the fix.
+**Test.** The cases of `NamespaceRepairTest` for lost splits and reused ids fail without the fix. The tester reran the script, which passes.

@@ -13,6 +13,7 @@ import io.spatefs.protocol.RecordKeys;
 import io.spatefs.protocol.wire.Decision;
 import io.spatefs.protocol.wire.EntryRow;
 import io.spatefs.protocol.wire.EntryType;
+import io.spatefs.protocol.wire.Garbage;
 import io.spatefs.protocol.wire.ImportPlan;
 import io.spatefs.protocol.wire.Intent;
 import io.spatefs.protocol.wire.PartitionHeader;
@@ -21,6 +22,7 @@ import io.spatefs.protocol.wire.ProblemGroup;
 import io.spatefs.protocol.wire.ProblemKind;
 import io.spatefs.protocol.wire.Reclamation;
 import io.spatefs.protocol.wire.TransactionId;
+import io.spatefs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -162,6 +164,31 @@ class NamespaceRepairTest {
     putReclamation(target.toBuilder().setCreationTimeMicros(1).build(), false);
     repairRows();
     assertThat(List.of("source", "other", "target")).allMatch(name -> hasEntry(ROOT, name));
+  }
+
+  @Test
+  @ExpectedFailure("an unwritten file with a reused id looks like an earlier state of the other")
+  void keepsAnUnwrittenFileWithAReusedId() throws IOException {
+    putEntry(source, "empty", file.toBuilder().setOwner("ann").build());
+    putEntry(target, "written", setContent(setCtime(file, 1), 1, "a"));
+    repairRows();
+    assertThat(hasEntry(source, "empty")).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the repair does not compare entries with garbage records")
+  void leavesNoEntryWhoseBlobAwaitsCollection() throws IOException {
+    ByteString garbageKey = RecordKeys.encodeGarbageKey(0);
+    Garbage garbage =
+        Garbage.newBuilder()
+            .setFileId(file.getId())
+            .addBlobKeys(ByteString.copyFromUtf8("a"))
+            .build();
+    rows.getRows(INTACT_PARTITION).put(garbageKey, garbage.toByteString());
+    putEntry(source, "old", setContent(file, 1, "a"));
+    repairRows();
+    assertThat(hasEntry(source, "old") && rows.getRows(INTACT_PARTITION).containsKey(garbageKey))
+        .isFalse();
   }
 
   @Test
