@@ -34,4 +34,6 @@ The reply to a renewal of the writer has the file's state. Unlike a lookup, it n
 
 **What remains.** The kept writes are still published over a rerun that overwrites in place, that sets an old mtime, or that ends with exactly the known size; if their writer may not read the file, unless it has become shorter; and if their commit was already on its way.
 
+**The tester of this fix** showed both limits. `kept-writes-overwrite-truncating-rerun`: a rerun with `O_TRUNC` is still overwritten by writes below the known size or in its holes, as before the fix. `kept-writes-discarded-beside-disjoint-writer`, which is new: the writes are discarded after an earlier truncation and a later write elsewhere, or if a mapping's [filled gaps](mount-page-cache.md) cover them. The fix stays, because these writes had a failed `close` and their job gets an error, while the rerun's were confirmed and lost silently. `test_kept_writes_beside_writer_of_other_range` is an expected failure.
+
 **Test.** `test_kept_writes_do_not_damage_later_changes` has eight files: the four reruns failed before the fix, and the other four, which include both cases of the failed attempt, keep their writes. `test_rerun_in_place_after_failed_close` is an expected failure.

@@ -129,6 +129,18 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         self.wait_until(lambda: os.path.exists(directory / "f"))
         self.assertEqual(self.file.read_bytes(), b"new bytes")
 
+    def test_kept_writes_beside_writer_of_other_range(self):
+        directory = self.start_mount(self.issue_mount_token("--superuser"))
+        descriptor = os.open(directory / "f", os.O_WRONLY)
+        other = self.open_file(self.file, os.O_WRONLY | os.O_TRUNC | os.O_SYNC)
+        self.revoke_token(descriptor)
+        os.pwrite(descriptor, b"kept", 3)
+        self.assertRaises(OSError, os.close, descriptor)
+        os.write(other, b"new")
+        self.issue_mount_token("--superuser")
+        self.wait_until(lambda: os.path.exists(directory / "f"))
+        self.assertEqual(self.file.read_bytes(), b"newkept")
+
     def test_cached_rename_below_held_replacement(self):
         mount = self.start_mount("--directory-cache-timeout=1h")
         for index in range(20):
@@ -220,6 +232,45 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         child = self.open_file(self.first / "parent/child", os.O_RDONLY)
         (self.second / "parent/child").rename(self.second / "child")
         os.rename(self.first / "parent", "parent", dst_dir_fd=child)
+
+    def test_rename_after_moves_by_both_mounts(self):
+        """A reduced random sequence, whose last rename is below a moved directory."""
+        for index in range(10):
+            first, second = self.first / str(index), self.second / str(index)
+            (first / "b/b/c").mkdir(parents=True)
+            (first / "b/b").rename(first / "c")
+            for name in "b/c", "b/a":
+                (second / name).mkdir()
+            for directory, source, destination in (
+                (first, "b/c", "b/a/c"),
+                (first, "b", "c/b"),
+                (second, "c/b/a", "c/c/a"),
+                (second, "c/c/a/c", "b"),
+                (first, "c/b", "b/c"),
+                (second, "b", "c/b"),
+                (first, "c/b/c", "a"),
+            ):
+                (directory / source).rename(directory / destination)
+
+    def test_rename_after_refused_rename(self):
+        for name in "run/job", "done", "archive":
+            (self.first / name).mkdir(parents=True)
+        (self.second / "run/job").rename(self.second / "done/job")
+        (self.second / "done/job/out").mkdir()
+        self.assert_errno(errno.ENOTEMPTY, os.rename, self.first / "done/job/out", self.first / "done/job")
+        (self.first / "done/job/out").rename(self.first / "archive/out")
+        self.assertEqual(os.listdir(self.second / "archive"), ["out"])
+
+    def test_cached_name_of_removed_directory(self):
+        directory = self.start_mount("--directory-cache-timeout=1h")
+        for name in "current", "next":
+            (directory / name).mkdir()
+        (self.first / "next").rename(self.first / "current")
+        (self.first / "next").mkdir()
+        (directory / "current").rmdir()
+        # The old name of a directory may work for another second.
+        time.sleep(2)
+        (directory / "next/child").mkdir()
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):

@@ -87,6 +87,26 @@ class MountKnownBugIT extends MountFixture {
   }
 
   @Test
+  @ExpectedFailure("a file has only the time of its last change, and not that of its truncation")
+  void keepsWritesBesideWriterOfOtherRange() throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug("kept_writes_beside_writer_of_other_range");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rename_after_moves_by_both_mounts",
+        "rename_after_refused_rename",
+        "cached_name_of_removed_directory"
+      })
+  @ExpectedFailure(value = "the kernel keeps a directory under an earlier name", racy = true)
+  void followsMovedDirectory(String testName) throws IOException {
+    assumeTrue(IS_ROOT, "only root can share a mount");
+    runKnownBug(testName);
+  }
+
+  @Test
   @ExpectedFailure(value = "the kernel repeats a call only once after ESTALE", racy = true)
   void renamesBelowReplacedCachedParent() throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
