@@ -20,7 +20,7 @@
 | Overwriting a deleted open file grows its blob | Not tried. |
 | `getcwd` gives `ENOENT` while a moved directory is looked up | [Fixed](bug-moved-directory-gives-estale.md). |
 | A mapping gets `SIGBUS` after a missed remote rename | Real, and kept. A mount was paused for 10 minutes, with a `namenode.outcome.retention` of 2. The mappings of two renamed files and a deleted one then got `SIGBUS`; those of an unmoved file and of one below a renamed directory got the new bytes. The mount cannot find the file, which others may have changed. Its reads give `ESTALE`, of which `SIGBUS` is the form in a page fault. Serving the old pages [lost committed rows](bug-lock-reads-stale-file-after-missed-rename.md). Finding it needs [an index by id](handles.md), which is a new format. A record lasts up to 5 minutes beyond the retention, so the expected failure is simulated: `DepartureScenarioTest.findsFileAfterRecordOfRenameHasExpired`. |
-| With cached names, `mkdir` keeps giving `ESTALE` after another mount renamed `c` over `a` and recreated `c`, and this one removed `a` | Real, and open. `InodeTable.recordRemoval` does not expire the name `c`, under which the kernel has the removed directory. Four lines that do so ended it in one run, but came too late for a tester. `test_cached_name_of_removed_directory` is an expected failure. |
+| With cached names, `mkdir` keeps giving `ESTALE` after another mount renamed `c` over `a` and recreated `c`, and this one removed `a` | Real, and fixed. The mount marked the directory as deleted, but did not expire the name `c`, under which the kernel had it. `test_directory_cache_expires_old_name_of_removed_directory` failed before. |
 | An `O_SYNC` write that returned `EIO` in an outage was partly applied | Not tried. A commit without an answer may take effect, and a write of several requests has several commits. |
 | One verification error of rsync with `--cache-timeout` | Not tried. |
 | `mount_tools.py` came near its timeout | No hang: each system call costs two requests for each name of its path, and at a load average of 60 a request took 5 ms, so the script took over 100 s. Its independent tools now run concurrently, and git copies no templates. It still took 143 s, of the 180 s allowed, beside four other test runs on six cores, and once timed out there. Its time only measures the load, so the timeout is now 120 s for each command, which detects a hang sooner, and 15 minutes in all. |

@@ -261,17 +261,6 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         (self.first / "done/job/out").rename(self.first / "archive/out")
         self.assertEqual(os.listdir(self.second / "archive"), ["out"])
 
-    def test_cached_name_of_removed_directory(self):
-        directory = self.start_mount("--directory-cache-timeout=1h")
-        for name in "current", "next":
-            (directory / name).mkdir()
-        (self.first / "next").rename(self.first / "current")
-        (self.first / "next").mkdir()
-        (directory / "current").rmdir()
-        # The old name of a directory may work for another second.
-        time.sleep(2)
-        (directory / "next/child").mkdir()
-
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):
             os.write(descriptor, b"!")

@@ -171,6 +171,16 @@ class SpecialMountTest(ThirdMountTest):
                 (remote / "work/job").rename(remote / "done/job")
                 (directory / "done/job").rename(directory / destination)
 
+    def test_directory_cache_expires_old_name_of_removed_directory(self):
+        directory = self.start_mount("--directory-cache-timeout=1h")
+        for name in "current", "next":
+            (directory / name).mkdir()
+        (self.first / "next").rename(self.first / "current")
+        (self.first / "next").mkdir()
+        (directory / "current").rmdir()
+        self.wait_until(lambda: (directory / "next").stat().st_nlink > 0)
+        (directory / "next/child").mkdir()
+
     def test_kept_writes_do_not_damage_later_changes(self):
         def write_at(name, data, offset):
             os.pwrite(self.open_file(self.first / name, os.O_WRONLY | os.O_SYNC), data, offset)

@@ -202,11 +202,15 @@ final class InodeTable {
     return forgotten;
   }
 
-  /** Records that {@code file}, as it was until now, has lost one name. */
-  synchronized void recordRemoval(Attributes file) {
+  /** Records that {@code file}, as it was until now, has lost the name {@code link}. */
+  synchronized void recordRemoval(Attributes file, Link link) {
     Inode inode = inodes.get(file.getId());
     if (inode != null && HardLinks.getLinkCount(file) == 1) {
-      kernelLinks.remove(inode.getId());
+      Link kernelLink = kernelLinks.remove(inode.getId());
+      if (kernelLink != null && !kernelLink.equals(link)) {
+        // Another client had moved the directory over the cached name that the kernel removes.
+        staleNameListener.accept(kernelLink);
+      }
       inode.removedLocally = true;
       recordDeletion(inode);
     }

@@ -208,7 +208,7 @@ final class NamespaceCallbacks {
             path ->
                 Requests.delete(path, false)
                     .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
-    mount.inodes.recordRemoval(removed.attributes());
+    mount.inodes.recordRemoval(removed.attributes(), link);
     request.replySuccess();
   }
 
