@@ -1,4 +1,4 @@
-# A refused rename made the next ones give `ESTALE` (open)
+# A refused rename made the next ones give `ESTALE`
 
 **Found by** the tester of the clients, with a random comparison against a local directory. It was a regression of the [second node ids](bug-moved-directory-gives-estale.md).
 
@@ -6,13 +6,10 @@
 
 **Cause.** `job` was a parent and a last name, so it got an alias, below which the kernel cached `out`. The mount recorded `out` below the real directory. It therefore gave `out` no alias, and the kernel cannot move an entry during a rename.
 
-**Attempts.** Both passed the test. They were compared on the same random sequences, with three names and many renames.
+**Fix.** A directory that the kernel last received below an alias gets an alias too, if it is the last name of a rename.
 
-| Attempt | Result |
-|---|---|
-| Forget where the kernel has a directory that it received below an alias | In 140 sequences, valid renames with `ESTALE` fell from 6 to 1, but `mkdir` of an existing name gave it 4 times, and never before. |
-| Mark such a directory, and give it an alias if it is the last name of a rename | In a larger set, valid renames with `ESTALE` fell from 9 to 1, and calls that must fail anyway from 9 to 7. Two of these were again `mkdir`, whose cause was not traced. |
+**Failed attempt.** Forgetting where the kernel has such a directory also passed the test. But it keeps the mount from dropping the old name, and a valid rename still failed in 140 random sequences.
 
-The second is the one to continue. It was left out because no tester could try it, and aliases have caused several regressions.
+**What remains.** In the same random sequences, with three names and many renames, 9 valid renames gave `ESTALE` before the fix and 1 after it. Calls that must fail gave `ESTALE` in place of their error 9 times before and 7 times after. Two of the latter were `mkdir` of an existing name, which was not seen before; their cause was not traced. `test_rename_after_moves_by_both_mounts`, the valid rename, is an expected failure.
 
-**Test.** `test_rename_after_refused_rename` is an expected failure, and so is `test_rename_after_moves_by_both_mounts`, which the second attempt did not fix.
+**Test.** `test_child_of_moved_directory_can_be_renamed_after_refused_rename` failed before the fix.

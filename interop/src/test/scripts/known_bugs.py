@@ -252,15 +252,6 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
             ):
                 (directory / source).rename(directory / destination)
 
-    def test_rename_after_refused_rename(self):
-        for name in "run/job", "done", "archive":
-            (self.first / name).mkdir(parents=True)
-        (self.second / "run/job").rename(self.second / "done/job")
-        (self.second / "done/job/out").mkdir()
-        self.assert_errno(errno.ENOTEMPTY, os.rename, self.first / "done/job/out", self.first / "done/job")
-        (self.first / "done/job/out").rename(self.first / "archive/out")
-        self.assertEqual(os.listdir(self.second / "archive"), ["out"])
-
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):
             os.write(descriptor, b"!")

@@ -106,6 +106,16 @@ class HandleTest(MountTest):
         (self.first / "done/task/task").rename(self.first / "result")
         (self.first / "done/task").rename(self.first / "next")
 
+    def test_child_of_moved_directory_can_be_renamed_after_refused_rename(self):
+        require_tracing()
+        for name in "run/job", "done", "archive":
+            (self.first / name).mkdir(parents=True)
+        (self.second / "run/job").rename(self.second / "done/job")
+        (self.second / "done/job/out").mkdir()
+        self.assert_errno(errno.ENOTEMPTY, os.rename, self.first / "done/job/out", self.first / "done/job")
+        (self.first / "done/job/out").rename(self.first / "archive/out")
+        self.assertEqual(os.listdir(self.second / "archive"), ["out"])
+
     def test_mv_does_not_replace_held_moved_directory(self):
         def rename_unrelated_file():
             self.file.rename(self.first / "other/f")

@@ -138,6 +138,17 @@ final class InodeTable {
     }
   }
 
+  /** The kernel gets {@code inode} below an alias, which no later path leads through. */
+  synchronized void recordAliasParent(Inode inode) {
+    inode.belowAlias = inode.isDirectory();
+  }
+
+  /** Returns whether the kernel may have to move the directory {@code id} to {@code link}. */
+  synchronized boolean needsKernelMove(long id, Link link) {
+    Inode inode = inodes.get(id);
+    return isKnownElsewhere(id, link) || (inode != null && inode.belowAlias);
+  }
+
   /** Counts a descriptor as a lookup, because a forget request can overtake its release. */
   synchronized void retainInode(Inode inode) {
     inode.lookupCount++;
@@ -171,6 +182,7 @@ final class InodeTable {
   private void recordKernelLink(Inode inode, Link link) {
     if (inode.isDirectory()) {
       kernelLinks.forcePut(inode.getId(), link);
+      inode.belowAlias = false;
       traversedIds.remove(inode.getId());
     } else {
       kernelLinks.inverse().remove(link);

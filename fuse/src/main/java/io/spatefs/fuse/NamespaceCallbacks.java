@@ -39,11 +39,7 @@ final class NamespaceCallbacks {
       return;
     }
     mount.inodes.recordTraversal(parentId);
-    mount.replyEntry(
-        request,
-        mount.identifyCaller(request),
-        mount.createLink(parentId, name),
-        Requests::openForRead);
+    mount.replyEntry(request, mount.identifyCaller(request), parentId, name, Requests::openForRead);
   }
 
   @Callback(Member.FORGET)
@@ -241,7 +237,6 @@ final class NamespaceCallbacks {
       String name,
       Function<SpatePath, ClientRequest.Builder> operation)
       throws IOException {
-    mount.replyEntry(
-        request, mount.beginChange(request), mount.createLink(parentId, name), operation);
+    mount.replyEntry(request, mount.beginChange(request), parentId, name, operation);
   }
 }

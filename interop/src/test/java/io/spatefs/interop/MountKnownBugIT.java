@@ -94,7 +94,7 @@ class MountKnownBugIT extends MountFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rename_after_moves_by_both_mounts", "rename_after_refused_rename"})
+  @ValueSource(strings = {"rename_after_moves_by_both_mounts"})
   @ExpectedFailure(value = "the kernel keeps a directory under an earlier name", racy = true)
   void followsMovedDirectory(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
