@@ -208,7 +208,9 @@ final class WebHdfsCall {
       // Only an error before the headers can have a status code.
       var head = new ByteArrayOutputStream();
       ContentStreams.copyRange(file, offset, offset + Math.min(length, READ_AHEAD_BYTES), head);
-      OutputStream body = response.startDownload(length, head.size() < length);
+      // Hadoop's client checks the length, and without one takes that of a later GETFILESTATUS.
+      boolean needsLength = head.size() == length || request.isFromHadoopClient();
+      OutputStream body = response.startDownload(length, needsLength);
       head.writeTo(body);
       ContentStreams.copyRange(file, offset + head.size(), offset + length, body);
     }

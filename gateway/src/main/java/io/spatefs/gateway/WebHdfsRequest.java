@@ -88,6 +88,12 @@ final class WebHdfsRequest {
     return exchange.getRequestHeaders().getFirst(name);
   }
 
+  /** Hadoop's client has Java's default User-Agent, and adds buffersize to each OPEN. */
+  boolean isFromHadoopClient() {
+    String userAgent = findHeader("User-Agent");
+    return userAgent != null && userAgent.startsWith("Java/") && findString("buffersize") != null;
+  }
+
   @Nullable String findString(String name) {
     return parameters.get(name);
   }

@@ -73,9 +73,9 @@ final class WebHdfsResponse {
         startBody(HttpURLConnection.HTTP_OK, "application/json", CHUNKED), Map.of(key, value));
   }
 
-  OutputStream startDownload(long length, boolean mayFail) throws IOException {
+  OutputStream startDownload(long length, boolean needsLength) throws IOException {
     // Only a length protects an HTTP/2 client of a proxy that completes a truncated chunked body.
-    long framing = mayFail && needsChunks() ? CHUNKED : length;
+    long framing = !needsLength && needsChunks() ? CHUNKED : length;
     return startBody(
         HttpURLConnection.HTTP_OK, "application/octet-stream", length == 0 ? NO_BODY : framing);
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** WebHDFS through two gateways. */
@@ -399,9 +400,24 @@ class GatewayIT {
         .containsIgnoringCase("Transfer-Encoding: chunked");
   }
 
+  /** Without a length, Hadoop's client takes that of a later version of the file. */
+  @ParameterizedTest
+  @CsvSource({
+    "Java/17.0.15, Content-Length: 200001",
+    "python-requests/2.28.1, Transfer-Encoding: chunked"
+  })
+  void sendsLengthToHadoopClient(String userAgent, String expectedHeader) throws IOException {
+    assertThat(fetchLongDownloadHeaders("OPEN&buffersize=4096", "User-Agent: " + userAgent))
+        .containsIgnoringCase(expectedHeader);
+  }
+
   private String fetchLongDownloadHeaders(String header) throws IOException {
+    return fetchLongDownloadHeaders("OPEN", header);
+  }
+
+  private String fetchLongDownloadHeaders(String operation, String header) throws IOException {
     sendWithKey(first, "POST", "APPEND", "b".repeat(200_000));
-    return sendRawRequest("GET", "OPEN", header + "\r\n\r\n").substring(0, 300);
+    return sendRawRequest("GET", operation, header + "\r\n\r\n").substring(0, 300);
   }
 
   private void interruptUpload(String method, String operation, String header) throws IOException {
