@@ -252,6 +252,15 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
             ):
                 (directory / source).rename(directory / destination)
 
+    def test_second_rename_of_held_directory(self):
+        for name in "b/c/c", "a", "c":
+            (self.first / name).mkdir(parents=True)
+        self.addCleanup(os.close, os.open(self.first / "b/c/c", os.O_RDONLY))
+        (self.second / "b").rename(self.second / "a/c")
+        for source, destination in ("a", "c/b"), ("c/b/c/c", "c/a"), ("c/a", "a"):
+            (self.first / source).rename(self.first / destination)
+        self.assertEqual(sorted(os.listdir(self.second)), ["a", "c"])
+
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):
             os.write(descriptor, b"!")

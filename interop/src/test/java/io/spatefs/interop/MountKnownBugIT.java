@@ -94,7 +94,7 @@ class MountKnownBugIT extends MountFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rename_after_moves_by_both_mounts"})
+  @ValueSource(strings = {"rename_after_moves_by_both_mounts", "second_rename_of_held_directory"})
   @ExpectedFailure(value = "the kernel keeps a directory under an earlier name", racy = true)
   void followsMovedDirectory(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
