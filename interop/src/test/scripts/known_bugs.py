@@ -259,7 +259,7 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         (self.second / "b").rename(self.second / "a/c")
         for source, destination in ("a", "c/b"), ("c/b/c/c", "c/a"), ("c/a", "a"):
             (self.first / source).rename(self.first / destination)
-        self.assertEqual(sorted(os.listdir(self.second)), ["a", "c"])
+        self.assertEqual(sorted(os.listdir(self.second)), ["a", "c", "f"])
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):
