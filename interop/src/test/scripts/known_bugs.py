@@ -11,6 +11,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from mount_appends import IOCB_CMD_PREAD, MEBIBYTE, RWF_NOAPPEND, submit_transfer
 from mount_fixture import ADA, ROOT, run_as, run_tests
@@ -260,6 +261,22 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
         for source, destination in ("a", "c/b"), ("c/b/c/c", "c/a"), ("c/a", "a"):
             (self.first / source).rename(self.first / destination)
         self.assertEqual(sorted(os.listdir(self.second)), ["a", "c", "f"])
+
+    def test_listing_after_replacement_of_old_name(self):
+        def move_directory(index):
+            time.sleep(index % 10 / 1000)
+            (self.second / f"out{index}").rename(self.second / f"done{index}")
+
+        with ThreadPoolExecutor(1) as executor:
+            for index in range(100):
+                for name in f"out{index}", f"next{index}":
+                    (self.first / name).mkdir()
+                self.addCleanup(os.close, os.open(self.first / f"out{index}", os.O_RDONLY))
+                move = executor.submit(move_directory, index)
+                (self.first / f"next{index}").rename(self.first / f"out{index}")
+                move.result()
+                (self.second / f"done{index}/child").mkdir()
+                self.assertEqual(os.listdir(self.first / f"done{index}"), ["child"])
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):

@@ -181,6 +181,16 @@ class SpecialMountTest(ThirdMountTest):
         self.wait_until(lambda: (directory / "next").stat().st_nlink > 0)
         (directory / "next/child").mkdir()
 
+    def test_directory_cache_keeps_moved_directory_after_rmdir_of_old_name(self):
+        directory = self.start_mount("--directory-cache-timeout=1h")
+        (directory / "out/child").mkdir(parents=True)
+        self.addCleanup(os.close, os.open(directory / "out", os.O_RDONLY))
+        (self.first / "out").rename(self.first / "done")
+        (self.first / "out").mkdir()
+        (directory / "out").rmdir()
+        self.assertFalse((self.first / "out").exists())
+        self.assertEqual(os.listdir(directory / "done"), ["child"])
+
     def test_kept_writes_do_not_damage_later_changes(self):
         def write_at(name, data, offset):
             os.pwrite(self.open_file(self.first / name, os.O_WRONLY | os.O_SYNC), data, offset)

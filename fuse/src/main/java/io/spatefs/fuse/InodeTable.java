@@ -112,9 +112,14 @@ final class InodeTable {
         && (known == null || known.parent().getId() != link.parent().getId());
   }
 
+  /** Returns the directory that the kernel last received at {@code link}. */
+  synchronized @Nullable Inode findKernelDirectory(Link link) {
+    return inodes.get(kernelLinks.inverse().get(link));
+  }
+
   /** Returns the directory that was last seen at {@code link}, if another client has moved it. */
   synchronized @Nullable Inode findMovedDirectory(Link link) {
-    Inode directory = inodes.get(kernelLinks.inverse().get(link));
+    Inode directory = findKernelDirectory(link);
     return directory != null && directory.movedRemotely ? directory : null;
   }
 

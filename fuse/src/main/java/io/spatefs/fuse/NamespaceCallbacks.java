@@ -21,6 +21,7 @@ import io.spatefs.protocol.wire.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that look up, add, remove and move names. */
 final class NamespaceCallbacks {
@@ -197,15 +198,47 @@ final class NamespaceCallbacks {
   /** The kernel has checked the type, but another client may have replaced the entry since. */
   private void removeEntry(Request request, InodeTable.Link link, boolean directory)
       throws IOException {
+    Inode kernelDirectory = directory ? mount.inodes.findKernelDirectory(link) : null;
+    Caller caller = mount.beginRemoval(request, link);
     FileSnapshot removed =
-        mount.executeOnLink(
-            mount.beginRemoval(request, link),
+        mount.callOnLink(
+            caller,
             link,
             path ->
                 Requests.delete(path, false)
-                    .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)));
+                    .setDelete(DeleteRequest.newBuilder().setExpectDirectory(directory)),
+            delete -> sendDelete(caller, delete, link, kernelDirectory));
     mount.inodes.recordRemoval(removed.attributes(), link);
     request.replySuccess();
+  }
+
+  /**
+   * After an rmdir the kernel lists {@code kernelDirectory} as empty, so that must not be alive
+   * under another name. {@code ESTALE} makes the kernel look up {@code link} and repeat the call.
+   */
+  private FileSnapshot sendDelete(
+      Caller caller,
+      ClientRequest.Builder delete,
+      InodeTable.Link link,
+      @Nullable Inode kernelDirectory)
+      throws IOException {
+    if (kernelDirectory == null || kernelDirectory.isUnlinked()) {
+      return FileSnapshot.decode(mount.executeRequest(delete));
+    }
+    try {
+      return FileSnapshot.decode(
+          mount.executeRequest(delete.setExpectedId(kernelDirectory.getId())));
+    } catch (OperationFailedException e) {
+      // If only the parent has moved, or the directory is deleted, the caller repeats the request.
+      if (e.getStatus() == Status.ID_MISMATCH
+          && mount.executeOnLink(caller, link, Requests::openForRead).attributes().getId()
+              != kernelDirectory.getId()
+          && !(mount.locator.locateInode(caller, kernelDirectory)
+              && kernelDirectory.isUnlinked())) {
+        throw new ErrnoException(Errno.ESTALE);
+      }
+      throw e;
+    }
   }
 
   private FileSnapshot executeLink(Caller caller, Inode inode, InodeTable.Link link)

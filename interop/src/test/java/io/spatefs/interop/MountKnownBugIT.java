@@ -94,7 +94,12 @@ class MountKnownBugIT extends MountFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"rename_after_moves_by_both_mounts", "second_rename_of_held_directory"})
+  @ValueSource(
+      strings = {
+        "rename_after_moves_by_both_mounts",
+        "second_rename_of_held_directory",
+        "listing_after_replacement_of_old_name"
+      })
   @ExpectedFailure(value = "the kernel keeps a directory under an earlier name", racy = true)
   void followsMovedDirectory(String testName) throws IOException {
     assumeTrue(IS_ROOT, "only root can share a mount");
