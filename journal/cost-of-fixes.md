@@ -17,6 +17,41 @@
 No run had a wrong or unfinished operation. The first pair was slow for both; the host withheld 315 core-seconds from its first run.
 The fixes were not timed separately. The coordinators' time points to the renewal that every request now waits for. Nothing was tuned.
 
+## The last product commit
+
+The same commands and the mount's small calls, described below, with 453971e3 and 1b5250fd alternately on the same kind of machine:
+
+| Three runs each | 453971e3 | 1b5250fd |
+|---|---|---|
+| Saturated, thousand operations/s | 198, 383, 392 | 274, 294, 313 |
+| Burst, read p50, ms | 0.43, 0.36, 0.36 | 1.86, 2.13, 2.06 |
+| Burst, write p50, ms | 4.9, 4.5, 4.5 | 6.5, 6.7, 6.6 |
+| Burst, worst-window read p99, ms | 24, 10, 11 | 19, 21, 19 |
+| Burst, worst-window write p99, ms | 45, 25, 24 | 39, 33, 35 |
+| Burst, servers' CPU per operation, µs | 151, 135, 137 | 222, 222, 220 |
+| Mount: open, write 4 KiB, close, ms | 20.8, 17.2, 17.8 | 22.7, 24.7, 22.2 |
+| Mount: open, read 4 KiB, close, ms | 7.2, 6.0, 6.2 | 9.4, 10.3, 9.7 |
+| Mount: `pwrite` of 4 KiB, µs | 199, 173, 178 | 289, 291, 275 |
+| Mount: append of 100 bytes, µs | 143, 135, 128 | 217, 205, 192 |
+| Mount: sequential `pread` of 4 KiB, µs | 102, 89, 87 | 25, 22, 20 |
+
+No run had a wrong or unfinished operation. The host withheld 122 core-seconds from the first run of 453971e3, and at most 11 from each other.
+
+## Network cuts
+
+A tester timed each cut once at 92b93646, on one shared machine with network namespaces, under a low load. There is no comparison with 453971e3.
+
+| Cut | Longest stall, s | Worst of three more runs, on starved cores |
+|---|---|---|
+| None | 0.1 | 6.2 |
+| A store node from all, from its peers, or inbound | 0.3 to 0.6 | 3.6 |
+| A store node from the namenodes only | The whole cut | 15.3 |
+| A coordinator | 0.03 | 0.4 |
+| A minority of each role | 0.4 | 25.9, overlapping later faults |
+| A namenode machine from all, or from the coordinators | 0.3 to 0.4 | 2.9 |
+| A namenode machine from the store, from its peers, or outbound | 1.2 to 1.9 | 6.6 |
+| A namenode machine from the clients | 3.0 | 11.8 |
+
 ## 100 instances
 
 453971e3 and 60ab63ec ran alternately on the same kind of machine, with the default lease of 250 ms:
@@ -53,7 +88,7 @@ No operation was wrong or unfinished. The three coordinators used about 5 cores 
 | Coordinator killed or frozen, 2 times | 34, 28, 29 | 32, 72, 73 | 350 |
 
 One run exceeded a bound. The host withheld 32 core-seconds from it, and under 8 from that commit's other two. On a machine with 29% CPU steal, longer runs of the same faults had stalls of
-1.6 s for a frozen owner and 0.6 s without any fault. No operation was wrong or unfinished. Network cuts were not timed.
+1.6 s for a frozen owner and 0.6 s without any fault. No operation was wrong or unfinished.
 
 One Python thread then used a shared mount as root:
 

@@ -32,5 +32,5 @@
 - **Tests of the known backlogs.** A paused backup or fsck, which take the same lock, and foreign pins have expected failures in `ContentReclamationIT`. Reclamation has a fixed rate, so it now has one too:
   in `ReclamationScenarioTest.backlogStopsGrowingWhileTreesAreCreatedAndDeleted`, 19 and then 37 trees were pending. The collector has no rate limit. It falls behind only if the disk deletes more slowly than clients do, which no deterministic test shows.
 - **An owned source whose directory was deleted is retried for ever.** True, and intended: a missing mount looks the same (`keepsGarbageOfSourceWhoseDirectoryIsMissing`). On a real cluster the warning ended once the directory existed again. The manual now says so.
-- **`collector --once` deleted none of 620 blobs.** No bug found. After a mount's SIGTERM it deleted all, in 3 of 3 runs. After a SIGKILL right after a burst of opens it deleted none until `content.lease.timeout`, as documented.
+- **`collector --once` deleted none of 620 blobs.** After a mount's SIGTERM it deleted all, in 3 of 3 runs, but [not always](bug-stopped-mount-delays-collection.md). After a SIGKILL right after a burst of opens it deleted none until `content.lease.timeout`, as documented.
 - **An interrupted online import of 7440758 cannot be resumed after the upgrade.** True: it is refused as an import of another source. `--abandon` and a new import gave all 9,000 files, kept the owned sources, and fsck passed. One of 453971e3 resumed.

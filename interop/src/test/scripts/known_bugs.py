@@ -2,6 +2,7 @@
 
 The mount's open bugs. MountKnownBugIT runs each test alone, and expects it to fail."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -277,6 +278,23 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
                 move.result()
                 (self.second / f"done{index}/child").mkdir()
                 self.assertEqual(os.listdir(self.first / f"done{index}"), ["child"])
+
+    def test_rmdir_of_cached_name_during_replacements(self):
+        def create_replacer(index):
+            parent = self.first / str(index)
+            parent.mkdir()
+
+            def replace_directory():
+                (parent / "next").mkdir()
+                (parent / "next").rename(self.first / "out")
+
+            return replace_directory
+
+        directory = self.start_mount("--directory-cache-timeout=1h")
+        with repeat_in_background(*map(create_replacer, range(3))):
+            for _ in range(100):
+                with contextlib.suppress(FileNotFoundError):
+                    (directory / "out").rmdir()
 
     def test_offset_after_append(self):
         for descriptor in self.open_on_both_mounts(flags=os.O_WRONLY | os.O_APPEND):

@@ -98,7 +98,8 @@ class MountKnownBugIT extends MountFixture {
       strings = {
         "rename_after_moves_by_both_mounts",
         "second_rename_of_held_directory",
-        "listing_after_replacement_of_old_name"
+        "listing_after_replacement_of_old_name",
+        "rmdir_of_cached_name_during_replacements"
       })
   @ExpectedFailure(value = "the kernel keeps a directory under an earlier name", racy = true)
   void followsMovedDirectory(String testName) throws IOException {
