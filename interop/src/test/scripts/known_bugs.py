@@ -292,8 +292,10 @@ class KnownBugTest(ThirdMountTest, CachedAppendTest):
 
         directory = self.start_mount("--directory-cache-timeout=1h")
         with repeat_in_background(*map(create_replacer, range(3))):
-            for _ in range(100):
+            for index in range(100):
                 with contextlib.suppress(FileNotFoundError):
+                    (directory / "out").stat()
+                    time.sleep(index % 10 / 100)
                     (directory / "out").rmdir()
 
     def test_offset_after_append(self):
