@@ -60,6 +60,21 @@ class StoredFieldRulesTest {
     assertThat(namespace.getLastWrites().getEntries().getFirst().value().size()).isLessThan(100);
   }
 
+  @Test
+  void newEntriesInheritTheProjectId() {
+    SpatePath top = SpatePath.parse("/top");
+    SpatePath directory = SpatePath.parse("/top/a");
+    SpatePath file = directory.resolve("file");
+    runSuccessfully(createRequest(top).setMkdir(MkdirRequest.getDefaultInstance()));
+    assertThat(namespace.getRow(top).getProjectId()).isZero();
+    namespace.putRow(top, namespace.getRow(top).toBuilder().setProjectId(7).build());
+
+    runSuccessfully(createRequest(directory).setMkdir(MkdirRequest.getDefaultInstance()));
+    runSuccessfully(createRequest(file).setCreate(CreateRequest.getDefaultInstance()));
+
+    assertThat(namespace.getRow(file).getProjectId()).isEqualTo(7);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"relative", "/a\0b"})
   void refusesAMalformedNamespaceTarget(String target) {
